@@ -62,5 +62,9 @@ fn describe_block(file: &Bytes, entry: &BlockEntry) -> Option<String> {
     }
     let head = Block::open(entry.head.within(file, 0)?, entry.body.within(file, 0)?)?.head;
     let kinds = head.contents.kinds().map(|kind| format!("{:?} x{}", kind.name, kind.events)).join(", ");
-    Some(format!("head {} bytes, body {} bytes, events: {kinds}", entry.head.len, entry.body.len))
+    let (contents, body) = (head.contents.byte_len(), entry.body.len);
+    Some(format!(
+        "head {} bytes ({contents} of kinds and digest), body {body} bytes, events: {kinds}",
+        entry.head.len
+    ))
 }

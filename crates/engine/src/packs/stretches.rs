@@ -46,9 +46,7 @@ impl Stretch {
         let mut next = Some(anchor);
         while let Some(link) = next {
             let head = head(tree, resident, link.id).await?;
-            let climbed =
-                head.topology.climb(link.id).filter(|(entry, ids)| entry.depth + ids.len() == link.depth + 1);
-            let (entry, ids) = climbed.ok_or_else(|| broken_links(link.id))?;
+            let (entry, ids) = head.topology.follow(link).ok_or_else(|| broken_links(link.id))?;
             if stretch.stays.is_empty() {
                 stretch.above = entry.anchors.last().copied();
             }

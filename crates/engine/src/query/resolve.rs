@@ -145,9 +145,7 @@ impl<'a> Resolver<'a> {
 
     /// Notes the path's stay in a block, and the ancestors that its entry names.
     async fn place(&mut self, Found { link, head }: &Found, rounds: u32) -> Result<()> {
-        let climbed =
-            head.topology.climb(link.id).filter(|(entry, ids)| entry.depth + ids.len() == link.depth + 1);
-        let (entry, ids) = climbed.ok_or_else(|| broken_links(link.id))?;
+        let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
         let node_bytes = (head.contents.bytes / head.topology.len()) as u32;
         let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
         let fresh = self.descent.cover(entry.depth..link.depth + 1);

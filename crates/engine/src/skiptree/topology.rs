@@ -9,7 +9,7 @@ use std::ops::Range;
 use rootline_protocol::NodeId;
 use smallvec::SmallVec;
 
-use super::{Ancestry, Levels};
+use super::{Ancestry, Levels, Link};
 use crate::format::wire::{Reader, Writer};
 
 #[derive(Clone, Debug)]
@@ -150,6 +150,11 @@ impl Topology {
                 }
             }
         }
+    }
+
+    /// Climbs from a link's node, and checks that the node is as deep as the link says.
+    pub fn follow(&self, link: Link) -> Option<(Ancestry, IdRuns)> {
+        self.climb(link.id).filter(|(entry, ids)| entry.depth + ids.len() == link.depth + 1)
     }
 
     pub fn ancestry(&self, id: NodeId, levels: Levels) -> Option<Ancestry> {
