@@ -17,11 +17,11 @@ pub struct Path {
 
 /// A reply whose HTTP transfer ended properly. Its content is not checked yet.
 #[derive(Clone, Debug)]
-pub struct RawPath {
+pub struct RawPath<Chunks = Vec<Bytes>> {
     pub summary: PathSummary,
     pub format: Format,
     /// The body, cut wherever the socket's reads ended.
-    pub chunks: Vec<Bytes>,
+    pub chunks: Chunks,
     /// The attempts that failed first.
     pub retries: u32,
 }
@@ -59,13 +59,27 @@ impl Client {
         query: &PathQuery,
         format: Format,
     ) -> Result<RawPath> {
-        let read = |mut reply: Reply| async move {
-            let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
-            let mut chunks = Vec::new();
-            while let Some(chunk) = reply.chunk().await? {
-                chunks.push(chunk);
+        self.path_raw_into(tree, leaf, query, format, Vec::new).await
+    }
+
+    /// As [`Client::path_raw`], but each chunk goes to a sink as it arrives. Every attempt makes a new sink.
+    pub async fn path_raw_into<Sink: Extend<Bytes>>(
+        &self,
+        tree: &str,
+        leaf: NodeId,
+        query: &PathQuery,
+        format: Format,
+        new_sink: impl Fn() -> Sink,
+    ) -> Result<RawPath<Sink>> {
+        let read = |mut reply: Reply| {
+            let mut chunks = new_sink();
+            async move {
+                let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
+                while let Some(chunk) = reply.chunk().await? {
+                    chunks.extend([chunk]);
+                }
+                Ok((summary, chunks))
             }
-            Ok((summary, chunks))
         };
         let Outcome { result, retries } =
             self.transport.call(&request(tree, leaf, query, format)?, read).await;

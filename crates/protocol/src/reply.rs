@@ -53,6 +53,11 @@ pub fn arrow_parts(chunks: &[Bytes]) -> Result<Vec<Bytes>> {
     arrow::split_parts(chunks)
 }
 
+/// The length of the Arrow message or end marker that begins with these bytes; `None` if they end in its header.
+pub fn arrow_message_length(start: &[u8]) -> Result<Option<usize>> {
+    arrow::message_length(start)
+}
+
 /// Decodes a whole reply.
 pub fn decode(format: Format, body: Bytes) -> Result<Rows> {
     decode_chunks(format, [body])

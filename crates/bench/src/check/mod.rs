@@ -3,77 +3,71 @@
 //! Deep paths share most of their bytes, so a reply is cut into pieces that recur. A piece is compared node
 //! by node once. After that the same bytes, ending at the same node, are known to be right, and only need to
 //! join the pieces around them.
+//!
+//! On the clock, `cutter` and `pieces` only cut and hash. `backlog` has the rest done when cores are idle.
 
+mod backlog;
+mod cutter;
 mod pieces;
 #[cfg(test)]
 mod tests;
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use quick_cache::sync::Cache;
-use rootline_protocol::{Format, NodeId, PathSummary, Rows};
-use xxhash_rust::xxh3::xxh3_128;
+use std::sync::Arc;
 
+use anyhow::{Context, Result, bail, ensure};
+use rootline_protocol::{NodeId, PathSummary, Rows, reply};
+
+pub use backlog::wrong_path;
+
+use self::backlog::{Backlog, Unchecked};
+use self::pieces::{Body, Content, Intake, Pieces};
 use crate::tree::{Kinds, Node, Tree};
 
-/// About 150 MB when full.
-const REMEMBERED_PIECES: usize = 1_000_000;
-
+#[derive(Default)]
 pub struct Checker {
-    /// By the hash of a piece's bytes, the node that it must end at, and the events that it must hold.
-    verified: Cache<(u128, NodeId, Kinds), Stretch>,
+    pub pieces: Pieces,
+    pub backlog: Backlog,
 }
 
 /// What a verified piece covers.
 #[derive(Clone)]
 struct Stretch {
+    last: NodeId,
     depths: std::ops::Range<u64>,
     /// The parent of its first node.
     above: Option<Node>,
 }
 
-/// A whole path that was asked for.
-#[derive(Clone, Copy)]
-pub struct Question {
-    pub leaf: Node,
-    pub kinds: Kinds,
-    pub format: Format,
-}
-
-impl Default for Checker {
-    fn default() -> Self {
-        Checker { verified: Cache::new(REMEMBERED_PIECES) }
-    }
-}
-
 impl Checker {
-    pub fn check_path(
-        &self,
-        tree: &Tree,
-        asked: Question,
-        summary: &PathSummary,
-        body: &[Bytes],
-    ) -> Result<()> {
+    /// Takes the answer for the whole path to `leaf`. It is right only once [`Backlog::finish`] says so.
+    pub fn submit(&self, tree: &Arc<Tree>, leaf: Node, summary: &PathSummary, body: Intake) -> Result<()> {
         ensure!(summary.rows == summary.nodes, "the headers say {} of {} nodes", summary.rows, summary.nodes);
-        let (mut next, mut depth_end) = (Some(asked.leaf), summary.nodes);
-        for piece in pieces::split(asked.format, body)?.into_iter().rev() {
-            let last = next.context("there are rows above the root")?;
-            let key = (xxh3_128(&piece), tree.id(last), asked.kinds);
-            let stretch = match self.verified.get(&key) {
-                Some(stretch) => stretch,
-                None => {
-                    let stretch = verify(tree, last, asked.kinds, &pieces::decode(asked.format, piece)?)?;
-                    self.verified.insert(key, stretch.clone());
-                    stretch
-                }
-            };
-            ensure!(stretch.depths.end == depth_end, "the depths break before {depth_end}");
-            (next, depth_end) = (stretch.above, stretch.depths.start);
-        }
-        ensure!(next.is_none(), "the path does not reach its root");
-        ensure!(depth_end == 0, "the root has depth {depth_end}");
+        self.backlog.push(Unchecked { tree: tree.clone(), leaf, nodes: summary.nodes, body: body.finish()? });
         Ok(())
     }
+}
+
+fn check_path(tree: &Tree, leaf: Node, nodes: u64, body: &Body) -> Result<()> {
+    let (mut next, mut depth_end) = (Some(leaf), nodes);
+    for piece in body.pieces.iter().rev() {
+        let last = next.context("there are rows above the root")?;
+        let mut content = piece.lock();
+        let stretch = match &*content {
+            Content::Verified(stretch) => stretch.clone(),
+            Content::Unverified(bytes) => {
+                let whole = [reply::opening(body.format), bytes.clone(), reply::closing(body.format)];
+                let stretch = verify(tree, last, body.kinds, &reply::decode_chunks(body.format, whole)?)?;
+                *content = Content::Verified(stretch.clone());
+                stretch
+            }
+        };
+        ensure!(stretch.last == tree.id(last), "got node {} in place of {}", stretch.last, tree.id(last));
+        ensure!(stretch.depths.end == depth_end, "the depths break before {depth_end}");
+        (next, depth_end) = (stretch.above, stretch.depths.start);
+    }
+    ensure!(next.is_none(), "the path does not reach its root");
+    ensure!(depth_end == 0, "the root has depth {depth_end}");
+    Ok(())
 }
 
 /// Checks that `rows` are the piece of path that ends at `last`, with consecutive depths.
@@ -83,7 +77,7 @@ fn verify(tree: &Tree, last: Node, kinds: Kinds, rows: &Rows) -> Result<Stretch>
     let first = u64::from(*rows.depths.first().context("a record batch is empty")?);
     let depths = first..first + rows.len() as u64;
     check_rows(tree, rows, &nodes, depths.clone(), kinds)?;
-    Ok(Stretch { depths, above: tree.parent(nodes[0]) })
+    Ok(Stretch { last: tree.id(last), depths, above: tree.parent(nodes[0]) })
 }
 
 /// Checks that `rows` are exactly these nodes at these depths.

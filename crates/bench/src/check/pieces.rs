@@ -1,55 +1,97 @@
-//! Cuts a path reply into pieces that are the same bytes in every reply that shares them.
-//! The pieces cover all the rows' bytes, so a cut in a wrong place can only fail a reply, never pass one.
+//! All that checking does on the clock: hashing a reply's pieces, and keeping one copy of each new one.
 
-use anyhow::{Context, Result};
+use std::sync::Arc;
+
+use anyhow::Result;
 use bytes::Bytes;
-use memchr::memmem::Finder;
-use rootline_protocol::{Format, Rows, reply};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use rootline_protocol::Format;
+use twox_hash::XxHash3_128;
 
-/// JSON is cut before each depth that is a multiple of this.
-const JSON_PIECE_ROWS: u32 = 2048;
-/// Cannot occur inside a string, where a quote is escaped.
-const ROW_START: &[u8] = br#",{"depth":"#;
+use super::Stretch;
+use super::cutter::Cutter;
+use crate::tree::Kinds;
 
-pub fn split(format: Format, body: &[Bytes]) -> Result<Vec<Bytes>> {
-    match format {
-        Format::Arrow => Ok(reply::arrow_parts(body)?),
-        Format::Json => split_json(body.concat().into()),
+/// About 200 MB when full.
+const REMEMBERED_PIECES: usize = 1_000_000;
+
+/// Only checking threads lock it, so no querier waits for a thread of low priority.
+pub(super) type Piece = Mutex<Content>;
+
+pub(super) enum Content {
+    Unverified(Bytes),
+    Verified(Stretch),
+}
+
+/// The pieces that replies have had, by the hash of their bytes and the events that they must hold.
+pub struct Pieces(pub(super) Cache<(u128, Kinds), Arc<Piece>>);
+
+impl Default for Pieces {
+    fn default() -> Self {
+        Pieces(Cache::new(REMEMBERED_PIECES))
     }
 }
 
-pub fn decode(format: Format, piece: Bytes) -> Result<Rows> {
-    Ok(reply::decode_chunks(format, [reply::opening(format), piece, reply::closing(format)])?)
+/// A reply's body, as its pieces in order.
+pub struct Body {
+    pub(super) kinds: Kinds,
+    pub(super) format: Format,
+    pub(super) pieces: Vec<Arc<Piece>>,
+    /// Of the pieces that no earlier reply had.
+    new_bytes: usize,
 }
 
-fn split_json(body: Bytes) -> Result<Vec<Bytes>> {
-    let rows = body.strip_prefix(&*reply::opening(Format::Json));
-    let rows = rows.and_then(|rows| rows.strip_suffix(&*reply::closing(Format::Json)));
-    let mut rest = rows.context("the JSON is not one list of nodes")?;
-    let (finder, mut pieces) = (Finder::new(ROW_START), Vec::new());
-    while let Some(comma) = find_row(&finder, rest, (pieces.len() as u32 + 1) * JSON_PIECE_ROWS) {
-        pieces.push(body.slice_ref(&rest[..comma]));
-        rest = &rest[comma + 1..];
+impl Body {
+    /// The memory that checking this body frees.
+    pub(super) fn held_bytes(&self) -> usize {
+        self.new_bytes + self.pieces.capacity() * size_of::<Arc<Piece>>()
     }
-    pieces.push(body.slice_ref(rest));
-    Ok(pieces)
+
+    fn push(&mut self, known: &Pieces, slices: &[Bytes]) {
+        let mut hasher = XxHash3_128::new();
+        slices.iter().for_each(|slice| hasher.write(slice));
+        let piece = known.0.get_or_insert_with(&(hasher.finish_128(), self.kinds), || {
+            // A slice would keep its whole chunk alive.
+            let bytes = slices.concat();
+            self.new_bytes += bytes.len();
+            Ok::<_, std::convert::Infallible>(Arc::new(Mutex::new(Content::Unverified(bytes.into()))))
+        });
+        self.pieces.extend(piece);
+    }
 }
 
-/// The comma before the row of this depth. Depths rise, so bisection finds it without reading the rows.
-fn find_row(finder: &Finder, rows: &[u8], depth: u32) -> Option<usize> {
-    let row_from = |position: usize| {
-        let comma = position + finder.find(&rows[position..])?;
-        let digits = rows[comma + ROW_START.len()..].iter().take_while(|byte| byte.is_ascii_digit());
-        Some((comma, digits.take(9).fold(0, |number, digit| number * 10 + u32::from(digit - b'0'))))
-    };
-    let (mut low, mut high) = (0, rows.len());
-    while low < high {
-        let middle = low.midpoint(high);
-        match row_from(middle) {
-            Some((comma, found)) if found == depth => return Some(comma),
-            Some((comma, found)) if found < depth => low = comma + 1,
-            _ => high = middle,
+/// Takes a body's chunks as they arrive, and lets go of each at once.
+pub struct Intake<'a> {
+    known: &'a Pieces,
+    cutter: Result<Cutter>,
+    body: Body,
+    pub received_bytes: u64,
+}
+
+impl Pieces {
+    pub fn intake(&self, kinds: Kinds, format: Format) -> Intake<'_> {
+        let body = Body { kinds, format, pieces: Vec::new(), new_bytes: 0 };
+        Intake { known: self, cutter: Ok(Cutter::new(format)), body, received_bytes: 0 }
+    }
+}
+
+impl Intake<'_> {
+    pub fn finish(mut self) -> Result<Body> {
+        self.cutter?.finish(|slices| self.body.push(self.known, slices))?;
+        Ok(self.body)
+    }
+}
+
+impl Extend<Bytes> for Intake<'_> {
+    fn extend<Chunks: IntoIterator<Item = Bytes>>(&mut self, chunks: Chunks) {
+        for chunk in chunks {
+            self.received_bytes += chunk.len() as u64;
+            if let Ok(cutter) = &mut self.cutter
+                && let Err(error) = cutter.push(chunk, |slices| self.body.push(self.known, slices))
+            {
+                self.cutter = Err(error);
+            }
         }
     }
-    None
 }

@@ -1,6 +1,9 @@
+use std::cell::RefCell;
+
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rootline_protocol::{Event, Payloads, reply};
+use rootline_protocol::{Event, Format, Payloads, reply};
 
 use super::*;
 use crate::tree::Shape;
@@ -15,10 +18,17 @@ struct Row {
     events: Vec<(String, Option<i64>, Vec<u8>)>,
 }
 
+#[derive(Clone, Copy)]
+struct Question {
+    leaf: Node,
+    kinds: Kinds,
+    format: Format,
+}
+
 /// A right answer, and a checker that has seen it, so that wrong ones meet its memory too.
 struct Case {
-    tree: Tree,
-    checker: Checker,
+    tree: Arc<Tree>,
+    pieces: RefCell<Pieces>,
     asked: Question,
     path: Vec<Row>,
 }
@@ -53,11 +63,11 @@ fn encode(format: Format, path: &[Row]) -> Bytes {
 impl Case {
     fn each() -> impl Iterator<Item = Case> {
         [Format::Arrow, Format::Json].into_iter().map(|format| {
-            let tree = Tree::example(Shape::Search, 200_000, 9000, 30);
+            let tree = Arc::new(Tree::example(Shape::Search, 200_000, 9000, 30));
             let asked =
                 Question { leaf: tree.deep_leaf(&mut SmallRng::seed_from_u64(1)), kinds: Kinds::All, format };
             let path = true_path(&tree, asked.leaf, asked.kinds);
-            let case = Case { tree, checker: Checker::default(), asked, path };
+            let case = Case { tree, pieces: RefCell::default(), asked, path };
             case.check(case.asked, &case.path).unwrap();
             case
         })
@@ -68,21 +78,67 @@ impl Case {
     }
 
     fn check_body(&self, asked: Question, nodes: u64, body: Bytes) -> Result<()> {
+        self.check_in_chunks(asked, nodes, &body, 7001)
+    }
+
+    /// Goes the whole way of an answer, through a backlog of its own.
+    fn check_in_chunks(&self, asked: Question, nodes: u64, body: &Bytes, chunk_bytes: usize) -> Result<()> {
+        let checker = Checker { pieces: self.pieces.take(), backlog: Backlog::new(0) };
+        let mut intake = checker.pieces.intake(asked.kinds, asked.format);
+        intake.extend(body.chunks(chunk_bytes).map(|chunk| body.slice_ref(chunk)));
         let summary = PathSummary { nodes, rows: nodes, ..PathSummary::default() };
-        let chunks: Vec<_> = body.chunks(7001).map(|chunk| body.slice_ref(chunk)).collect();
-        self.checker.check_path(&self.tree, asked, &summary, &chunks)
+        let taken = checker.submit(&self.tree, asked.leaf, &summary, intake);
+        self.pieces.replace(checker.pieces);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        taken.and_then(|()| runtime.block_on(checker.backlog.finish()))
+    }
+
+    fn known_pieces(&self) -> usize {
+        self.pieces.borrow().0.len()
     }
 }
 
 #[test]
 fn a_second_path_on_the_same_trunk_reuses_its_pieces() {
     for case in Case::each() {
-        let pieces = case.checker.verified.len();
+        let pieces = case.known_pieces();
         assert!(pieces >= 4, "{pieces}");
         let leaf = case.tree.ancestry(case.asked.leaf).nth(3).unwrap();
         case.check(Question { leaf, ..case.asked }, &case.path[..case.path.len() - 3]).unwrap();
-        assert_eq!(case.checker.verified.len(), pieces + 1);
+        assert_eq!(case.known_pieces(), pieces + 1);
     }
+}
+
+#[test]
+fn a_right_answer_passes_wherever_its_chunks_end() {
+    for case in Case::each() {
+        let (nodes, body) = (case.path.len() as u64, encode(case.asked.format, &case.path));
+        for chunk_bytes in [1, 7, 8, 100, 4096, body.len() - 3, body.len()] {
+            case.check_in_chunks(case.asked, nodes, &body, chunk_bytes).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_wrong_answer_among_many_that_wait_together_fails_the_backlog() {
+    let tree = Arc::new(Tree::example(Shape::Search, 200_000, 9000, 30));
+    let (checker, mut rng) = (Checker::default(), SmallRng::seed_from_u64(1));
+    let mut submit = |change: fn(&mut Row)| {
+        let leaf = tree.deep_leaf(&mut rng);
+        let mut path = true_path(&tree, leaf, Kinds::All);
+        change(&mut path[5]);
+        let mut intake = checker.pieces.intake(Kinds::All, Format::Arrow);
+        intake.extend([encode(Format::Arrow, &path)]);
+        let nodes = path.len() as u64;
+        let summary = PathSummary { nodes, rows: nodes, ..PathSummary::default() };
+        checker.submit(&tree, leaf, &summary, intake).unwrap();
+    };
+    (0..10).for_each(|_| submit(|_| {}));
+    checker.backlog.finish().await.unwrap();
+    submit(|row| row.id += 1);
+    (0..10).for_each(|_| submit(|_| {}));
+    assert!(checker.backlog.finish().await.unwrap_err().to_string().starts_with("WRONG ANSWER"));
+    assert!(checker.backlog.room().await.is_err());
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod load;
 mod steady;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use rootline_local::Role;
@@ -110,7 +111,11 @@ impl Bench<'_> {
         self.target.board.meet(&format!("run {} phase {number}", self.args.run)).await?;
         let prices_nodes = matches!(phase, Phase::Ingest | Phase::IngestMax);
         let monitor = Monitor { target: self.target, phase: phase.to_string(), prices_nodes };
-        monitor.watch(self.measure(phase)).await
+        let mut report = monitor.watch(self.measure(phase)).await?;
+        let measured = Instant::now();
+        self.checker.backlog.finish().await?;
+        report.row("checking_afterwards", [("seconds", measured.elapsed().as_secs_f64())]);
+        Ok(report)
     }
 
     async fn measure(&self, phase: Phase) -> Result<PhaseReport> {

@@ -42,7 +42,9 @@ fn parse_header(bytes: &[u8]) -> Result<Message<'_>> {
 enum Extent {
     EndMarker,
     /// It has at least this many bytes, which have not all come.
-    Needs(usize),
+    NeedsHeader(usize),
+    /// It has this many bytes, which have not all come.
+    NeedsBody(usize),
     Whole {
         body_start: usize,
         length: usize,
@@ -50,7 +52,7 @@ enum Extent {
 }
 
 fn measure(bytes: &[u8]) -> Result<Extent> {
-    let Some(mut prefix) = bytes.get(..PREFIX) else { return Ok(Extent::Needs(PREFIX)) };
+    let Some(mut prefix) = bytes.get(..PREFIX) else { return Ok(Extent::NeedsHeader(PREFIX)) };
     if prefix.starts_with(b"ARROW1") {
         return Err(bad_request("this is the Arrow file format; send the IPC stream format"));
     }
@@ -61,10 +63,18 @@ fn measure(bytes: &[u8]) -> Result<Extent> {
         0 => return Ok(Extent::EndMarker),
         header_length => PREFIX + header_length as usize,
     };
-    let Some(header) = bytes.get(PREFIX..body_start) else { return Ok(Extent::Needs(body_start)) };
+    let Some(header) = bytes.get(PREFIX..body_start) else { return Ok(Extent::NeedsHeader(body_start)) };
     let body_length = usize::try_from(parse_header(header)?.bodyLength());
     let length = body_start + body_length.map_err(|_| malformed("a negative body length"))?;
-    Ok(if bytes.len() < length { Extent::Needs(length) } else { Extent::Whole { body_start, length } })
+    Ok(if bytes.len() < length { Extent::NeedsBody(length) } else { Extent::Whole { body_start, length } })
+}
+
+pub(crate) fn message_length(start: &[u8]) -> Result<Option<usize>> {
+    Ok(match measure(start)? {
+        Extent::EndMarker => Some(PREFIX),
+        Extent::NeedsHeader(_) => None,
+        Extent::NeedsBody(length) | Extent::Whole { length, .. } => Some(length),
+    })
 }
 
 #[derive(Default)]
@@ -92,8 +102,8 @@ impl Frames {
                 Extent::Whole { body_start, length } => {
                     return Ok(Some(Frame { bytes: take(length), body_start }));
                 }
-                Extent::Needs(_) if chunk.is_empty() => return Ok(None),
-                Extent::Needs(length) => {
+                Extent::NeedsHeader(_) | Extent::NeedsBody(_) if chunk.is_empty() => return Ok(None),
+                Extent::NeedsHeader(length) | Extent::NeedsBody(length) => {
                     let available = chunk.len().min(length - self.partial.len());
                     self.partial.extend_from_slice(&chunk.split_to(available));
                 }
