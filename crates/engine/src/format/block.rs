@@ -45,18 +45,36 @@ pub struct Block {
 }
 
 impl Block {
-    /// `parents` and the `nodes` of `payloads` describe the same nodes as `topology`.
+    /// A new block. `parents` and the `nodes` of `payloads` describe the same nodes as `topology`.
+    ///
+    /// Its frame may have thin ancestries. Its `head` keeps them whole, for the children that come next.
     pub fn encode(
         topology: Topology,
         parents: &[Option<NodeId>],
         payloads: &Payloads,
         nodes: Range<usize>,
     ) -> Block {
+        Block::encode_as(
+            &topology,
+            topology.thinned().as_ref().unwrap_or(&topology),
+            parents,
+            payloads,
+            nodes,
+        )
+    }
+
+    fn encode_as(
+        topology: &Topology,
+        stored: &Topology,
+        parents: &[Option<NodeId>],
+        payloads: &Payloads,
+        nodes: Range<usize>,
+    ) -> Block {
         let sum = sum_nodes(topology.ids(), parents, payloads, nodes.start);
         let contents = Contents::of(payloads, nodes.clone());
-        let mut head = Vec::with_capacity(topology.byte_len() + contents.byte_len() + 64);
+        let mut head = Vec::with_capacity(stored.byte_len() + contents.byte_len() + 64);
         head.extend(sum.0.to_le_bytes());
-        topology.encode(&mut head);
+        stored.encode(&mut head);
         contents.encode(&mut head);
         Block {
             head: Arc::new(Head { topology: topology.clone(), contents, sum }),
@@ -82,7 +100,7 @@ impl Block {
             payloads.extend_from(&more, 0..more.len());
         }
         let parents = topology.parents().filter(|parents| parents.len() == payloads.len())?;
-        Some(Block::encode(topology, &parents, &payloads, 0..parents.len()))
+        Some(Block::encode_as(&topology, &topology, &parents, &payloads, 0..parents.len()))
     }
 
     pub fn byte_len(&self) -> usize {

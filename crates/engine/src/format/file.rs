@@ -12,11 +12,11 @@ use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::VERSION;
 use super::block::Block;
 use super::rows::{Row, encode_page, sum_row};
 use super::tally::{Sum, Tally};
 use super::wire::{frame, unframe};
+use super::{LATEST, after_header};
 use crate::id::{self, mix};
 
 pub const MAGIC: [u8; 4] = *b"RLDF";
@@ -33,14 +33,14 @@ pub struct Prelude {
 impl Prelude {
     fn encode(self) -> Vec<u8> {
         frame(
-            [&MAGIC[..], &VERSION.to_le_bytes(), &self.nonce.to_le_bytes(), &self.index_end.to_le_bytes()]
+            [&MAGIC[..], &LATEST.to_le_bytes(), &self.nonce.to_le_bytes(), &self.index_end.to_le_bytes()]
                 .concat(),
         )
     }
 
     pub fn decode(file: &[u8]) -> Option<Prelude> {
-        let fields = unframe(file.get(..PRELUDE_BYTES as usize)?)?.strip_prefix(&MAGIC)?;
-        let (nonce, index_end) = fields.strip_prefix(&VERSION.to_le_bytes())?.split_first_chunk()?;
+        let fields = after_header(unframe(file.get(..PRELUDE_BYTES as usize)?)?, MAGIC, LATEST)?;
+        let (nonce, index_end) = fields.split_first_chunk()?;
         Some(Prelude {
             nonce: u64::from_le_bytes(*nonce),
             index_end: u32::from_le_bytes(index_end.try_into().ok()?),

@@ -141,6 +141,8 @@ pub struct Claim {
 
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"RLMF";
+    /// Its layout is that of format 1, but a program that cannot read its files must stop here.
+    const VERSION: u16 = super::LATEST;
 }
 
 impl Versioned for Manifest {

@@ -13,5 +13,13 @@ pub mod rows;
 pub mod tally;
 pub mod wire;
 
-/// The version that every object carries.
+/// The format that this program writes.
+pub const LATEST: u16 = 2;
+/// The version of the objects and messages that no later format has changed.
 pub const VERSION: u16 = 1;
+
+/// What follows a magic number and a version, unless that is later than `latest`.
+fn after_header(bytes: &[u8], magic: [u8; 4], latest: u16) -> Option<&[u8]> {
+    let (version, rest) = bytes.strip_prefix(&magic)?.split_first_chunk()?;
+    (1..=latest).contains(&u16::from_le_bytes(*version)).then_some(rest)
+}

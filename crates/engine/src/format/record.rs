@@ -4,20 +4,20 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::VERSION;
 use super::wire::{frame, unframe};
+use super::{VERSION, after_header};
 
 pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
+    const VERSION: u16 = VERSION;
 
     fn encode(&self) -> Bytes {
-        let header = [&Self::MAGIC[..], &VERSION.to_le_bytes()].concat();
+        let header = [&Self::MAGIC[..], &Self::VERSION.to_le_bytes()].concat();
         frame(postcard::to_extend(self, header).expect("records are plain data")).into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let value = unframe(bytes)?.strip_prefix(&Self::MAGIC)?.strip_prefix(&VERSION.to_le_bytes())?;
-        postcard::from_bytes(value).ok()
+        postcard::from_bytes(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?).ok()
     }
 }
 

@@ -12,6 +12,9 @@ use crate::format::rows::{Term, mark};
 use crate::skiptree::{Ancestry, Topology};
 use crate::tree::Tree;
 
+/// About how much smaller a topology that is full of entries gets when it is stored thin.
+const THINNING: usize = 3;
+
 /// About what a batch takes in memory, with the ancestries of its nodes.
 pub fn memory_bytes(batch: &Batch) -> u64 {
     (batch.payloads.byte_len() + 128 * batch.len()) as u64
@@ -31,7 +34,7 @@ pub fn build(
     for id in first_id..batch.end_id() {
         let position = (id - batch.first_id) as usize;
         let is_full = topology.len() >= settings.block_nodes
-            || topology.byte_len() >= settings.block_topology_bytes
+            || topology.byte_len() >= THINNING * settings.block_topology_bytes
             || batch.payloads.bytes_of(position - topology.len()..position + 1).len() > settings.block_bytes;
         if is_full && topology.len() > 0 {
             builder.finish_block(std::mem::replace(&mut topology, Topology::starting_at(id)));

@@ -67,8 +67,28 @@ impl Parents {
         Arc::new(Parents { membership, messenger, waiting: Mutex::default() })
     }
 
-    /// The ancestries of those `ids` that are committed or in `pending` blocks. The others are proven absent.
+    /// The whole ancestries of those `ids` that are committed or in `pending` blocks. The others are proven absent.
+    ///
+    /// Only one that came from the store can be thin, and takes a second lookup.
     pub async fn look_up(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        ids: Vec<NodeId>,
+        pending: &[Arc<Head>],
+    ) -> Result<Ancestries> {
+        let mut found = self.look_up_as_held(tree, ids, pending).await?;
+        let bases = found.values().filter_map(Ancestry::base).collect_vec();
+        if !bases.is_empty() {
+            let bases = Box::pin(self.look_up_as_held(tree, bases, &[])).await?;
+            for (&id, ancestry) in found.iter_mut().filter(|(_, ancestry)| ancestry.is_thin) {
+                let base = ancestry.base().and_then(|base| bases.get(&base));
+                ancestry.complete(base.ok_or_else(|| broken_links(id))?, tree.levels());
+            }
+        }
+        Ok(found)
+    }
+
+    async fn look_up_as_held(
         self: &Arc<Self>,
         tree: &Arc<Tree>,
         mut ids: Vec<NodeId>,

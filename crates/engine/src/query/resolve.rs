@@ -112,12 +112,7 @@ impl<'a> Resolver<'a> {
         loop {
             match news {
                 News::Block(found) => self.place(&found, rounds).await?,
-                News::NoPack(anchor) => {
-                    let leaf = self.path.leaf.link.depth;
-                    self.floor = self
-                        .floor
-                        .min(leaf.saturating_sub((leaf - anchor.depth).saturating_mul(REACH_GROWTH)));
-                }
+                News::NoPack(anchor) => self.reach_past(anchor),
                 News::Pack(anchor, address) => self.follow_pack(anchor, address, rounds),
                 News::Packed(_, None) => {
                     return self.path.resolve_without_packs(self.depths, self.trace).await;
@@ -182,12 +177,20 @@ impl<'a> Resolver<'a> {
         }
     }
 
+    /// Lets the descent go on above an anchor that has no pack, at least to where the next may be.
+    fn reach_past(&mut self, anchor: Link) {
+        let (leaf, spacing) = (self.path.leaf.link.depth, self.path.tree.context.settings.anchor_spacing);
+        let far = leaf.saturating_sub((leaf - anchor.depth).saturating_mul(REACH_GROWTH));
+        self.floor = self.floor.min(far).min(anchor.depth.saturating_sub(spacing));
+    }
+
     /// Leaves all down to `anchor` to its pack, unless a deeper one is known.
     fn follow_pack(&mut self, anchor: Link, address: Address, rounds: u32) {
         if anchor.depth < self.descent.first_wanted() {
             return;
         }
         self.descent.give_up_through(anchor.depth);
+        self.floor = self.floor.min(anchor.depth + 1);
         self.packed = Some((anchor, None));
         let (path, depths) = (self.path, self.depths.clone());
         self.start(rounds, |trace| async move {

@@ -1,5 +1,6 @@
 //! What a node knows about its ancestors.
 
+use itertools::Itertools;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,8 +24,12 @@ pub struct Ancestry {
     pub depth: u32,
     pub tower: SmallVec<[Link; 20]>,
     pub trail: SmallVec<[Link; TRAIL_LINKS]>,
-    /// The last two nodes at which a trail began and the path was cut for packing.
+    /// The marked anchor, if there is one, and the nearest anchor. They may be the same node.
     pub anchors: SmallVec<[Link; 2]>,
+    /// Where the earlier trails since the nearest anchor began.
+    pub starts: SmallVec<[Link; TRAIL_LINKS]>,
+    /// It lacks the starts, and of the tower all that follows from the trail and from its [`Self::base`].
+    pub is_thin: bool,
 }
 
 impl Ancestry {
@@ -33,7 +38,7 @@ impl Ancestry {
     }
 
     pub fn links(&self) -> impl Iterator<Item = Link> {
-        self.tower.iter().chain(&self.trail).chain(&self.anchors).copied()
+        self.tower.iter().chain(&self.trail).chain(&self.anchors).chain(&self.starts).copied()
     }
 
     /// The nearest anchor that is sure to get a pack.
@@ -43,51 +48,108 @@ impl Ancestry {
 
     /// Turns the ancestry of `node` into that of a child in the same block.
     pub fn descend(&mut self, node: NodeId, levels: Levels) {
-        let level = levels.of(node);
-        while self.tower.last().is_some_and(|link| levels.of(link.id) <= level) {
-            self.tower.pop();
-        }
-        self.tower.push(Link { depth: self.depth, id: node });
+        self.push_on_tower(Link { depth: self.depth, id: node }, levels);
         self.depth += 1;
     }
 
-    /// Turns the ancestry of `node` into that of a child in another block.
+    /// Turns the whole ancestry of `node` into that of a child in another block.
     ///
-    /// When the trail is full and the last anchor at least `spacing` nodes away, `node` becomes an anchor.
-    /// That marks the anchor before, which is returned.
+    /// A full trail starts again at `node`. That marks the nearest anchor, which is returned unless it was
+    /// marked before, and `node` becomes the next anchor if it is at least `spacing` nodes further.
     pub fn cross(&mut self, node: NodeId, levels: Levels, spacing: u32) -> Option<Link> {
         let (exit, mut marked) = (Link { depth: self.depth, id: node }, None);
         if self.trail.len() >= TRAIL_LINKS {
+            let nearest = self.anchors.last().copied();
+            marked = nearest.filter(|_| nearest != self.marked_anchor());
+            let is_anchor = exit.depth - nearest.map_or(0, |anchor| anchor.depth) >= spacing;
+            self.anchors = nearest.into_iter().chain(if is_anchor { Some(exit) } else { nearest }).collect();
+            self.push_start(self.trail.first().copied());
             self.trail.clear();
-            if exit.depth - self.anchors.last().map_or(0, |anchor| anchor.depth) >= spacing {
-                marked = self.anchors.last().copied();
-                self.anchors = marked.into_iter().chain([exit]).collect();
-            }
         }
         self.trail.push(exit);
         self.descend(node, levels);
         marked
     }
 
-    /// Each link is relative to the one below it, and the first to `base`, which is best the node's own id or near it.
-    pub fn encode(&self, base: NodeId, out: &mut Vec<u8>) {
-        out.number(self.depth);
-        for links in [&self.tower[..], &self.trail[..], &self.anchors[..]] {
-            out.number(links.len());
-            let mut below = Link { depth: self.depth, id: base };
-            for &link in links.iter().rev() {
-                encode_link(link, below, out);
-                below = link;
-            }
+    /// Drops what [`Self::complete`] can restore. One with a full trail stays whole: it is the next ones' base.
+    pub fn thin(&mut self) {
+        if (1..TRAIL_LINKS).contains(&self.trail.len()) {
+            let (parent, trail) = (self.tower.last().copied(), &self.trail);
+            self.tower.retain(|link| Some(*link) == parent || *link > trail[0] && !trail.contains(link));
+            self.starts.clear();
+            self.is_thin = true;
         }
     }
 
-    pub fn decode(base: NodeId, bytes: &[u8]) -> Option<Self> {
+    /// If this one is thin, the node whose ancestry completes it: the trail's start. That is never thin.
+    pub fn base(&self) -> Option<NodeId> {
+        self.trail.first().filter(|_| self.is_thin).map(|start| start.id)
+    }
+
+    /// Makes a thin ancestry whole, given that of its [`Self::base`].
+    pub fn complete(&mut self, base: &Ancestry, levels: Levels) {
+        let near = std::mem::replace(&mut self.tower, base.tower.clone());
+        for link in near.into_iter().merge(self.trail.clone()) {
+            self.push_on_tower(link, levels);
+        }
+        self.starts.clone_from(&base.starts);
+        self.push_start(base.trail.first().copied());
+        self.is_thin = false;
+    }
+
+    /// Each link is relative to the one below it, and the first to `near`, which is best the node's own id.
+    pub fn encode(&self, near: NodeId, out: &mut Vec<u8>) {
+        let node = Link { depth: self.depth, id: near };
+        let is_parent_in_trail = self.is_thin && self.tower.last() == self.trail.last();
+        out.number(self.depth);
+        encode_links(&self.tower[..self.tower.len() - usize::from(is_parent_in_trail)], node, out);
+        encode_links(&self.trail, node, out);
+        encode_links(&self.anchors, node, out);
+        // A whole ancestry omits an empty list of starts, so one that is there says "thin".
+        if self.is_thin || !self.starts.is_empty() {
+            encode_links(&self.starts, node, out);
+        }
+    }
+
+    pub fn decode(near: NodeId, bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader(bytes);
         let depth = reader.number()?;
-        let node = Link { depth, id: base };
-        let (tower, trail) = (decode_links(node, &mut reader)?, decode_links(node, &mut reader)?);
-        Some(Ancestry { depth, tower, trail, anchors: decode_links(node, &mut reader)? })
+        let node = Link { depth, id: near };
+        let (mut tower, trail) = (decode_links(node, &mut reader)?, decode_links(node, &mut reader)?);
+        let anchors = decode_links(node, &mut reader)?;
+        let (mut starts, mut is_thin) = (SmallVec::new(), false);
+        if !reader.0.is_empty() {
+            starts = decode_links(node, &mut reader)?;
+            is_thin = starts.is_empty();
+        }
+        if is_thin && tower.last() < Some(trail.last()?) {
+            tower.extend(trail.last().copied());
+        }
+        Some(Ancestry { depth, tower, trail, anchors, starts, is_thin })
+    }
+
+    fn push_on_tower(&mut self, ancestor: Link, levels: Levels) {
+        let level = levels.of(ancestor.id);
+        while self.tower.last().is_some_and(|link| levels.of(link.id) <= level) {
+            self.tower.pop();
+        }
+        self.tower.push(ancestor);
+    }
+
+    fn push_start(&mut self, start: Option<Link>) {
+        if self.starts.len() >= TRAIL_LINKS {
+            self.starts.remove(0);
+        }
+        self.starts.extend(start);
+        self.starts.retain(|start| Some(&*start) > self.anchors.last());
+    }
+}
+
+fn encode_links(links: &[Link], mut below: Link, out: &mut Vec<u8>) {
+    out.number(links.len());
+    for &link in links.iter().rev() {
+        encode_link(link, below, out);
+        below = link;
     }
 }
 
@@ -154,6 +216,54 @@ mod tests {
             } else {
                 ancestry.descend(node, levels);
             }
+        }
+    }
+
+    /// The ids and ancestries of a path that stays `mean_stay` nodes in a block, and the anchors it marks.
+    fn scattered_path(mean_stay: u64, levels: Levels) -> (Vec<(NodeId, Ancestry)>, Vec<Link>) {
+        let (mut path, mut marks, mut ancestry) = (Vec::new(), Vec::new(), Ancestry::default());
+        for depth in 0..3000 {
+            let node = id::first_of_stream((id::mix(depth) % 5) as u16, 9) + 7 * depth;
+            path.push((node, ancestry.clone()));
+            if id::mix(!depth).is_multiple_of(mean_stay) {
+                marks.extend(ancestry.cross(node, levels, 64));
+            } else {
+                ancestry.descend(node, levels);
+            }
+        }
+        (path, marks)
+    }
+
+    #[test]
+    fn a_thin_ancestry_and_its_base_give_the_whole_one() {
+        let levels = Levels { salt: 7 };
+        for mean_stay in [1, 3, 20] {
+            let (path, _) = scattered_path(mean_stay, levels);
+            for (node, whole) in &path {
+                let (mut thin, mut bytes) = (whole.clone(), Vec::new());
+                thin.thin();
+                thin.encode(*node, &mut bytes);
+                assert_eq!(Ancestry::decode(*node, &bytes).as_ref(), Some(&thin));
+                assert_eq!((thin.parent(), thin.marked_anchor()), (whole.parent(), whole.marked_anchor()));
+
+                if thin.is_thin {
+                    let (id, mut base) = path[thin.trail[0].depth as usize].clone();
+                    base.thin();
+                    assert_eq!((thin.base(), base.base()), (Some(id), None));
+                    thin.complete(&base, levels);
+                }
+                assert_eq!(&thin, whole);
+            }
+        }
+    }
+
+    #[test]
+    fn an_anchor_is_marked_once_and_one_trail_later() {
+        let (path, marks) = scattered_path(1, Levels { salt: 7 });
+        assert!(marks.iter().map(|anchor| anchor.depth).eq((64..2990).step_by(64)));
+        for (_, ancestry) in &path[73..] {
+            let anchor = ancestry.marked_anchor().unwrap();
+            assert!(marks.contains(&anchor) && (9..=72).contains(&(ancestry.depth - anchor.depth)));
         }
     }
 }

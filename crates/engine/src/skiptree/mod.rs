@@ -22,6 +22,10 @@
 //! halves what is unknown; a trail names the nearest blocks outright, and those are the ones that a query
 //! always has to read.
 //!
+//! A full trail **starts** again, and an entry also lists the last few starts. Where nearly every node is an
+//! entry, only those with a full trail are stored whole. The others are **thin**: they keep their trail and
+//! anchors, and whoever needs their tower gets it from the entry at the trail's start, one lookup further.
+//!
 //! To find the path to `i`, a [`Descent`] reads `i`'s block, which gives `h, i` and names `g, f, e, b`.
 //! It reads their blocks in one batch, and has the whole path. On a long path each block names more
 //! ancestors, at every scale, so the number of batches is logarithmic in the length.

@@ -1,7 +1,7 @@
 //! The parents of one block of consecutive ids.
 //!
 //! A block is a list of **chains**, in each of which every node's parent is the id before it. A chain
-//! forks from a node of the same block, or is an **entry** and stores its first node's whole ancestry.
+//! forks from a node of the same block, or is an **entry** and stores its first node's ancestry.
 //! Siblings that enter one after another share it.
 
 use std::ops::Range;
@@ -10,7 +10,13 @@ use rootline_protocol::NodeId;
 use smallvec::SmallVec;
 
 use super::{Ancestry, Levels, Link};
-use crate::format::wire::{Reader, Writer};
+use crate::format::wire::{Reader, Writer, compress, decompress};
+
+/// Ancestries that take more than this for each node of their block are stored thin...
+const THIN_OVER_BYTES: usize = 16;
+/// ...and compressed if they still take more than this, and enough in all to be worth a call.
+const COMPRESS_OVER_BYTES: usize = 8;
+const LEAST_COMPRESSED_BYTES: usize = 2048;
 
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -115,14 +121,22 @@ impl Topology {
 
     /// Adds the block that follows this one. Entries whose parent is now inside become forks.
     pub fn extend(&mut self, next: &Topology) -> Option<()> {
-        for (index, chain) in next.chains.iter().enumerate() {
-            match next.parent_of(chain)? {
-                (Some(parent), _) if self.ids.contains(&parent) => self.push_child(parent),
-                (_, entry) => self.push_entry(&entry?),
-            }
-            self.ids.end = next.chain_end(index);
-        }
-        Some(())
+        self.extend_with(next, |_| {})
+    }
+
+    /// The same with thin ancestries, if the whole ones are much of the block.
+    ///
+    /// Only for a block as it was appended: once joined, one entry may stand for many that must stay whole.
+    pub fn thinned(&self) -> Option<Topology> {
+        (self.entries.len() > THIN_OVER_BYTES * self.len()).then_some(())?;
+        let mut thin = Topology::starting_at(self.ids.start);
+        thin.extend_with(self, Ancestry::thin).map(|()| thin)
+    }
+
+    /// The first node of each entry.
+    pub fn entry_ids(&self) -> impl Iterator<Item = NodeId> {
+        let entries = self.chains.iter().filter(|chain| matches!(chain.origin, Origin::Entry(_)));
+        entries.map(|chain| self.first_of(chain))
     }
 
     /// Every node's parent. Here and below, `None` means that an entry is malformed.
@@ -169,6 +183,44 @@ impl Topology {
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.number(self.ids.start);
+        if self.entries.len() <= LEAST_COMPRESSED_BYTES.max(COMPRESS_OVER_BYTES * self.len()) {
+            return self.encode_chains(out);
+        }
+        let mut plain = Vec::with_capacity(self.byte_len() + 8);
+        self.encode_chains(&mut plain);
+        // Where the number of chains would be, which is never 0.
+        out.push(0);
+        out.field(&compress(&plain));
+    }
+
+    pub fn decode(reader: &mut Reader) -> Option<Self> {
+        let first_id = reader.number()?;
+        let Some(rest) = reader.0.strip_prefix(&[0]) else { return Self::decode_chains(first_id, reader) };
+        reader.0 = rest;
+        Self::decode_chains(first_id, &mut Reader(&decompress(reader.field()?)?))
+    }
+
+    fn extend_with(&mut self, next: &Topology, prepare: impl Fn(&mut Ancestry)) -> Option<()> {
+        for (index, chain) in next.chains.iter().enumerate() {
+            match next.parent_of(chain)? {
+                (parent, None) => self.push_child(parent?),
+                (parent, Some(mut entry)) => {
+                    prepare(&mut entry);
+                    match parent.filter(|parent| self.ids.contains(parent)) {
+                        // A node whose ancestry is whole may be a base, so it never goes under a thin entry.
+                        Some(parent) if entry.is_thin || !self.climb(parent)?.0.is_thin => {
+                            self.push_child(parent)
+                        }
+                        _ => self.push_entry(&entry),
+                    }
+                }
+            }
+            self.ids.end = next.chain_end(index);
+        }
+        Some(())
+    }
+
+    fn encode_chains(&self, out: &mut Vec<u8>) {
         out.number(self.chains.len());
         let mut written = 0;
         for (index, chain) in self.chains.iter().enumerate() {
@@ -181,9 +233,8 @@ impl Topology {
         out.extend_from_slice(&self.entries);
     }
 
-    pub fn decode(reader: &mut Reader) -> Option<Self> {
-        let first_id: NodeId = reader.number()?;
-        let count = reader.count()?;
+    fn decode_chains(first_id: NodeId, reader: &mut Reader) -> Option<Self> {
+        let count = reader.count().filter(|&count| count > 0)?;
         let (mut chains, mut nodes, mut entry) = (Vec::with_capacity(count), 0u32, 0..0u32);
         for _ in 0..count {
             let (more_nodes, tagged): (u16, u32) = (reader.number()?, reader.number()?);

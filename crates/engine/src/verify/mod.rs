@@ -1,12 +1,13 @@
 //! Checks a whole tree: every checksum, every link and the counts. It may run beside a live cluster.
 
+mod links;
 mod packs;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rootline_protocol::{Code, Error, NodeId, Result, Role};
+use rootline_protocol::{Code, Error, Result, Role};
 
 use crate::cluster::Messenger;
 use crate::compact::scan;
@@ -142,9 +143,9 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
     Ok((nodes, sum))
 }
 
-/// Whether the block's nodes have its sum, and each entry's depth and tower follow from its parent's.
+/// Whether the block's nodes have its sum, and each entry's ancestry is right.
 async fn is_sound(tree: &Tree, block: Block) -> Outcome<bool> {
-    let (topology, levels) = (&block.head.topology, tree.levels());
+    let topology = &block.head.topology;
     let Some((parents, payloads)) = topology.parents().zip(decode_body(&block.body_frame)) else {
         return Ok(false);
     };
@@ -152,16 +153,7 @@ async fn is_sound(tree: &Tree, block: Block) -> Outcome<bool> {
     {
         return Ok(false);
     }
-    let entries: Vec<(NodeId, NodeId)> = (topology.ids().zip(parents))
-        .filter_map(|(id, parent)| Some((id, parent.filter(|parent| !topology.ids().contains(parent))?)))
-        .collect();
-    let follows = |(id, parent)| async move {
-        let head = tree.head(parent, &Trace::default()).await?;
-        let expected = head.and_then(|head| head.topology.ancestry(parent, levels));
-        Ok(expected.zip(topology.ancestry(id, levels)).is_some_and(|(mut expected, stored)| {
-            expected.descend(parent, levels);
-            (expected.depth, expected.tower) == (stored.depth, stored.tower)
-        }))
-    };
-    stream::iter(entries).map(follows).buffer_unordered(BLOCKS_IN_FLIGHT).try_all(std::future::ready).await
+    let entries: Vec<_> = topology.entry_ids().collect();
+    let check = |id| links::is_right(tree, topology, id);
+    stream::iter(entries).map(check).buffer_unordered(BLOCKS_IN_FLIGHT).try_all(std::future::ready).await
 }

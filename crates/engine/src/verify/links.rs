@@ -1,0 +1,54 @@
+//! Checks an entry's ancestry against those above it. If every entry passes, all are right.
+
+use rootline_protocol::NodeId;
+
+use crate::fault::Outcome;
+use crate::skiptree::{Ancestry, Topology};
+use crate::store::Trace;
+use crate::tree::Tree;
+
+/// Whether the entry at `id` has the depth and the tower that follow from its parent's, and only true links.
+pub async fn is_right(tree: &Tree, topology: &Topology, id: NodeId) -> Outcome<bool> {
+    let Some((entry, _)) = topology.climb(id) else { return Ok(false) };
+    let Some(parent) = entry.parent() else { return Ok(entry == Ancestry::default()) };
+    if !names_only_ancestors(tree, &entry).await? {
+        return Ok(false);
+    }
+    let of_parent = completed(tree, stored(tree, parent).await?).await?;
+    Ok(of_parent.zip(completed(tree, Some(entry)).await?).is_some_and(|(mut expected, entry)| {
+        expected.descend(parent, tree.levels());
+        (expected.depth, expected.tower) == (entry.depth, entry.tower)
+    }))
+}
+
+async fn stored(tree: &Tree, id: NodeId) -> Outcome<Option<Ancestry>> {
+    Ok(tree.head(id, &Trace::default()).await?.and_then(|head| head.topology.ancestry(id, tree.levels())))
+}
+
+async fn completed(tree: &Tree, mut ancestry: Option<Ancestry>) -> Outcome<Option<Ancestry>> {
+    if let Some(thin) = &mut ancestry
+        && let Some(base) = thin.base()
+    {
+        let Some(base) = stored(tree, base).await?.filter(|base| !base.is_thin) else { return Ok(None) };
+        thin.complete(&base, tree.levels());
+    }
+    Ok(ancestry)
+}
+
+/// Trails and anchors depend on how blocks were cut when the entry was appended, so they cannot be computed
+/// again. Instead this climbs from the parent until it has met each link, mostly in the first block.
+async fn names_only_ancestors(tree: &Tree, entry: &Ancestry) -> Outcome<bool> {
+    let mut unmet: Vec<_> = entry.links().collect();
+    let mut next = entry.tower.last().copied();
+    while let Some(link) = next {
+        let head = tree.head(link.id, &Trace::default()).await?;
+        let Some((above, ids)) = head.and_then(|head| head.topology.follow(link)) else { break };
+        unmet.retain(|link| match link.depth.checked_sub(above.depth) {
+            Some(position) => ids.nth(position) != Some(link.id),
+            None => above.links().all(|known| known != *link),
+        });
+        let Some(deepest) = unmet.iter().max() else { return Ok(true) };
+        next = above.links().filter(|link| (deepest.depth..above.depth).contains(&link.depth)).min();
+    }
+    Ok(false)
+}
