@@ -15,6 +15,7 @@
 //! | `packs` | copies of paths in path order: building and reading them |
 //! | `query` | paths, search, keys, common ancestors and descriptions |
 
+mod chunks;
 mod cluster;
 mod compact;
 mod context;

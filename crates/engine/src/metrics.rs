@@ -34,6 +34,7 @@ metrics! {
     merges: Counter = "Merges finished",
     merged_bytes: Counter = "Bytes written by merges",
     packed_bytes: Counter = "Bytes of packs written",
+    errands_taken_back: Counter = "Errands of this node's packers that another compact node did not finish",
     unusable_packs: Counter = "Reads of packs that were missing or damaged, and were made up for from blocks",
     job_failures: Counter = "Compaction jobs that failed",
     collected_objects: Counter = "Objects deleted by collection",

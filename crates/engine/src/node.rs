@@ -16,9 +16,10 @@ use crate::compact::{Compactor, Nudger};
 use crate::context::Context;
 use crate::format::record::Record;
 use crate::ingest::{Ingest, ancestries_at_hand, lifecycle};
+use crate::packs::run_errand;
 use crate::query::{ancestor, describe, path, search};
 use crate::store::Trace;
-use crate::tree::{Catalog, Freshness, Tree};
+use crate::tree::{Catalog, Freshness, Tree, unknown_tree};
 use crate::{Environment, PathReply, Routed, Settings};
 
 /// A cheap handle. Every call is safe to cancel, and ends by itself.
@@ -199,6 +200,13 @@ impl Node {
             }
             Request::Ancestries { tree, ids } => {
                 Ok(Reply::Ancestries(ancestries_at_hand(&self.0.context, tree, &ids)))
+            }
+            Request::Errand { tree, incarnation, partition, errand } => {
+                let tree = self.0.catalog.open(&tree, &Trace::default()).await?;
+                if tree.id != incarnation {
+                    return Err(unknown_tree(&tree.name));
+                }
+                run_errand(&tree, partition, &errand).await.map(Reply::Errand)
             }
             Request::Nudge { tree, incarnation, partition } => {
                 self.0.compactor.accept_nudge(tree, incarnation, partition).await.map(|()| Reply::Done)

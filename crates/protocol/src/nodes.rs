@@ -40,6 +40,13 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// What a row takes in memory, besides its payload.
+    pub const ROW_BYTES: usize = 16;
+
+    pub fn memory_bytes(&self) -> usize {
+        self.payloads.byte_len() + Self::ROW_BYTES * self.len()
+    }
+
     pub fn len(&self) -> usize {
         self.ids.len()
     }

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::Peers;
 use crate::format::record::Record;
 
+/// How often work that waits for a partition's node looks again at who that is.
+pub const REROUTE_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// To a partition's owner.
@@ -18,6 +21,8 @@ pub enum Request {
     Ancestries { tree: u64, ids: Vec<NodeId> },
     /// To a compact node: there is work in this partition, or (`None`) for the tree as a whole.
     Nudge { tree: String, incarnation: u64, partition: Option<u16> },
+    /// From a tree's packer to a partition's compact node.
+    Errand { tree: String, incarnation: u64, partition: u16, errand: Bytes },
 }
 
 /// A change to one partition's log.
@@ -35,6 +40,7 @@ pub enum Reply {
     /// Encoded, one for each id asked for; empty where it is not at hand.
     Ancestries(Vec<Bytes>),
     Failed(Error),
+    Errand(Bytes),
 }
 
 impl Record for Request {
@@ -49,6 +55,26 @@ impl Record for Reply {
 pub struct Messenger(pub Arc<dyn Peers>);
 
 impl Messenger {
+    /// Gives up as soon as the work has moved to another node.
+    pub async fn ask_while(
+        &self,
+        url: &str,
+        request: &Request,
+        patience: Duration,
+        is_keeper: impl Fn() -> bool,
+    ) -> Result<Reply> {
+        let moved = async {
+            while is_keeper() {
+                tokio::time::sleep(REROUTE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.ask(url, request, patience) => reply,
+            () = moved => Err(Error::unavailable(format!("the partition has left {url}"))),
+        }
+    }
+
     pub async fn ask(&self, url: &str, request: &Request, patience: Duration) -> Result<Reply> {
         let reply = tokio::time::timeout(patience, self.0.call(url, request.encode())).await;
         let reply = reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??;

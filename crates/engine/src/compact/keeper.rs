@@ -13,24 +13,27 @@ use super::merge::merge;
 use super::{Compactor, Nudger, policy};
 use crate::format::manifest::{Claim, Manifest};
 use crate::format::names::PACKS;
-use crate::packs::{Packer, Window, has_unpacked_runs, unpacked_since_ms};
+use crate::packs::{Crew, Packer, Window, has_unpacked_runs, unpacked_since_ms};
 use crate::store::Trace;
 use crate::tree::{Partition, Tree, View};
 
 pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Result<()> {
     let (context, partition) = (&tree.context, tree.partition(number));
+    let Compactor { membership, messenger, .. } = compactor;
     let mut keeper = Keeper {
         compactor,
         tree,
         partition: partition.clone(),
         last_intake: Instant::now(),
-        packer: Arc::default(),
-        to_packer: Nudger::new(
-            compactor.membership.clone(),
-            compactor.messenger.clone(),
-            tree.clone(),
-            Some(PACKS),
+        packer: Arc::new(
+            Packer::new(Crew {
+                tree: tree.clone(),
+                membership: membership.clone(),
+                messenger: messenger.clone(),
+            })
+            .into(),
         ),
+        to_packer: Nudger::new(membership.clone(), messenger.clone(), tree.clone(), Some(PACKS)),
     };
     let (mut jobs, mut collector) =
         (Jobs::new(partition.clone()), Collector::new(context.clone(), partition.key));
@@ -116,11 +119,10 @@ impl Keeper<'_> {
         let is_due = !view.manifest.is_claimed(&slots)
             && (packing.rebuilding || !Window::choose(self.tree, &views, packing).is_empty());
 
-        let (tree, packer) = (self.tree.clone(), self.packer.clone());
+        let packer = self.packer.clone();
         let start = move |claim: Claim, manifest: &Manifest| {
             let packing = manifest.packing.clone();
-            async move { packer.lock().await.run(&tree, &views, &packing, &claim).await.map(Output::Packed) }
-                .boxed()
+            async move { packer.lock().await.run(&views, &packing, &claim).await.map(Output::Packed) }.boxed()
         };
         let intake = is_due.then(|| Intake { slots, start: Box::new(start) });
         Ok(Survey { view, intake, packed_until: u64::MAX, is_settled })

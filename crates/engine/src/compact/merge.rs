@@ -74,7 +74,7 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     };
 
     let mut writer = RunWriter::new(context.clone(), view.key, claim.job);
-    merge_items(&context, &inputs, &mut writer).await?;
+    merge_items(&context, &inputs, &mut writer, runs.is_empty().then_some(view.key.tree)).await?;
     let mut rows =
         Sorted::new(inputs.iter().map(|files| scan::rows(&context, files.clone())), |row| *row).await?;
     while let Some(row) = rows.next().await? {
@@ -100,7 +100,13 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     Ok(Merged { run, log: runs.is_empty().then_some(log) })
 }
 
-async fn merge_items(context: &Arc<Context>, inputs: &[Vec<Source>], writer: &mut RunWriter) -> Result<()> {
+/// Caches the heads of a tree whose blocks are `new`, because its packer is about to ask for them.
+async fn merge_items(
+    context: &Arc<Context>,
+    inputs: &[Vec<Source>],
+    writer: &mut RunWriter,
+    new: Option<u64>,
+) -> Result<()> {
     let mut items =
         Sorted::new(inputs.iter().map(|files| scan::items(context, files.clone())), Item::first_id).await?;
     let mut units = FuturesOrdered::new();
@@ -127,6 +133,9 @@ async fn merge_items(context: &Arc<Context>, inputs: &[Vec<Source>], writer: &mu
         unit.extend(group);
         while units.len() > if ended { 0 } else { UNITS_IN_FLIGHT } {
             for item in units.next().await.expect("there are units")? {
+                if let (Some(tree), Item::Block(block)) = (new, &item) {
+                    context.heads.insert(tree, block.head.clone());
+                }
                 writer.push_item(item).await?;
             }
         }

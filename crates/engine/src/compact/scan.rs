@@ -6,6 +6,7 @@ use futures::future::try_join;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
+use crate::chunks;
 use crate::context::Context;
 use crate::fault::Outcome;
 use crate::format::block::{Block, Head};
@@ -51,12 +52,10 @@ fn scan<E: Send + 'static, T: Send + 'static, F: Future<Output = Outcome<Vec<T>>
 }
 
 fn windows<E: Clone>(entries: &[E], bytes: fn(&E) -> u32) -> Vec<Vec<E>> {
-    let mut filled = 0;
-    let same_window = |entry: &E, _: &E| {
-        filled += bytes(entry);
-        filled < WINDOW_BYTES || std::mem::take(&mut filled) == 0
-    };
-    entries.chunk_by(same_window).map(<[E]>::to_vec).collect()
+    chunks::by_weight(entries, WINDOW_BYTES as usize, |entry| bytes(entry) as usize)
+        .into_iter()
+        .map(<[E]>::to_vec)
+        .collect()
 }
 
 async fn read_items(context: Arc<Context>, file: FileKey, entries: Vec<BlockEntry>) -> Outcome<Vec<Item>> {

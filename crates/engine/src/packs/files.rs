@@ -1,5 +1,6 @@
 //! Encodes planned packs in parallel, and writes them to files in order.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use rootline_protocol::{NodeId, Result, Rows};
 
 use super::plan::Step;
 use super::read;
+use crate::chunks;
 use crate::fault::Outcome;
 use crate::format::names::{self, PACKS};
 use crate::format::pack::{Encoded, Pack, PackFile, PackRef};
@@ -20,8 +22,8 @@ use crate::tree::Tree;
 
 /// Packs are encoded in tasks of about this many bytes, and so many tasks at once: most of them
 /// are waiting for the packs that they absorb.
-const TASK_BYTES: u32 = 512 << 10;
-const TASKS_IN_FLIGHT: usize = 256;
+const TASK_BYTES: usize = 512 << 10;
+const TASKS_IN_FLIGHT: usize = 1024;
 
 pub struct Plan {
     pub anchor: Link,
@@ -44,24 +46,35 @@ pub struct Files {
     pub bytes: u64,
     /// For the pack index.
     pub rows: Vec<Row>,
+    uploads: Vec<RemoteHandle<Result<()>>>,
+    /// The files of those uploads by name, for the next packs to absorb from.
+    uploading: Arc<Uploading>,
 }
+
+type Uploading = BTreeMap<u64, Bytes>;
 
 impl Files {
     pub fn new(tree: Arc<Tree>, job: u64) -> Self {
-        Files { tree, job, count: 0, bytes: 0, rows: Vec::new() }
+        Files {
+            tree,
+            job,
+            count: 0,
+            bytes: 0,
+            rows: Vec::new(),
+            uploads: Vec::new(),
+            uploading: Arc::default(),
+        }
     }
 
-    /// Returns once the packs are durable, so that later ones can absorb them.
+    /// Returns once the packs are placed, and those of the call before are durable.
     pub async fn write(&mut self, plans: Vec<Plan>) -> Result<()> {
-        let (tree, mut weight) = (self.tree.clone(), 0u32);
-        let same_task = |plan: &Plan, _: &Plan| {
-            weight = weight.saturating_add(plan.step.size.weight);
-            weight < TASK_BYTES || std::mem::take(&mut weight) == 0
-        };
+        let tree = self.tree.clone();
         let recipe = |plan: &Plan| (plan.step.size.tier, plan.ingredients.clone());
-        let tasks =
-            plans.chunk_by(same_task).map(|plans| plans.iter().map(recipe).collect_vec()).collect_vec();
-        let start = |recipes| tree.context.runtime.spawn_child(encode_all(tree.clone(), recipes));
+        let tasks = chunks::by_weight(&plans, TASK_BYTES, |plan| plan.step.size.weight as usize);
+        let tasks = tasks.into_iter().map(|plans| plans.iter().map(recipe).collect_vec()).collect_vec();
+        let earlier = std::mem::take(&mut self.uploading);
+        let start =
+            |recipes| tree.context.runtime.spawn_child(encode_all(tree.clone(), earlier.clone(), recipes));
         let mut encoded = stream::iter(tasks).map(start).buffered(TASKS_IN_FLIGHT);
 
         let (mut plans, mut file, mut uploads) = (plans.into_iter(), None, Vec::new());
@@ -74,7 +87,14 @@ impl Files {
             }
         }
         uploads.extend(file.map(|file| self.upload(file)));
-        try_join_all(uploads).await.map(drop)
+        let (files, uploads): (Uploading, _) = uploads.into_iter().unzip();
+        self.uploading = Arc::new(files);
+        try_join_all(std::mem::replace(&mut self.uploads, uploads)).await.map(drop)
+    }
+
+    /// Returns once all the packs are durable.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.write(Vec::new()).await
     }
 
     fn place(
@@ -96,15 +116,14 @@ impl Files {
         }
     }
 
-    fn upload(&mut self, file: PackFile) -> RemoteHandle<Result<()>> {
+    fn upload(&mut self, file: PackFile) -> ((u64, Bytes), RemoteHandle<Result<()>>) {
         let (context, path) = (self.tree.context.clone(), self.tree.key(PACKS).pack(file.name).path());
         self.count += 1;
         self.bytes += file.bytes.len() as u64;
         context.metrics.packed_bytes.inc_by(file.bytes.len() as u64);
-        self.tree
-            .context
-            .runtime
-            .spawn_child(async move { context.store.upload(&path, file.bytes.into()).await })
+        let bytes = Bytes::from(file.bytes);
+        let held = (file.name, bytes.clone());
+        (held, self.tree.context.runtime.spawn_child(async move { context.store.upload(&path, bytes).await }))
     }
 }
 
@@ -116,19 +135,21 @@ enum Loaded {
 /// Each pack's parent and nodes; `None` for a hole.
 async fn encode_all(
     tree: Arc<Tree>,
+    uploading: Arc<Uploading>,
     recipes: Vec<(u8, Vec<Ingredient>)>,
 ) -> Result<Vec<Option<(Option<NodeId>, Encoded)>>> {
     let load_all = |(tier, ingredients): (u8, Vec<Ingredient>)| {
-        let loads = try_join_all(ingredients.into_iter().map(|ingredient| load(&tree, ingredient)));
+        let loads =
+            try_join_all(ingredients.into_iter().map(|ingredient| load(&tree, &uploading, ingredient)));
         async move { Outcome::Ok((tier, loads.await?.into_iter().collect::<Option<Vec<_>>>())) }
     };
     let loaded = try_join_all(recipes.into_iter().map(load_all)).await?;
     let work = || loaded.into_iter().map(|(tier, ingredients)| encode(tier, &ingredients?)).collect();
-    Ok(tree.context.runtime.compute(TASK_BYTES as usize, work).await)
+    Ok(tree.context.runtime.compute(TASK_BYTES, work).await)
 }
 
 /// `None` if it is a hole or damaged, which makes a hole of the pack that absorbs it.
-async fn load(tree: &Tree, ingredient: Ingredient) -> Outcome<Option<Loaded>> {
+async fn load(tree: &Tree, uploading: &Uploading, ingredient: Ingredient) -> Outcome<Option<Loaded>> {
     let stored = match ingredient {
         Ingredient::Fresh { parent, rows } => return Ok(Some(Loaded::Fresh(parent, rows))),
         Ingredient::Stored(stored) => stored,
@@ -143,7 +164,8 @@ async fn load(tree: &Tree, ingredient: Ingredient) -> Outcome<Option<Loaded>> {
         };
         async move { store.read(&file.path(), span, &trace, verify).await }
     };
-    let bytes = match context.data.take::<Bytes>(&key) {
+    let unsaved = || span.within(uploading.get(&address.file)?, 0).map(Arc::new);
+    let bytes = match context.data.take::<Bytes>(&key).or_else(unsaved) {
         Some(kept) => Some(kept),
         None => read::usable(tree, context.indexes.get_or_load(key, &Trace::default(), read).await)?,
     };

@@ -1,8 +1,8 @@
 //! Packs: copies of paths, in path order, so that a query reads dozens of ranges instead of thousands.
 //!
-//! Ingest cuts every path into **stretches** of at least eight blocks, at nodes called **anchors**. When a
-//! path passes a new anchor it **marks** the one before: that one is on a trunk, and worth a pack. The
-//! many short branches that never get that far cost nothing.
+//! Ingest cuts every path into **stretches** of at least eight blocks, at nodes called **anchors**. A path
+//! that goes on for eight blocks below an anchor **marks** it: that anchor is on a trunk, and worth a pack.
+//! The many short branches that never get that far cost nothing.
 //!
 //! ```text
 //! root ──── A ──── B ──── C ──── D ──── E ── leaf       A to D are marked; E is not yet
@@ -18,16 +18,22 @@
 //! - A pack never moves, so merging invalidates no cache, and every path through it shares its bytes.
 //! - The pack index is a partition without a log. Its rows are merged and collected like any others.
 //!
-//! One job at a time packs a tree: `window` picks and holds the runs that are new, `stretches` finds what
-//! their marks need, `plan` decides the tiers, and `files` writes the packs; `packer` runs those steps.
+//! One job at a time packs a tree, and `packer` runs its steps: `window` picks the runs that are new, `survey`
+//! decides what their marks need, `stretches` finds those nodes, `gather` fetches their events, `plan` decides
+//! the tiers, and `files` writes the packs. Finding and fetching are `errands` for all the compact nodes.
 //! `read` serves queries.
 
+mod errands;
 mod files;
+mod gather;
+mod memory;
 mod packer;
 mod plan;
 pub mod read;
 mod stretches;
+mod survey;
 mod window;
 
+pub use errands::{Crew, run_errand};
 pub use packer::{Packed, Packer, reset};
 pub use window::{Window, has_unpacked_runs, unpacked_since_ms};

@@ -1,60 +1,40 @@
 //! One pack job: from a window's marks to pack files and their index rows.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{Code, NodeId, Result, Rows};
+use rootline_protocol::{Code, Result, Rows};
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
+use super::errands::Crew;
 use super::files::{Files, Ingredient, Plan};
-use super::plan::{Route, Step, route_of, tier};
-use super::read;
-use super::stretches::{self, Stretch, gather};
-use super::window::{Resident, Window};
+use super::gather::gather;
+use super::memory::Memory;
+use super::plan::{Step, tier};
+use super::stretches::Stretch;
+use super::survey::unpacked_stretches;
+use super::window::Window;
+use crate::chunks;
 use crate::compact::RunWriter;
 use crate::fault::Outcome;
 use crate::format::manifest::{Claim, Manifest, Packing, Run, Unfinished};
-use crate::format::names::{FileName, PACKS};
+use crate::format::names::PACKS;
 use crate::format::pack::TOP_TIER;
 use crate::format::record::Record;
-use crate::format::rows::{Row, marked_anchor};
-use crate::id;
-use crate::skiptree::Link;
-use crate::store::Trace;
+use crate::format::rows::Row;
 use crate::tree::{Tree, View};
 
-/// Marks are taken this many at a time, and their stretches found in parallel tasks.
-const ROUND_MARKS: usize = 32_768;
-const TASK_MARKS: usize = 32;
-const TASKS_IN_FLIGHT: usize = 32;
-/// Stretches are packed in slices of this share of the packer's memory, uncompressed. A slice of
-/// interleaved lineages decodes nearly every recent block, so small ones would repeat that work.
-const SLICE_SHARE: u64 = 11;
-/// An anchor is old once this many times the packer's memory has been appended after it.
-const OLD_AFTER: u64 = 3;
-/// What a remembered route costs: its entry and its own step.
-const ROUTE_BYTES: u64 = 128;
+/// Stretches are found for one mark for each of these bytes of the packer's memory at a time.
+const MEMORY_PER_MARK: u64 = 12 << 10;
+/// A batch fills the packer's memory at worst, if its events do not compress, and has this many slices.
+const SLICES: usize = 10;
 
-/// What the packer keeps from job to job. All of it can be read again from the store.
-#[derive(Default)]
 pub struct Packer {
-    resident: Arc<Resident>,
-    routes: Routes,
-    /// The routes are right only if this job was the last one published.
+    crew: Crew,
+    memory: Memory,
+    /// The memory is right only if this job was the last one published.
     last_job: Option<u64>,
-}
-
-/// The routes of recent anchors, in two generations.
-#[derive(Default)]
-struct Routes([FxHashMap<NodeId, Arc<Step>>; 2]);
-
-impl Routes {
-    fn get(&self, anchor: NodeId) -> Route {
-        self.0.iter().find_map(|routes| routes.get(&anchor)).cloned()
-    }
 }
 
 /// A finished job.
@@ -107,33 +87,29 @@ pub async fn reset(tree: &Tree) -> Result<()> {
 }
 
 impl Packer {
+    pub fn new(crew: Crew) -> Self {
+        Packer { crew, memory: Memory::default(), last_job: None }
+    }
+
     /// `views` has one of each partition, and `packing` is from the manifest that holds the claim.
-    pub async fn run(
-        &mut self,
-        tree: &Arc<Tree>,
-        views: &[Arc<View>],
-        packing: &Packing,
-        claim: &Claim,
-    ) -> Result<Packed> {
+    pub async fn run(&mut self, views: &[Arc<View>], packing: &Packing, claim: &Claim) -> Result<Packed> {
+        let tree = &self.crew.tree.clone();
         let context = &tree.context;
         if self.last_job.take().is_none_or(|job| Some(job) != packing.last_job) {
-            self.routes = Routes::default();
+            self.memory = Memory::default();
         }
-        if self.routes.0[0].len() as u64 * ROUTE_BYTES > context.pack_budget.bytes() / 16 {
-            self.routes.0[1] = std::mem::take(&mut self.routes.0[0]);
-        }
-        // Only the tasks of a failed job can still be sharing it.
-        let mut resident = Arc::into_inner(std::mem::take(&mut self.resident)).unwrap_or_default();
+        self.memory.forget_old(tree);
         let window = Window::choose(tree, views, packing);
         let done = packing.unfinished.as_ref().map(|unfinished| unfinished.done);
-        let (marks, loaded) = futures::join!(window.marks(tree, done), resident.load(tree, views, &window));
-        self.resident = Arc::new(resident);
 
         let mut files = Files::new(tree.clone(), claim.job);
         let packed = async {
-            let (marks, is_all) = marks?;
-            read::usable(tree, loaded)?;
-            self.pack(tree, &marks, &mut files).await?;
+            let ((marks, is_all), new_files) =
+                futures::try_join!(window.marks(tree, done), window.new_files(tree, packing))?;
+            new_files.iter().for_each(|file| self.memory.note_recent(file));
+            for marks in marks.chunks(context.pack_budget.bytes().div_ceil(MEMORY_PER_MARK) as usize) {
+                self.pack(marks, &mut files).await?;
+            }
             Outcome::Ok(marks.last().copied().filter(|_| !is_all))
         };
         let stopped_after = match packed.await {
@@ -141,11 +117,13 @@ impl Packer {
                 // Waiting would not mend it, and would stop the merges and then the appends.
                 tracing::error!(tree = tree.name, %fault, "leaving some paths unpacked");
                 context.metrics.job_failures.inc();
-                self.routes = Routes::default();
+                self.memory = Memory::default();
                 None
             }
             packed => packed?,
         };
+
+        files.flush().await?;
 
         let mut writer = RunWriter::new(context.clone(), tree.key(PACKS), claim.job);
         for row in files.rows.into_iter().sorted_unstable() {
@@ -158,80 +136,57 @@ impl Packer {
         Ok(Packed { rows, ends: window.ends, stopped_after, files: files.count as u64, bytes: files.bytes })
     }
 
-    async fn pack(&mut self, tree: &Arc<Tree>, marks: &[Row], files: &mut Files) -> Result<()> {
-        let settings = &tree.context.settings;
-        for marks in marks.chunks(ROUND_MARKS) {
-            let stretches = self.find_stretches(tree, marks).await?;
-            let mut bytes = 0;
-            let same_slice = |stretch: &Stretch, _: &Stretch| {
-                bytes += stretch.bytes().min(settings.largest_pack_bytes) + 16 * stretch.nodes() as usize;
-                bytes < (tree.context.pack_budget.bytes() / SLICE_SHARE) as usize
-                    || std::mem::take(&mut bytes) == 0
-            };
-            // Each slice is gathered while the one before is encoded and written.
+    async fn pack(&mut self, marks: &[Row], files: &mut Files) -> Result<()> {
+        let tree = self.crew.tree.clone();
+        let (context, budget) = (&tree.context, tree.context.pack_budget.bytes() as usize);
+        let mut since = Instant::now();
+        let mut lap = || std::mem::replace(&mut since, Instant::now()).elapsed();
+        let stretches = unpacked_stretches(&self.crew, &mut self.memory, marks).await?;
+        let finding = lap();
+        let is_copied = |stretch: &&Arc<Stretch>| stretch.bytes <= context.settings.largest_pack_bytes;
+        let weight = |stretch: &Arc<Stretch>| if is_copied(&stretch) { stretch.weight() } else { 0 };
+        for batch in chunks::by_weight(&stretches, budget, weight) {
+            let _memory = context.pack_budget.reserve(batch.iter().map(weight).sum::<usize>() as u64).await;
+            let slices = chunks::by_weight(batch, budget / SLICES, weight);
+            let copied =
+                slices.iter().map(|slice| slice.iter().filter(is_copied).cloned().collect()).collect();
+
+            let gathered = gather(&self.crew, copied).await?;
+            let gathering = lap();
+            // Each slice is expanded while the one before is encoded and written.
             let mut plans = Vec::new();
-            for slice in stretches.chunk_by(same_slice).collect_vec() {
-                let is_copied = |stretch: &&Stretch| stretch.bytes() <= settings.largest_pack_bytes;
-                let copied = slice.iter().filter(is_copied).collect_vec();
-                let (copies, ()) =
-                    futures::try_join!(gather(tree, &self.resident, &copied), files.write(plans))?;
+            for (slice, gathered) in slices.into_iter().zip(gathered) {
+                let (copies, ()) = futures::try_join!(gathered.expand(&context.runtime), files.write(plans))?;
                 let mut copies = copies.into_iter();
                 let rows = slice.iter().map(|stretch| if is_copied(&stretch) { copies.next() } else { None });
-                plans = self.plan(tree, slice.iter().zip(rows));
+                plans = self.plan(&tree, slice.iter().zip(rows));
             }
             files.write(plans).await?;
+            let writing = lap();
+            tracing::debug!(
+                tree = tree.name,
+                stretches = batch.len(),
+                ?finding,
+                ?gathering,
+                ?writing,
+                "packed a batch"
+            );
         }
         Ok(())
-    }
-
-    /// The stretches that the marks need, and those above them that have no pack yet, shallowest first.
-    async fn find_stretches(&mut self, tree: &Arc<Tree>, marks: &[Row]) -> Result<Vec<Stretch>> {
-        let mut stretches = BTreeMap::<Link, Stretch>::new();
-        let (mut anchors, mut needed): (BTreeSet<Link>, _) =
-            (marks.iter().map(marked_anchor).collect(), false);
-        while !anchors.is_empty() {
-            let unknown =
-                anchors.into_iter().filter(|anchor| self.routes.get(anchor.id).is_none()).collect_vec();
-            let start = |anchors: Vec<Link>| {
-                let (for_task, resident) = (tree.clone(), self.resident.clone());
-                tree.context.runtime.spawn_child(async move {
-                    try_join_all(
-                        anchors.into_iter().map(|anchor| examine(&for_task, &resident, anchor, needed)),
-                    )
-                    .await
-                })
-            };
-            let tasks = unknown.chunks(TASK_MARKS).map(<[Link]>::to_vec).collect_vec();
-            let findings = stream::iter(tasks).map(start).buffered(TASKS_IN_FLIGHT).try_concat().await?;
-            anchors = BTreeSet::new();
-            for (anchor, finding) in unknown.into_iter().zip(findings) {
-                match finding {
-                    Finding::NotWorthIt => {}
-                    Finding::Packed(route) => self.routes.0[0].extend(route.map(|step| (anchor.id, step))),
-                    Finding::Unpacked(stretch) => {
-                        anchors.extend(stretch.above);
-                        stretches.insert(anchor, stretch);
-                    }
-                }
-            }
-            anchors.retain(|anchor| !stretches.contains_key(anchor));
-            needed = true;
-        }
-        Ok(stretches.into_values().collect())
     }
 
     /// A stretch without rows becomes a hole.
     fn plan<'a>(
         &mut self,
         tree: &Tree,
-        stretches: impl Iterator<Item = (&'a Stretch, Option<Rows>)>,
+        stretches: impl Iterator<Item = (&'a Arc<Stretch>, Option<Rows>)>,
     ) -> Vec<Plan> {
         let mut plans = Vec::<Plan>::new();
         let mut planned = FxHashMap::<*const Step, usize>::default();
         for (stretch, rows) in stretches {
             let route =
-                stretch.above.map(|above| self.routes.get(above.id).expect("the stretch above came first"));
-            let weight = rows.as_ref().map_or(0, |rows| (rows.payloads.byte_len() + 16 * rows.len()) as u32);
+                stretch.above.map(|above| self.memory.route(above.id).expect("the stretch above came first"));
+            let weight = rows.as_ref().map_or(0, |rows| rows.memory_bytes() as u32);
             let tier = rows.as_ref().map_or(TOP_TIER, |_| {
                 tier(&route, stretch.anchor.id, weight, tree.id, &tree.context.settings)
             });
@@ -248,57 +203,9 @@ impl Packer {
                 own.map(|own| absorbed.iter().rev().flat_map(ingredients_of).chain([own]).collect());
             let step = Arc::new(step);
             planned.insert(Arc::as_ptr(&step), plans.len());
-            self.routes.0[0].insert(stretch.anchor.id, step.clone());
+            self.memory.remember(stretch.anchor.id, step.clone());
             plans.push(Plan { anchor: stretch.anchor, step, ingredients: ingredients.unwrap_or_default() });
         }
         plans
     }
-}
-
-enum Finding {
-    Packed(Route),
-    Unpacked(Stretch),
-    NotWorthIt,
-}
-
-/// Looks at an anchor whose route is not remembered. It is `needed` if a stretch below it is being packed.
-async fn examine(tree: &Tree, resident: &Resident, anchor: Link, needed: bool) -> Result<Finding> {
-    // A recent anchor with a pack would be remembered. Packing one twice, after a restart, does no harm.
-    if resident.get(anchor.id).is_none() {
-        if let Some(route) = read::usable(tree, stored_route(tree, anchor.id).await)?.flatten() {
-            return Ok(Finding::Packed(Some(route)));
-        }
-        // An old stretch costs two reads a block. Forks from old nodes mark many, so one waits until the
-        // path has three stretches in a row without a pack.
-        if !needed && is_old(tree, anchor.id).await? {
-            let Some(above) = stretches::entry(tree, resident, anchor.id).await?.marked_anchor() else {
-                return Ok(Finding::NotWorthIt);
-            };
-            if read::usable(tree, read::address(tree, above.id, &Trace::default()).await)?.flatten().is_some()
-            {
-                return Ok(Finding::NotWorthIt);
-            }
-        }
-    }
-    Stretch::find(tree, resident, anchor).await.map(Finding::Unpacked)
-}
-
-/// Whether so much has been appended since `id` that its neighbours' blocks are unlikely to be wanted too.
-async fn is_old(tree: &Tree, id: NodeId) -> Result<bool> {
-    let (partition, trace) = (tree.partition(id::partition(id)), Trace::default());
-    let location = partition.despite_compaction(&trace, || partition.locate(id, &trace)).await?;
-    let Some(FileName::Data(name)) = location.map(|location| location.file.name) else { return Ok(false) };
-    let (view, packed) =
-        (partition.known(), tree.partition(PACKS).known().manifest.packing.cursor(partition.key.number));
-    let since = view.manifest.runs.iter().skip_while(|run| run.files.iter().all(|file| file.name != name));
-    let bytes: u64 = since.take_while(|run| run.slots.end <= packed).map(Run::bytes).sum();
-    Ok(bytes * u64::from(tree.partition_count()) > OLD_AFTER * tree.context.pack_budget.bytes())
-}
-
-async fn stored_route(tree: &Tree, anchor: NodeId) -> Outcome<Route> {
-    let trace = Trace::default();
-    let Some(address) = read::address(tree, anchor, &trace).await? else { return Ok(None) };
-    let pack = read::head(tree, address, &trace).await?;
-    let above = read::whole_route(tree, &pack, &trace).await?;
-    Ok(route_of([pack.reference()].into_iter().chain(above)))
 }

@@ -1,63 +1,50 @@
-//! Finds the stretch of path that ends at an anchor, and gathers the events of many stretches at once.
+//! Finds the stretch of path that ends at an anchor, for many anchors at once.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{NodeId, Payloads, Result, Rows};
+use rootline_protocol::{NodeId, Result, Rows};
+use serde::{Deserialize, Serialize};
 
-use super::window::Resident;
+use super::errands::{Crew, Errand};
 use crate::fault::broken_links;
 use crate::format::block::Head;
-use crate::format::contents::decode_some;
 use crate::id;
-use crate::skiptree::{Ancestry, IdRuns, Link};
-use crate::store::Trace;
-use crate::tree::{Body, Tree};
+use crate::skiptree::{Ancestry, Link};
+use crate::tree::Partition;
 
-/// Blocks are decoded in tasks of this many, and so many tasks at once.
-const TASK_BLOCKS: usize = 96;
-const TASKS_IN_FLIGHT: usize = 32;
+const ERRAND_STRETCHES: usize = 1024;
+/// About the work of one climb, as [`crate::runtime::Runtime::compute`] counts it.
+const CLIMB_BYTES: usize = 512;
 
 /// The path from the anchor before, exclusive, down to `anchor`.
+#[derive(Serialize, Deserialize)]
 pub struct Stretch {
     pub anchor: Link,
     pub above: Option<Link>,
-    /// From the root's side down, with the block of each.
-    stays: Vec<(Arc<Head>, IdRuns)>,
+    /// The deepest node that `stays` lacks.
+    next: Option<Link>,
+    /// From the anchor up.
+    pub stays: Vec<Stay>,
+    /// A guess at its events' bytes. It is exact for large nodes, which have a block each.
+    pub bytes: usize,
 }
 
-pub async fn head(tree: &Tree, resident: &Resident, id: NodeId) -> Result<Arc<Head>> {
-    match resident.get(id) {
-        Some((head, _)) => Ok(head.clone()),
-        None => Box::pin(tree.head(id, &Trace::default())).await?.ok_or_else(|| broken_links(id)),
+/// Consecutive nodes of the block that starts at the id `block`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stay {
+    pub block: NodeId,
+    pub positions: Range<u32>,
+}
+
+impl Stay {
+    pub fn ids(&self) -> Range<NodeId> {
+        self.block + NodeId::from(self.positions.start)..self.block + NodeId::from(self.positions.end)
     }
-}
-
-/// The ancestry of the entry through which the path to `id` comes into its block.
-pub async fn entry(tree: &Tree, resident: &Resident, id: NodeId) -> Result<Ancestry> {
-    Ok(head(tree, resident, id).await?.topology.climb(id).ok_or_else(|| broken_links(id))?.0)
 }
 
 impl Stretch {
-    pub async fn find(tree: &Tree, resident: &Resident, anchor: Link) -> Result<Stretch> {
-        let mut stretch = Stretch { anchor, above: None, stays: Vec::new() };
-        let mut next = Some(anchor);
-        while let Some(link) = next {
-            let head = head(tree, resident, link.id).await?;
-            let (entry, ids) = head.topology.follow(link).ok_or_else(|| broken_links(link.id))?;
-            if stretch.stays.is_empty() {
-                stretch.above = entry.anchors.last().copied();
-            }
-            let skipped = stretch.depth().saturating_sub(entry.depth);
-            stretch.stays.push((head, if skipped == 0 { ids } else { ids.slice(skipped..ids.len()) }));
-            next = entry.tower.last().copied().filter(|parent| parent.depth >= stretch.depth());
-        }
-        stretch.stays.reverse();
-        Ok(stretch)
-    }
-
     /// Of its first node.
     pub fn depth(&self) -> u32 {
         self.above.map_or(0, |above| above.depth + 1)
@@ -67,113 +54,89 @@ impl Stretch {
         self.anchor.depth + 1 - self.depth()
     }
 
-    /// A guess at its events' bytes. It is exact for large nodes, which have a block each.
-    pub fn bytes(&self) -> usize {
-        self.stays
-            .iter()
-            .map(|(head, ids)| head.contents.bytes * ids.len() as usize / head.topology.len())
-            .sum()
+    /// About the memory of its rows.
+    pub fn weight(&self) -> usize {
+        self.bytes + Rows::ROW_BYTES * self.nodes() as usize
+    }
+
+    /// Adds the path's stay in the block that holds `link`, and returns the ancestry of its entry.
+    fn climb(&mut self, link: Link, head: &Head) -> Result<Ancestry> {
+        let (entry, ids) = head.topology.follow(link).ok_or_else(|| broken_links(link.id))?;
+        if link == self.anchor {
+            self.above = entry.anchors.last().copied();
+        }
+        let (ids, block) = (ids.slice(self.depth().saturating_sub(entry.depth)..ids.len()), head.ids().start);
+        let stay = |run: &Range<NodeId>| Stay {
+            block,
+            positions: (run.start - block) as u32..(run.end - block) as u32,
+        };
+        self.stays.extend(ids.0.iter().rev().map(stay));
+        self.bytes += head.contents.bytes * ids.len() as usize / head.topology.len();
+        let parent = entry.parent().map(|id| Link { depth: entry.depth - 1, id });
+        self.next = parent.filter(|parent| parent.depth >= self.depth());
+        Ok(entry)
     }
 }
 
-/// One block, and the stays that need it, each with its position among all the stays.
-type Need = (Arc<Head>, Vec<(usize, IdRuns)>);
-
-/// The rows of each stretch. Every block is decoded once, however many stretches pass through it.
-pub async fn gather(tree: &Arc<Tree>, resident: &Arc<Resident>, stretches: &[&Stretch]) -> Result<Vec<Rows>> {
-    let mut needs = BTreeMap::<(NodeId, NodeId), Need>::new();
-    let mut stays = 0;
-    for (head, ids) in stretches.iter().flat_map(|stretch| &stretch.stays) {
-        let need =
-            needs.entry((head.ids().start, head.ids().end)).or_insert_with(|| (head.clone(), Vec::new()));
-        need.1.push((stays, ids.clone()));
-        stays += 1;
-    }
-    let mut tasks = Vec::<Vec<Need>>::new();
-    for ((first_id, _), need) in needs {
-        match tasks.last_mut() {
-            Some(task)
-                if task.len() < TASK_BLOCKS
-                    && id::partition(task[0].0.ids().start) == id::partition(first_id) =>
-            {
-                task.push(need)
-            }
-            _ => tasks.push(vec![need]),
+/// Each round takes every stretch up to where its path leaves a partition.
+pub async fn find(crew: &Crew, anchors: &[Link]) -> Result<Vec<Stretch>> {
+    let begin = |&anchor| Stretch { anchor, above: None, next: Some(anchor), stays: Vec::new(), bytes: 0 };
+    let mut stretches = anchors.iter().map(begin).collect_vec();
+    loop {
+        let open = stretches.iter_mut().filter_map(|stretch| Some((stretch.next?.id, stretch)));
+        let open = open.sorted_unstable_by_key(|(next, _)| *next).collect_vec();
+        if open.is_empty() {
+            return Ok(stretches);
         }
-    }
-    let start = |needs| tree.context.runtime.spawn_child(extract(tree.clone(), resident.clone(), needs));
-    let extracts: Vec<Extract> =
-        stream::iter(tasks).map(start).buffer_unordered(TASKS_IN_FLIGHT).try_collect().await?;
-
-    let mut sources = vec![(0, 0); stays];
-    for (index, extract) in extracts.iter().enumerate() {
-        extract.stays.iter().for_each(|&(stay, first)| sources[stay] = (index, first));
-    }
-    let mut sources = sources.into_iter();
-    let assemble = |stretch: &&Stretch| {
-        let mut payloads = Payloads::with_capacity(stretch.nodes() as usize, stretch.bytes() / 4 * 5);
-        let mut ids = Vec::with_capacity(stretch.nodes() as usize);
-        for ((_, stay), (index, first)) in stretch.stays.iter().zip(sources.by_ref()) {
-            payloads.extend_from(&extracts[index].payloads, first..first + stay.len() as usize);
-            ids.extend(stay.iter());
+        let by_partition = open.chunk_by(|(a, _), (b, _)| id::partition(*a) == id::partition(*b));
+        let errands = by_partition.flat_map(|open| open.chunks(ERRAND_STRETCHES)).map(|open| {
+            let rests = open.iter().map(|(_, stretch)| Stretch { stays: Vec::new(), ..**stretch });
+            (id::partition(open[0].0), Errand::Climb(rests.collect()))
+        });
+        let climbed: Vec<Vec<Stretch>> = crew.run(errands.collect()).await?;
+        for ((_, stretch), climbed) in open.into_iter().zip(climbed.into_iter().flatten()) {
+            stretch.stays.extend(climbed.stays);
+            (stretch.above, stretch.next, stretch.bytes) = (climbed.above, climbed.next, climbed.bytes);
         }
-        Rows { depths: (stretch.depth()..=stretch.anchor.depth).collect(), ids, payloads }
-    };
-    Ok(stretches.iter().map(assemble).collect())
-}
-
-/// The payloads of some stays, one after another.
-#[derive(Default)]
-struct Extract {
-    payloads: Payloads,
-    /// Each stay's position among all the stays, and where it starts in `payloads`.
-    stays: Vec<(usize, usize)>,
-}
-
-impl Extract {
-    fn take(&mut self, body: &Body, stays: Vec<(usize, IdRuns)>) -> Option<()> {
-        let position = |id: NodeId| id.wrapping_sub(body.ids.start) as usize;
-        let wanted =
-            stays.iter().flat_map(|(_, ids)| &ids.0).map(|run| position(run.start)..position(run.end));
-        let payloads = decode_some(&body.frame, position(body.ids.end), wanted)?;
-        let mut start = self.payloads.len();
-        for (stay, ids) in stays {
-            self.stays.push((stay, start));
-            start += ids.len() as usize;
-        }
-        self.payloads.extend_from(&payloads, 0..payloads.len());
-        (start == self.payloads.len()).then_some(())
     }
 }
 
-/// The needs are all in one partition.
-async fn extract(tree: Arc<Tree>, resident: Arc<Resident>, needs: Vec<Need>) -> Result<Extract> {
-    let held = |(head, _): &Need| {
-        let (held, frame) =
-            resident.get(head.ids().start).filter(|(held, _)| held.ids().end >= head.ids().end)?;
-        Some(Body { ids: held.ids(), frame: frame.clone() })
-    };
-    let held = needs.iter().map(held).collect_vec();
-    drop(resident);
-    let absent = needs
-        .iter()
-        .zip(&held)
-        .filter(|(_, held)| held.is_none())
-        .map(|((head, _), _)| head.ids().start)
-        .collect_vec();
-    let mut read = match absent.first() {
-        Some(&id) => tree.partition(id::partition(id)).bodies(&absent).await?.into_iter(),
-        None => Default::default(),
-    };
-
-    let bytes = needs.iter().map(|(head, _)| head.contents.bytes).sum();
-    let work = move || {
-        let mut extract = Extract::default();
-        for ((head, stays), held) in needs.into_iter().zip(held) {
-            let taken = held.or_else(|| read.next()).and_then(|body| extract.take(&body, stays));
-            taken.ok_or_else(|| broken_links(head.ids().start))?;
+/// The heads of recent blocks are in the cache, where the merge of the log left them.
+pub async fn climb(partition: &Arc<Partition>, mut stretches: Vec<Stretch>) -> Result<Vec<Stretch>> {
+    let mut read = Vec::new();
+    loop {
+        let (at, bytes, missing);
+        (at, bytes) = (partition.clone(), CLIMB_BYTES * stretches.len());
+        let work = move || climb_known(&at, &read, &mut stretches).map(|missing| (stretches, missing));
+        (stretches, missing) = partition.context.runtime.compute(bytes, work).await?;
+        if missing.is_empty() {
+            return Ok(stretches);
         }
-        Ok(extract)
+        read = partition.heads(&missing).await?;
+    }
+}
+
+/// Climbs through the heads that were just `read` or are cached. Returns the nodes whose heads to read next.
+fn climb_known(partition: &Partition, read: &[Arc<Head>], stretches: &mut [Stretch]) -> Result<Vec<NodeId>> {
+    let is_here = |link: &Link| id::partition(link.id) == partition.key.number;
+    let known = |id| {
+        let read = read[..read.partition_point(|head| head.ids().start <= id)].last();
+        let read = read.filter(|head| head.ids().contains(&id)).cloned();
+        read.or_else(|| partition.context.heads.get(partition.key.tree, id))
     };
-    tree.context.runtime.compute(bytes, work).await
+    let mut missing = Vec::new();
+    for stretch in stretches {
+        let mut entry = Ancestry::default();
+        while let Some(link) = stretch.next.filter(is_here) {
+            let Some(head) = known(link.id) else {
+                let ahead = entry.links().filter(|link| link.depth >= stretch.depth() && is_here(link));
+                missing.extend(ahead.map(|link| link.id).filter(|&id| known(id).is_none()).chain([link.id]));
+                break;
+            };
+            entry = stretch.climb(link, &head)?;
+        }
+    }
+    missing.sort_unstable();
+    missing.dedup();
+    Ok(missing)
 }

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Format, Result, Rows};
 
-use super::part::{PackPart, Part, ROW_BYTES, memory_bytes};
+use super::part::{PackPart, Part};
 use super::piece::{Nodes, Piece};
 use super::resolve::Path;
 use super::select::Selector;
@@ -43,7 +43,7 @@ impl<'a> Loader<'a> {
                 for part in more {
                     match (parts.last_mut(), part) {
                         (_, part) if part.rows() == 0 => {}
-                        (Some(Part::Rows(last)), Part::Rows(rows)) if memory_bytes(last) < PART_BYTES => {
+                        (Some(Part::Rows(last)), Part::Rows(rows)) if last.memory_bytes() < PART_BYTES => {
                             last.extend_from(&rows, 0..rows.len());
                         }
                         (_, part) => parts.push(part),
@@ -76,7 +76,8 @@ impl<'a> Loader<'a> {
 
     /// A filter is taken to leave little; what it does leave is paid for once that is known.
     fn stay_bytes(&self, depths: &Range<u32>, node_bytes: u32) -> usize {
-        depths.len() * (ROW_BYTES + if self.selector.keeps_all_events() { node_bytes as usize } else { 0 })
+        depths.len()
+            * (Rows::ROW_BYTES + if self.selector.keeps_all_events() { node_bytes as usize } else { 0 })
     }
 
     fn part_of(&self, pack: Arc<Pack>) -> PackPart {
@@ -89,7 +90,7 @@ impl<'a> Loader<'a> {
                 let ids = ids.slice(depths.start - depth..depths.end - depth);
 
                 let rows = self.load_stay(depths, ids, node_bytes, &trace).await?;
-                self.path.allowance.take(memory_bytes(&rows)).await?;
+                self.path.allowance.take(rows.memory_bytes()).await?;
                 Ok(vec![Part::Rows(rows)])
             }
             Nodes::Pack(pack) => {
@@ -120,7 +121,7 @@ impl<'a> Loader<'a> {
         let rows =
             tree.context.runtime.compute(part.pack.size.weight as usize, move || part.rows(depths)).await;
         let rows = rows.ok_or_else(|| read::damaged(tree, address))?;
-        self.path.allowance.take(memory_bytes(&rows)).await?;
+        self.path.allowance.take(rows.memory_bytes()).await?;
         Ok(Part::Rows(rows))
     }
 

@@ -12,14 +12,8 @@ use crate::packs::read;
 use crate::store::{CacheKey, Trace};
 use crate::tree::Tree;
 
-/// What a row takes in memory, besides its events.
-pub const ROW_BYTES: usize = 16;
 /// About what a row takes in JSON, besides its events.
 const JSON_ROW_BYTES: usize = 56;
-
-pub fn memory_bytes(rows: &Rows) -> usize {
-    rows.payloads.byte_len() + ROW_BYTES * rows.len()
-}
 
 /// All that is needed to encode it has been read.
 pub enum Part {
@@ -50,7 +44,7 @@ impl Part {
             Part::Rows(rows) => Ok(tree
                 .context
                 .runtime
-                .compute(memory_bytes(&rows), move || reply::encode_part(format, &rows))
+                .compute(rows.memory_bytes(), move || reply::encode_part(format, &rows))
                 .await),
             Part::Pack(part) => part.encode(tree).await,
         }
@@ -67,7 +61,7 @@ impl PackPart {
     /// About the memory that encoding it takes.
     pub fn encoding_bytes(&self) -> usize {
         let (size, row_bytes) =
-            (self.pack.size, if self.format == Format::Json { JSON_ROW_BYTES } else { ROW_BYTES });
+            (self.pack.size, if self.format == Format::Json { JSON_ROW_BYTES } else { Rows::ROW_BYTES });
         let events = if self.needs_body() { 2 * size.weight as usize } else { 0 };
         if self.is_sent_as_stored() { 0 } else { events + size.nodes as usize * row_bytes }
     }

@@ -11,7 +11,6 @@ use rootline_protocol::{Code, NodeId, Result, Rows, SearchPage, SearchQuery, lim
 use tokio::time::Instant;
 
 use super::allowance::Allowance;
-use super::part::memory_bytes;
 use super::select::Selector;
 use crate::fault::broken_links;
 use crate::format::rows::Term;
@@ -79,7 +78,7 @@ pub async fn search(tree: Arc<Tree>, query: &SearchQuery, trace: &Trace) -> Resu
         let mut blocks = stream::iter(candidates).map(read).buffered(BLOCKS_IN_FLIGHT);
         while let Some((rows, block_end)) = blocks.try_next().await? {
             for row in rows.ids.partition_point(|&id| id < next_id)..rows.len() {
-                if page.rows.len() >= query.limit || memory_bytes(&page.rows) >= PAGE_BYTES {
+                if page.rows.len() >= query.limit || page.rows.memory_bytes() >= PAGE_BYTES {
                     return Ok(SearchPage { cursor: Some(rows.ids[row].to_string()), ..page });
                 }
                 selector.push(&mut page.rows, rows.depths[row], rows.ids[row], rows.payloads.get(row));
@@ -178,6 +177,6 @@ async fn matches_around(
             selector.push(&mut rows, head.topology.depth(id).ok_or_else(|| broken_links(id))?, id, payload);
         }
     }
-    allowance.take(memory_bytes(&rows).saturating_sub(tree.context.settings.block_bytes)).await?;
+    allowance.take(rows.memory_bytes().saturating_sub(tree.context.settings.block_bytes)).await?;
     Ok((rows, ids.end))
 }

@@ -4,7 +4,7 @@
 //! *absence* needs a proof that the view is fresh; [`Partition::prove`] gives it.
 
 mod blocks;
-mod bodies;
+mod bulk;
 mod catalog;
 mod head_cache;
 mod partition;
@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 pub use blocks::BlockPayloads;
-pub use bodies::Body;
+pub use bulk::Body;
 pub use catalog::{Catalog, Freshness, unknown_tree};
 use futures::future::try_join_all;
 pub use head_cache::HeadCache;
