@@ -3,7 +3,6 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use arrow_ipc::reader::StreamReader;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parquet::arrow::ArrowWriter;
@@ -86,16 +85,10 @@ pub fn write_csv(out: &mut dyn Write, rows: &Rows, is_terminal: bool) -> io::Res
 }
 
 pub fn write_parquet(out: &mut dyn Write, rows: &Rows) -> Result<()> {
-    let opening = reply::opening(Format::Arrow);
-    let schema = StreamReader::try_new(&opening[..], None)?.schema();
+    let schema = Rows::default().to_record_batch().schema();
     let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
     let mut parquet = ArrowWriter::try_new(Vec::new(), schema, Some(properties.build()))?;
-    for part in parts(rows, PART_NODES) {
-        let message = reply::encode_part(Format::Arrow, &part);
-        for batch in StreamReader::try_new(io::Read::chain(&opening[..], &message[..]), None)? {
-            parquet.write(&batch?)?;
-        }
-    }
+    parts(rows, PART_NODES).try_for_each(|part| parquet.write(&part.to_record_batch()))?;
     Ok(out.write_all(&parquet.into_inner()?)?)
 }
 
@@ -107,12 +100,8 @@ fn parts(rows: &Rows, nodes: usize) -> impl Iterator<Item = Rows> {
         while next < rows.len().min(start + nodes) && rows.payloads.bytes_of(start..next).len() < PART_BYTES {
             next += 1;
         }
-        let mut part = Rows {
-            depths: rows.depths[start..next].into(),
-            ids: rows.ids[start..next].into(),
-            ..Rows::default()
-        };
-        part.payloads.extend_from(&rows.payloads, start..next);
+        let mut part = Rows::default();
+        part.extend_from(rows, start..next);
         (!part.is_empty()).then_some(part)
     })
 }

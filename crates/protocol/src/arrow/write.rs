@@ -34,10 +34,19 @@ pub(crate) fn reply_opening() -> Bytes {
     Bytes::from_static(&OPENING)
 }
 
+impl Rows {
+    /// With the columns of an Arrow reply.
+    ///
+    /// # Panics
+    /// If the bodies pass 2 GiB.
+    pub fn to_record_batch(&self) -> RecordBatch {
+        let (depths, ids) = (UInt32Array::from(self.depths.clone()), UInt64Array::from(self.ids.clone()));
+        record_batch(&schema::REPLY, Arc::new(depths), Arc::new(ids), &self.payloads)
+    }
+}
+
 pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
-    let (depths, ids) = (UInt32Array::from(rows.depths.clone()), UInt64Array::from(rows.ids.clone()));
-    let batch = record_batch(&schema::REPLY, Arc::new(depths), Arc::new(ids), &rows.payloads);
-    write_between(&[], &batch, &ZSTD, &[])
+    write_between(&[], &rows.to_record_batch(), &ZSTD, &[])
 }
 
 pub(crate) fn write_batch(batch: &Batch, compress: bool) -> Vec<u8> {
