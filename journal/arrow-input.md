@@ -14,3 +14,13 @@ Two million seeded mutations of each of 17 samples (ours, pyarrow's and Polars')
 
 The first version also capped the body as sent at 64 MiB. That would refuse a full batch for its JSON escapes or its Arrow headers, so the body has its
 own cap of 256 MiB.
+
+## Against real writers
+
+Appends were sent to a running cluster from pyarrow 27, Polars 2.2, pandas 3.1, DuckDB 2.0, nanoarrow 0.10 and arrow-js 21.2, in about 45 layouts and
+mistakes. All that were accepted read back the same. Two refusals were surprises:
+
+- Polars wrote 9 MB for 3 rows sliced from 200,000: it trims a view column at the top level, but not inside a list. A slice of a larger frame got 413.
+  The bytes do arrive and must be held, so the limit stays, and the message names the cure.
+- arrow-js puts a buffer's compressed length where the format wants its full length. Taking that would mean expanding without a declared bound, so it
+  stays refused, and the message names it.

@@ -3,11 +3,13 @@
 use bytes::Bytes;
 
 use crate::collector::{Collector, Side};
+use crate::error::bad_request;
 use crate::{Batch, Format, Result, arrow, json, limits, rules};
 
 /// Decodes a whole request body. The batch passes [`Batch::validate`].
 pub fn decode_batch(format: Format, body: Bytes) -> Result<Batch> {
     rules::at_most(body.len(), limits::REQUEST_BYTES, "a request body", "bytes")?;
+    check_format(format, &body)?;
     let mut nodes = Collector::new(Side::Append);
     match format {
         Format::Json => json::read_nodes(&body, &mut nodes)?,
@@ -23,10 +25,30 @@ pub fn decode_batch(format: Format, body: Bytes) -> Result<Batch> {
 /// Estimates, without decoding, how many bytes [`decode_batch`] will unpack. Arrow views that repeat
 /// their data are counted once; decoding still stops at the batch limit.
 pub fn decoded_size(format: Format, body: &Bytes) -> Result<usize> {
+    check_format(format, body)?;
     match format {
         Format::Json => Ok(body.len()),
         Format::Arrow => arrow::decoded_size(body.clone()),
     }
+}
+
+/// Names the formats that get sent by mistake, where a decoder could only say that a byte is wrong.
+fn check_format(format: Format, body: &[u8]) -> Result<()> {
+    let mistake = match (format, body) {
+        (Format::Arrow, []) => "is empty",
+        (_, [b'A', b'R', b'R', b'O', b'W', b'1', ..]) => "has Arrow's file format; send its stream format",
+        (_, [b'P', b'A', b'R', b'1', ..]) => "is Parquet; send JSON or an Arrow IPC stream",
+        (_, [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..]) => {
+            "is compressed as a whole; to compress, send Arrow with LZ4 or ZSTD buffers"
+        }
+        (_, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) => "is UTF-16; send UTF-8",
+        (Format::Arrow, [b'{', ..]) => "looks like JSON, but its Content-Type names Arrow",
+        (Format::Json, [0xff, 0xff, 0xff, 0xff, ..]) => {
+            "is not JSON; for Arrow, send Content-Type: application/vnd.apache.arrow.stream"
+        }
+        _ => return Ok(()),
+    };
+    Err(bad_request(format!("the body {mistake}")))
 }
 
 /// Encodes without checking the limits. Arrow buffers are left uncompressed.

@@ -80,6 +80,11 @@ impl Error {
     pub fn at(self, place: impl std::fmt::Display) -> Self {
         Error { message: format!("{place}: {}", self.message), ..self }
     }
+
+    /// Puts the likely cause or the cure after its message.
+    pub(crate) fn advise(self, advice: &str) -> Self {
+        Error { message: format!("{}; {advice}", self.message), ..self }
+    }
 }
 
 pub(crate) fn bad_request(message: impl Into<String>) -> Error {

@@ -81,26 +81,30 @@ impl Format {
     /// A body is JSON unless it says that it is Arrow.
     pub fn from_content_type(headers: &HeaderMap) -> Format {
         let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        if Format::Arrow.is_named_by(value) { Format::Arrow } else { Format::Json }
+        if names(value, Format::Arrow.media_type()) { Format::Arrow } else { Format::Json }
     }
 
-    /// Arrow if `Accept` names it and ranks JSON no higher; otherwise JSON.
+    /// Arrow if `Accept` names it and ranks JSON no higher, or allows it and refuses JSON. Otherwise JSON,
+    /// even where neither is allowed.
     pub fn from_accept(headers: &HeaderMap) -> Format {
-        let quality = |format: Format| {
-            let lists = headers.get_all(ACCEPT).iter().filter_map(|value| value.to_str().ok());
-            let entry = lists.flat_map(|list| list.split(',')).find(|entry| format.is_named_by(entry));
-            entry.map_or(0.0, |entry| {
-                let mut parameters =
-                    entry.split(';').filter_map(|parameter| parameter.trim().split_once('='));
-                let weight = parameters.find(|(name, _)| name.eq_ignore_ascii_case("q"));
-                weight.and_then(|(_, weight)| weight.parse().ok()).unwrap_or(1.0f32)
-            })
-        };
-        let arrow = quality(Format::Arrow);
-        if arrow > 0.0 && arrow >= quality(Format::Json) { Format::Arrow } else { Format::Json }
+        let weight = |range| weight_in_accept(headers, range);
+        let wildcard = || weight("application/*").or_else(|| weight("*/*"));
+        let json = weight(Format::Json.media_type()).or_else(wildcard).unwrap_or(0.0);
+        let arrow = weight(Format::Arrow.media_type()).or_else(|| wildcard().filter(|_| json == 0.0));
+        if arrow.is_some_and(|arrow| arrow > 0.0 && arrow >= json) { Format::Arrow } else { Format::Json }
     }
+}
 
-    fn is_named_by(self, media_type: &str) -> bool {
-        media_type.split(';').next().is_some_and(|name| name.trim().eq_ignore_ascii_case(self.media_type()))
-    }
+/// The `q` of the entry for exactly this media range, if there is one.
+fn weight_in_accept(headers: &HeaderMap, range: &str) -> Option<f32> {
+    let lists = headers.get_all(ACCEPT).iter().filter_map(|value| value.to_str().ok());
+    let entry = lists.flat_map(|list| list.split(',')).find(|entry| names(entry, range))?;
+    let mut parameters = entry.split(';').filter_map(|parameter| parameter.trim().split_once('='));
+    let weight = parameters.find(|(name, _)| name.eq_ignore_ascii_case("q"));
+    Some(weight.and_then(|(_, weight)| weight.parse().ok()).unwrap_or(1.0))
+}
+
+/// Whether `value` is this media type, with any parameters.
+fn names(value: &str, media_type: &str) -> bool {
+    value.split(';').next().is_some_and(|name| name.trim().eq_ignore_ascii_case(media_type))
 }

@@ -102,7 +102,15 @@ fn column<'a, A: ArrayAccessor<Item: Into<T>> + 'a, T>(array: A) -> Column<'a, T
 
 fn integers<'a>(name: &str, array: Option<&'a ArrayRef>) -> Result<Column<'a, i128>> {
     let Some(array) = typed(array) else { return Ok(Box::new(|_| None)) };
-    downcast_integer_array!(array => Ok(column(array)), _ => Err(wrong_type(name, array, "an integer")))
+    downcast_integer_array!(array => Ok(column(array)), _ => Err(not_integers(name, array)))
+}
+
+fn not_integers(name: &str, array: &dyn Array) -> Error {
+    let error = wrong_type(name, array, "an integer");
+    match array.data_type().is_floating() {
+        true => error.advise("floats round large numbers, so build it as integers (in pandas, dtype Int64)"),
+        false => error,
+    }
 }
 
 fn binaries<'a>(name: &str, array: Option<&'a ArrayRef>) -> Result<Column<'a, &'a [u8]>> {

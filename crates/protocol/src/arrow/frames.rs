@@ -53,11 +53,10 @@ enum Extent {
 
 fn measure(bytes: &[u8]) -> Result<Extent> {
     let Some(mut prefix) = bytes.get(..PREFIX) else { return Ok(Extent::NeedsHeader(PREFIX)) };
-    if prefix.starts_with(b"ARROW1") {
-        return Err(bad_request("this is the Arrow file format; send the IPC stream format"));
-    }
     if prefix.get_u32_le() != u32::MAX {
-        return Err(bad_request("not an Arrow IPC stream: a message must start with 0xFFFFFFFF"));
+        return Err(bad_request(
+            "a message must start with 0xFFFFFFFF: this is no Arrow IPC stream, or has the legacy framing",
+        ));
     }
     let body_start = match prefix.get_u32_le() {
         0 => return Ok(Extent::EndMarker),

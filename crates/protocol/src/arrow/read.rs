@@ -71,13 +71,18 @@ impl Reader {
         let (body, version) = (Buffer::from(frame.body()), header.version());
         if let Some(batch) = header.header_as_record_batch() {
             self.admit(batch, &body, nodes.side)?;
-            let batch = read_record_batch(&body, batch, schema, &self.dictionaries, None, &version);
-            return columns::collect(&batch.map_err(malformed)?, nodes);
+            let decoded = read_record_batch(&body, batch, schema, &self.dictionaries, None, &version);
+            return columns::collect(
+                &decoded.map_err(|cause| sizes::undecodable(cause, batch, &body))?,
+                nodes,
+            );
         }
         let dictionary = header.header_as_dictionary_batch();
         let dictionary = dictionary.ok_or_else(|| malformed("expected a record batch or a dictionary"))?;
-        self.admit(dictionary.data().ok_or_else(|| malformed("an empty dictionary"))?, &body, nodes.side)?;
-        read_dictionary(&body, dictionary, &schema, &mut self.dictionaries, &version).map_err(malformed)?;
+        let values = dictionary.data().ok_or_else(|| malformed("an empty dictionary"))?;
+        self.admit(values, &body, nodes.side)?;
+        read_dictionary(&body, dictionary, &schema, &mut self.dictionaries, &version)
+            .map_err(|cause| sizes::undecodable(cause, values, &body))?;
         if dictionary.isDelta() {
             let extended = self.dictionaries.get(&dictionary.id());
             let copied = extended.and_then(|values| values.to_data().get_slice_memory_size().ok());
@@ -96,7 +101,7 @@ impl Reader {
         let bytes = sizes::declared(batch, body)?.bytes;
         self.expanded_bytes = self.expanded_bytes.saturating_add(bytes);
         match side {
-            Side::Append => rules::check_batch_bytes(self.expanded_bytes),
+            Side::Append => sizes::check_total(self.expanded_bytes, batch),
             Side::Reply => rules::at_most(bytes, REPLY_MESSAGE_BYTES, "a record batch", "bytes"),
         }
     }

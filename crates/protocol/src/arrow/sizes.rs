@@ -1,10 +1,11 @@
 //! What a message says it will expand to. `arrow-ipc` refuses a buffer that expands to anything else.
 
+use arrow_schema::ArrowError;
 use bytes::{Buf, Bytes};
 
 use super::frames::Frames;
 use super::malformed;
-use crate::{Result, limits, rules};
+use crate::{Error, Result, limits, rules};
 
 pub(super) struct Declared {
     /// Of all buffers, decompressed.
@@ -38,7 +39,7 @@ pub(crate) fn decoded_size(mut body: Bytes) -> Result<usize> {
         let Some(batch) = dictionary.or(header.header_as_record_batch()) else { continue };
         let declared = declared(batch, &frame.body())?;
         bytes = bytes.saturating_add(declared.bytes);
-        rules::check_batch_bytes(bytes)?;
+        check_total(bytes, batch)?;
         match dictionary {
             Some(_) => dictionary_bytes += declared.bytes,
             None => items += declared.longest_array,
@@ -47,12 +48,41 @@ pub(crate) fn decoded_size(mut body: Bytes) -> Result<usize> {
     Ok(limits::BATCH_BYTES.min(bytes + items * dictionary_bytes.min(limits::KIND_BYTES)))
 }
 
+/// Checks an append's buffers up to and including those of `batch`.
+pub(super) fn check_total(bytes: usize, batch: arrow_ipc::RecordBatch<'_>) -> Result<()> {
+    let has_views = || batch.variadicBufferCounts().is_some_and(|counts| !counts.is_empty());
+    rules::check_batch_bytes(bytes).map_err(|error| match has_views() {
+        true => error.advise(
+            "a slice of a view column can carry the whole column's data, so write plain types \
+             (in Polars, compat_level=CompatLevel.oldest())",
+        ),
+        false => error,
+    })
+}
+
+/// The error for a batch that `arrow-ipc` could not decode.
+pub(super) fn undecodable(cause: ArrowError, batch: arrow_ipc::RecordBatch<'_>, body: &[u8]) -> Error {
+    let declares_own_size = |buffer: &arrow_ipc::Buffer| {
+        let mut bytes = bytes_of(buffer, body).unwrap_or_default();
+        bytes.try_get_i64_le().is_ok_and(|declared| declared == bytes.len() as i64)
+    };
+    match batch.compression().is_some() && batch.buffers().into_iter().flatten().any(declares_own_size) {
+        true => malformed(cause).advise(
+            "a buffer gives its compressed size as its full size, as arrow-js 21 writes it: do not compress",
+        ),
+        false => malformed(cause),
+    }
+}
+
+fn bytes_of<'a>(buffer: &arrow_ipc::Buffer, body: &'a [u8]) -> Option<&'a [u8]> {
+    body.get(usize::try_from(buffer.offset()).ok()?..)?.get(..usize::try_from(buffer.length()).ok()?)
+}
+
 /// A compressed buffer starts with its expanded size, or with -1 if the rest is not compressed.
 fn expanded_size(buffer: &arrow_ipc::Buffer, body: &[u8], compressed: bool) -> Option<usize> {
-    let (offset, length) = (usize::try_from(buffer.offset()).ok()?, usize::try_from(buffer.length()).ok()?);
-    let mut bytes = body.get(offset..)?.get(..length)?;
+    let mut bytes = bytes_of(buffer, body)?;
     if !compressed || bytes.is_empty() {
-        return Some(length);
+        return Some(bytes.len());
     }
     match bytes.try_get_i64_le().ok()? {
         -1 => Some(bytes.len()),

@@ -6,16 +6,11 @@ use std::fmt;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
-use crate::arrow::END_MARKER;
 use crate::collector::{Collector, Side};
 use crate::error::bad_request;
 use crate::{Error, Event, NodeId, Result, rules};
 
 pub(crate) fn read_nodes(json: &[u8], nodes: &mut Collector) -> Result<()> {
-    if json.starts_with(&END_MARKER[..4]) {
-        let arrow = crate::Format::Arrow.media_type();
-        return Err(bad_request(format!("the body is not JSON; for Arrow, send Content-Type: {arrow}")));
-    }
     let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
     let json = str::from_utf8(json)
         .map_err(|error| bad_request(format!("the body is not UTF-8 at byte {}", error.valid_up_to())))?;

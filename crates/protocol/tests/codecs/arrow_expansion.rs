@@ -59,6 +59,14 @@ fn declared_sizes_are_added_up_over_all_messages() {
 }
 
 #[test]
+fn a_slice_that_carries_its_whole_view_column_is_told_so() {
+    let column = StringViewArray::from_iter_values(vec!["k".repeat(1000); 70_000]);
+    let body = stream(&[roots(0, "key", Arc::new(column.slice(0, 3)))], compressed(CompressionType::ZSTD));
+    assert_refused(decoded_size(Format::Arrow, &body), Code::TooLarge, "slice of a view column");
+    assert_too_large(body, "slice of a view column");
+}
+
+#[test]
 fn buffers_may_hold_exactly_the_limit_even_in_a_column_that_is_ignored() {
     let with_ballast = |bytes: usize| {
         let ballast = Arc::new(BinaryArray::from_vec(vec![&vec![0; bytes]]));

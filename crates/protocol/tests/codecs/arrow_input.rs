@@ -6,7 +6,7 @@ use arrow_array::*;
 use arrow_buffer::OffsetBuffer;
 use arrow_schema::Field;
 use bytes::Bytes;
-use rootline_protocol::{Batch, Code, Event, Format, Result, decode_batch, encode_batch};
+use rootline_protocol::{Batch, Code, Event, Format, Result, decode_batch, decoded_size, encode_batch};
 
 use crate::samples::{assert_refused, batch, foreign_streams, stream, structs, table};
 
@@ -38,7 +38,7 @@ fn root_with_event(fields: Vec<(&str, ArrayRef)>) -> Result<Batch> {
 }
 
 #[test]
-fn every_layout_of_pyarrow_and_polars_gives_the_same_batch() {
+fn every_layout_of_other_libraries_gives_the_same_batch() {
     let mut expected = Batch { first_id: 7, parents: vec![None, Some(7), Some(7)], ..Batch::default() };
     expected.payloads.push(Some("boot"), [Event { kind: "log", time: Some(12), body: b"up" }]);
     expected.payloads.push(None, []);
@@ -47,7 +47,7 @@ fn every_layout_of_pyarrow_and_polars_gives_the_same_batch() {
     expected.payloads.push(Some("a key too long to lie inside a view"), [fault, log]);
 
     let streams = foreign_streams();
-    assert_eq!(streams.len(), 9);
+    assert_eq!(streams.len(), 15);
     for (name, stream) in streams {
         assert_eq!(decode_batch(Format::Arrow, stream).as_ref(), Ok(&expected), "{name}");
     }
@@ -85,7 +85,8 @@ fn a_wrong_column_or_value_is_named() {
     let float: ArrayRef = Arc::new(Float64Array::from(vec![1.0]));
     let cases = [
         (decode(vec![("id", ids([7]))]), "no column \"parent\""),
-        (decode(vec![("id", ids([7])), ("parent", float)]), "column parent must be an integer"),
+        (decode(vec![("id", ids([7])), ("parent", float.clone())]), "column parent must be an integer"),
+        (decode(vec![("id", float), ("parent", ids([1]))]), "floats round"),
         (
             decode(vec![("id", ids([7, 9])), ("parent", ids([1, 1]))]),
             "nodes[1].id: a batch's ids must be consecutive",
@@ -118,6 +119,31 @@ fn a_stream_must_end_at_its_end_marker() {
     let decode = |body: Vec<u8>| decode_batch(Format::Arrow, body.into());
     assert_refused(decode(whole[..whole.len() - 8].to_vec()), Code::BadRequest, "no end marker");
     assert_refused(decode(whole.repeat(2)), Code::BadRequest, "bytes follow");
-    assert_refused(decode([b"ARROW1\0\0", &whole[..]].concat()), Code::BadRequest, "file format");
-    assert_refused(decode_batch(Format::Json, whole.into()), Code::BadRequest, "Content-Type");
+}
+
+#[test]
+fn a_body_in_another_format_is_named() {
+    let [json, arrow] = [Format::Json, Format::Arrow].map(|format| encode_batch(format, &batch(1, 3)));
+    let refuses = |format, body: &[u8], naming| {
+        let body = Bytes::copy_from_slice(body);
+        assert_refused(decoded_size(format, &body), Code::BadRequest, naming);
+        assert_refused(decode_batch(format, body), Code::BadRequest, naming);
+    };
+    refuses(Format::Json, &arrow, "for Arrow, send Content-Type");
+    refuses(Format::Arrow, b"", "is empty");
+    refuses(Format::Arrow, &json, "looks like JSON");
+    refuses(Format::Arrow, include_bytes!("../fixtures/pyarrow-legacy.refused"), "legacy framing");
+    for format in [Format::Json, Format::Arrow] {
+        refuses(format, &[b"ARROW1\0\0", &arrow[..]].concat(), "file format");
+        refuses(format, b"PAR1\x15\x04", "Parquet");
+        refuses(format, b"\x1f\x8b\x08\0", "compressed as a whole");
+        refuses(format, b"\x28\xb5\x2f\xfd", "compressed as a whole");
+        refuses(format, b"\xff\xfe{\0", "UTF-16");
+    }
+}
+
+#[test]
+fn the_wrong_sizes_that_arrow_js_declares_are_named() {
+    let stream = Bytes::from_static(include_bytes!("../fixtures/arrow-js-lz4.refused"));
+    assert_refused(decode_batch(Format::Arrow, stream), Code::BadRequest, "arrow-js");
 }

@@ -76,6 +76,14 @@ fn formats_are_negotiated() {
         (format!("application/json;q=0.5, {arrow}"), Format::Arrow),
         (format!("{arrow}; q=0.5, application/json"), Format::Json),
         (format!("{arrow};q=0"), Format::Json),
+        (format!("{arrow}, */*"), Format::Arrow),
+        (format!("{arrow};q=0.1, */*"), Format::Json),
+        (format!("{arrow};q=0.5, application/*;q=0.2, */*"), Format::Arrow),
+        (format!("{arrow};q=0, application/json;q=0, */*"), Format::Json),
+        ("application/json;q=0, */*".to_owned(), Format::Arrow),
+        ("application/json;q=0.9, */*".to_owned(), Format::Json),
+        ("text/html, *; q=.2, */*; q=.2".to_owned(), Format::Json),
+        ("text/html".to_owned(), Format::Json),
     ] {
         assert_eq!(Format::from_accept(&header(ACCEPT, &accept)), format, "{accept}");
     }
