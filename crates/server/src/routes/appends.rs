@@ -45,7 +45,12 @@ pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
 pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Append)?, call.tree()?);
     query_string::parse_nothing(call.query())?;
-    if call.headers.get(CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
+    if call
+        .headers
+        .get_all(CONTENT_ENCODING)
+        .iter()
+        .any(|name| !name.as_bytes().eq_ignore_ascii_case(b"identity"))
+    {
         let message = "Content-Encoding is not supported; to compress, send Arrow with LZ4 or ZSTD buffers";
         return Err(Code::BadRequest.error(message).into());
     }

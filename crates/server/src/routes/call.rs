@@ -10,7 +10,7 @@ use rootline_engine::Node;
 use rootline_protocol::{Code, Error, NodeId, Result, headers, parse_id, validate_tree_name};
 
 use super::Refusal;
-use crate::admission::Caller;
+use crate::admission::{Caller, Permit};
 use crate::server::App;
 use crate::tokens::Right;
 use crate::transport::connections::ClientAddress;
@@ -60,6 +60,16 @@ impl Call {
         let name = self.headers.get(headers::CALLER);
         let address = self.client.filter(|_| name.is_none()).map(|ClientAddress(address)| address);
         Caller::client((self.headers.get(AUTHORIZATION), name, address))
+    }
+
+    /// Runs a query if the caller has room for one more.
+    pub async fn admit<T>(&self, query: impl Future<Output = Result<T>>) -> Result<(T, Permit)> {
+        let permit = self.app.queries.admit(self.caller(), 1)?;
+        let outcome = query.await;
+        if outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
+            permit.report_overload();
+        }
+        Ok((outcome?, permit))
     }
 
     pub fn query(&self) -> &str {

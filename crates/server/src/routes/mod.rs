@@ -12,6 +12,8 @@ mod web;
 
 use std::sync::Arc;
 
+use axum::http::header::CACHE_CONTROL;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Router, middleware};
 use rootline_protocol::Role;
@@ -29,20 +31,28 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
     if role == Role::Compact {
         return any_node;
     }
+    let writes = OpenApiRouter::new()
+        .routes(routes!(appends::open_stream))
+        .routes(routes!(appends::append))
+        .routes(routes!(appends::seal));
     any_node
         .routes(routes!(node::cluster_status))
         .routes(routes!(trees::list_trees))
         .routes(routes!(trees::create_tree, trees::describe_tree, trees::drop_tree))
         .routes(routes!(trees::tree_status))
-        .routes(routes!(appends::open_stream))
-        .routes(routes!(appends::append))
-        .routes(routes!(appends::seal))
         .routes(routes!(queries::path))
         .routes(routes!(outline::outline))
         .routes(routes!(queries::find_key))
         .routes(routes!(queries::search))
         .routes(routes!(queries::common_ancestor))
         .routes(routes!(queries::unknown_kinds))
+        .layer(middleware::map_response(forbid_caching))
+        .merge(writes)
+}
+
+/// A cache may keep a GET's 200 or 404 unless told not to, and would then hide acknowledged appends.
+async fn forbid_caching(response: Response) -> impl IntoResponse {
+    ([(CACHE_CONTROL, "no-store")], response)
 }
 
 pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {

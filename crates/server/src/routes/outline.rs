@@ -13,7 +13,6 @@ use serde::Serialize;
 
 use super::call::Call;
 use super::openapi::{EventFilter, TreeName};
-use super::queries::admit;
 use super::refusal::Reply;
 use crate::tokens::Right;
 
@@ -50,7 +49,7 @@ pub async fn outline(call: Call) -> Reply<Json<Outline>> {
     }
     let from_depth = query.from_depth.unwrap_or(0);
     let counting = async { count(node.path(tree, leaf, query, Format::Arrow).await?, from_depth).await };
-    let (outline, _permit) = admit(&call, counting).await?;
+    let (outline, _permit) = call.admit(counting).await?;
     Ok(Json(outline))
 }
 

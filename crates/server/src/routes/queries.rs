@@ -21,16 +21,6 @@ use crate::transport::download::in_turns;
 /// A rendered reply is outside the engine's budget, so it takes one more place for each of these.
 const REPLY_BYTES_PER_PLACE: usize = 1 << 20;
 
-/// Runs a query if the caller has room for one more.
-pub async fn admit<T>(call: &Call, query: impl Future<Output = Result<T>>) -> Result<(T, Permit)> {
-    let permit = call.app.queries.admit(call.caller(), 1)?;
-    let outcome = query.await;
-    if outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
-        permit.report_overload();
-    }
-    Ok((outcome?, permit))
-}
-
 /// The whole path from the root to a node, in order
 ///
 /// What was asked for comes whole or not at all: a reply that fails after its 200 ends as a broken transfer.
@@ -57,7 +47,7 @@ pub async fn path(call: Call) -> Reply<impl IntoResponse> {
         let message = "ask for a path with HTTP/1.1: in HTTP/1.0 a broken transfer looks like a whole one";
         return Err(Code::BadRequest.error(message).into());
     }
-    let (reply, permit) = admit(&call, node.path(tree, leaf, query, format)).await?;
+    let (reply, permit) = call.admit(node.path(tree, leaf, query, format)).await?;
     Ok(stream(reply, format, permit))
 }
 
@@ -78,7 +68,7 @@ fn stream(reply: PathReply, format: Format, permit: Permit) -> impl IntoResponse
 )]
 pub async fn find_key(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    let (ids, permit) = admit(&call, node.find_key(tree, &query_string::parse_key(call.query())?)).await?;
+    let (ids, permit) = call.admit(node.find_key(tree, &query_string::parse_key(call.query())?)).await?;
     let matches = KeyMatches { ids: ids.into_iter().map(Id).collect() };
     Ok(render(permit, move || serde_json::to_vec(&matches).expect("ids are text")).await?)
 }
@@ -98,7 +88,7 @@ pub async fn find_key(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn search(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    let (page, permit) = admit(&call, node.search(tree, SearchQuery::parse(call.query())?)).await?;
+    let (page, permit) = call.admit(node.search(tree, SearchQuery::parse(call.query())?)).await?;
     Ok(render(permit, move || page.to_json()).await?)
 }
 
@@ -113,7 +103,7 @@ pub async fn search(call: Call) -> Reply<impl IntoResponse> {
 pub async fn common_ancestor(call: Call) -> Reply<Json<Ancestor>> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
     let ids = query_string::parse_ids(call.query())?;
-    let (ancestor, _permit) = admit(&call, node.common_ancestor(tree, &ids)).await?;
+    let (ancestor, _permit) = call.admit(node.common_ancestor(tree, &ids)).await?;
     Ok(Json(ancestor.into()))
 }
 
@@ -126,7 +116,7 @@ pub async fn common_ancestor(call: Call) -> Reply<Json<Ancestor>> {
 pub async fn unknown_kinds(call: Call) -> Reply<Json<UnknownKinds>> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
     let kinds = query_string::parse_kinds(call.query())?;
-    let (unknown_kinds, _permit) = admit(&call, node.unknown_kinds(tree, &kinds)).await?;
+    let (unknown_kinds, _permit) = call.admit(node.unknown_kinds(tree, &kinds)).await?;
     Ok(Json(UnknownKinds { unknown_kinds }))
 }
 

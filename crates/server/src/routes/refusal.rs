@@ -28,7 +28,7 @@ impl IntoResponse for Refusal {
             StatusCode::from_u16(error.code.http_status()).expect("the contract's statuses are valid");
         let (mut headers, body) = (error.to_headers(), error.to_json());
         if error.code == Code::Unauthorized {
-            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(r#"Bearer realm="rootline""#));
         }
         // The extension is for the request's log line.
         (status, headers, Extension(error), body).into_response()

@@ -7,7 +7,6 @@ use serde::Serialize;
 
 use super::call::Call;
 use super::openapi::TreeName;
-use super::queries::admit;
 use super::refusal::Reply;
 use crate::tokens::Right;
 
@@ -20,7 +19,7 @@ pub struct Done {}
 pub async fn list_trees(call: Call) -> Reply<Json<TreeList>> {
     let node = call.node(Right::Read)?;
     query_string::parse_nothing(call.query())?;
-    let (trees, _permit) = admit(&call, node.list_trees()).await?;
+    let (trees, _permit) = call.admit(node.list_trees()).await?;
     Ok(Json(TreeList { trees }))
 }
 
@@ -50,7 +49,7 @@ pub async fn create_tree(call: Call) -> Reply<Json<Done>> {
 pub async fn describe_tree(call: Call) -> Reply<Json<TreeDescription>> {
     let node = call.node(Right::Read)?;
     query_string::parse_nothing(call.query())?;
-    let (description, _permit) = admit(&call, node.describe_tree(call.tree()?)).await?;
+    let (description, _permit) = call.admit(node.describe_tree(call.tree()?)).await?;
     Ok(Json(description))
 }
 
@@ -76,6 +75,6 @@ pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
 pub async fn tree_status(call: Call) -> Reply<Json<TreeStatus>> {
     let node = call.node(Right::Read)?;
     query_string::parse_nothing(call.query())?;
-    let (status, _permit) = admit(&call, node.tree_status(call.tree()?)).await?;
+    let (status, _permit) = call.admit(node.tree_status(call.tree()?)).await?;
     Ok(Json(status))
 }

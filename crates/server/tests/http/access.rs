@@ -53,7 +53,7 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
     for (method, route, allowed) in routes {
         let request = || rig.request(method.clone(), route);
         let bare = request().send().await.unwrap();
-        assert_eq!(bare.headers()["www-authenticate"], "Bearer");
+        assert_eq!(bare.headers()["www-authenticate"], r#"Bearer realm="rootline""#);
         check_refusal(bare, 401, "unauthorized").await;
         for wrong in ["Bearer", "Bearer admi", "Bearer admin2", "Bearer ADMIN", "Basic admin", "admin"] {
             refused(request().header(AUTHORIZATION, wrong), 401, "unauthorized").await;

@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod conventions;
 mod limits;
 mod overload;
 mod rig;

@@ -1,0 +1,57 @@
+//! What HTTP itself asks of a server.
+
+use reqwest::Method;
+use rootline_protocol::{Format, encode_batch};
+use tokio::io::AsyncWriteExt;
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_and_no_absence_may_be_cached() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let root = rig.open_stream().await;
+    json(rig.append(Format::Json, &chain(root, 1, b"x"))).await;
+    let (saved, absent) = (path_to(root), path_to(root + 1));
+    for (route, status) in
+        [(&*saved, 200), (&*absent, 404), ("/v1/trees/t/keys?key=k", 200), ("/healthz", 200)]
+    {
+        let reply = rig.get(route).send().await.unwrap();
+        assert_eq!(reply.status(), status);
+        assert_eq!(reply.headers()["cache-control"], "no-store", "{route}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn head_gives_a_paths_headers_and_leaves_the_connection_usable() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let root = rig.open_stream().await;
+    json(rig.append(Format::Json, &chain(root, 3, b"x"))).await;
+    let head = format!("HEAD {} HTTP/1.1\r\nHost: x\r\n\r\n", path_to(root + 2));
+    let mut socket = rig.raw(&format!("{head}GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n")).await;
+    let (status, head) = read_head(&mut socket).await;
+    assert!(status == 200 && head.contains("rootline-rows: 3") && !head.contains("content-length"), "{head}");
+    assert_eq!(read_reply(&mut socket).await, (200, "ok\n".to_owned()));
+    rig.wait_for(QUERIES_HELD, 0).await;
+    let wrong_method = rig.request(Method::OPTIONS, &path_to(root)).send().await.unwrap();
+    assert_eq!(wrong_method.headers()["allow"], "GET,HEAD");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chunked_append_is_invited_and_then_read_in_any_pieces() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let root = rig.open_stream().await;
+    let mut socket = rig
+        .raw(
+            "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\
+             Content-Type: Application/Vnd.Apache.Arrow.Stream; charset=binary\r\nContent-Encoding: Identity\r\n\r\n",
+        )
+        .await;
+    assert_eq!(read_head(&mut socket).await.0, 100);
+    for piece in encode_batch(Format::Arrow, &chain(root, 3, b"x")).chunks(7) {
+        let framed = [format!("{:x};note=1\r\n", piece.len()).as_bytes(), piece, b"\r\n"].concat();
+        socket.write_all(&framed).await.unwrap();
+    }
+    socket.write_all(b"0\r\nA-Trailer: 1\r\n\r\n").await.unwrap();
+    assert_eq!(read_reply(&mut socket).await, (200, "{}".to_owned()));
+    assert_eq!(json(rig.get("/v1/trees/t")).await["nodes"], 3);
+}
