@@ -90,6 +90,45 @@ def test_another_kind_of_server_is_a_final_error(proxy: Proxy, status: int) -> N
             call()
 
 
+@pytest.mark.parametrize(
+    ("status", "kind"),
+    [
+        (401, rootline.Unauthorized),
+        (408, rootline.Unavailable),
+        (413, rootline.TooLarge),
+        (429, rootline.Overloaded),
+        (500, rootline.Unavailable),
+        (202, rootline.UnexpectedReply),
+    ],
+)
+def test_a_proxys_own_refusal_is_sorted_by_its_status(
+    proxy: Proxy, status: int, kind: type[Exception]
+) -> None:
+    proxy.rule = lambda call: Answer(status, {"Retry-After": "soon"}, b"<html>No</html>")
+    with pytest.raises(kind, match=str(status)):
+        Client(proxy.url, retry_for=0).trees()
+
+
+@pytest.mark.parametrize("pause", ["3600", "Fri, 31 Dec 2100 23:59:59 GMT"])
+def test_no_attempt_follows_a_pause_that_outlasts_retry_for(proxy: Proxy, pause: str) -> None:
+    calls = []
+
+    def busy(call: Call) -> Answer:
+        calls.append(call)
+        return Answer(503, {"Retry-After": pause}, b"")
+
+    proxy.rule = busy
+    with pytest.raises(rootline.Unavailable) as caught:
+        Client(proxy.url, retry_for=5).trees()
+    assert caught.value.retry_after >= 3600
+    assert len(calls) == 1
+
+
+def test_a_query_too_long_for_a_url_is_too_large(tree: Tree) -> None:
+    with pytest.raises(rootline.TooLarge):
+        tree.path(1, contains="x" * 33_000)
+
+
 def test_a_drop_whose_reply_is_lost_succeeds(tree: Tree, proxy: Proxy) -> None:
     answers = []
 

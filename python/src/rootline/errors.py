@@ -1,8 +1,10 @@
 """The errors, sorted by the caller's next move: repeat the call, or change something first."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import ClassVar
+
+import urllib3
 
 
 class RootlineError(Exception):
@@ -114,21 +116,38 @@ class UnknownKindWarning(UserWarning):
 
 
 _BY_CODE = {kind.code: kind for kind in (*RetryableError.__subclasses__(), *FinalError.__subclasses__())}
-_PROXY_OUTAGES = (429, 502, 503, 504)
+#: For a reply that is not Rootline's JSON: one from a proxy, or to a request whose head is too long.
+_BY_STATUS: dict[int, type[RootlineError]] = {
+    401: Unauthorized,
+    403: Forbidden,
+    408: Unavailable,
+    413: TooLarge,
+    414: TooLarge,
+    429: Overloaded,
+    431: TooLarge,
+}
 
 
-def from_reply(url: str, status: int, body: bytes) -> RootlineError:
+def from_reply(url: str, status: int, headers: Mapping[str, str], body: bytes) -> RootlineError:
     """The error that a reply other than 200 stands for."""
     try:
         fields = json.loads(body)["error"]
         error = _BY_CODE[fields["code"]](fields["message"])
     except (ValueError, KeyError, TypeError):
-        kind = Unavailable if status in _PROXY_OUTAGES else UnexpectedReply
-        return kind(f"{url} answered HTTP {status} with {body[:200]!r}")
+        kind = _BY_STATUS.get(status, Unavailable if status >= 500 else UnexpectedReply)
+        error, fields = kind(f"{url} answered HTTP {status} with {body[:200]!r}"), {}
+    error.request_id = headers.get("Rootline-Request-Id")
     if isinstance(error, RetryableError):
-        error.retry_after = (fields.get("retry_after_ms") or 0) / 1000
+        error.retry_after = (fields.get("retry_after_ms") or 0) / 1000 or _retry_after(headers)
     if isinstance(error, SequenceGap) and fields.get("next_id"):
         error.next_id = int(fields["next_id"])
     if isinstance(error, UnknownParent) and fields.get("parent"):
         error.parent = int(fields["parent"])
     return error
+
+
+def _retry_after(headers: Mapping[str, str]) -> float:
+    try:
+        return urllib3.Retry().parse_retry_after(headers.get("Retry-After", "0"))
+    except urllib3.exceptions.InvalidHeader:
+        return 0.0

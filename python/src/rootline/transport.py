@@ -20,6 +20,8 @@ ARROW = "application/vnd.apache.arrow.stream"
 #: How long a node that failed is passed over while there are others.
 SHUN_S = 10.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.02, 1.0
+#: A writer's threads sleep through a pause, so a proxy cannot ask for a longer one.
+LONGEST_ASKED_PAUSE_S = 10.0
 LONGEST_SILENCE_S = 120.0
 IDLE_CONNECTIONS = 64
 
@@ -93,11 +95,13 @@ class Transport:
                     self._failed_at[url] = time.monotonic()
                 if isinstance(error.__cause__, urllib3.exceptions.TimeoutError | TimeoutError):
                     silence = min(2 * silence, LONGEST_SILENCE_S)
-                if not (try_again(error) if try_again else time.monotonic() < deadline):
+                asked = min(error.retry_after, LONGEST_ASKED_PAUSE_S)
+                wait = max(asked, pause) * random.uniform(1, 1.5)
+                if not (try_again(error) if try_again else time.monotonic() + wait < deadline):
                     raise
                 if setbacks is not None:
                     setbacks.append(error)
-                time.sleep(max(error.retry_after, pause) * random.uniform(1, 1.5))
+                time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE_S)
 
     def close(self) -> None:
@@ -137,7 +141,5 @@ class Transport:
                 raise errors.TlsError(f"{url} is not trusted ({cause}); {advice}") from cause
             raise errors.Unavailable(f"no whole reply from {url}: {cause}") from cause
         if response.status != 200:
-            error = errors.from_reply(url, response.status, response.data)
-            error.request_id = response.headers.get("Rootline-Request-Id")
-            raise error
+            raise errors.from_reply(url, response.status, response.headers, response.data)
         return Reply(url, response.headers, response.data)

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, Method};
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::Full;
 use rootline_protocol::{Code, Error, Format, Result, headers};
 use tokio::time::{Instant, sleep};
@@ -158,7 +158,7 @@ impl Transport {
             self.router.follow(hint, node);
         }
         let reply = Reply { head, body, node: node.clone(), timeout: self.timeout };
-        if reply.head.status.is_success() { Ok(reply) } else { Err(reply.into_error().await) }
+        if reply.head.status == StatusCode::OK { Ok(reply) } else { Err(reply.into_error().await) }
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::error::Error as StdError;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use http::HeaderValue;
 use http::header::RETRY_AFTER;
 use http::response::Parts;
 use http_body_util::BodyExt;
@@ -35,11 +36,10 @@ impl Reply {
         Ok(bytes)
     }
 
-    /// The error that a reply other than 2xx stands for. It may come from a load balancer.
+    /// The error that a reply other than 200 stands for. It may come from a load balancer.
     pub(super) async fn into_error(self) -> Error {
         let (status, url) = (self.head.status, self.node.url.clone());
-        let retry_after = self.head.headers.get(RETRY_AFTER);
-        let seconds = retry_after.and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
+        let retry_after_ms = self.head.headers.get(RETRY_AFTER).and_then(milliseconds_to_wait);
         let body = match self.bytes().await {
             Ok(body) => body,
             Err(broken) => return broken,
@@ -54,9 +54,17 @@ impl Reply {
                 _ => Code::BadRequest,
             };
             let error = code.error(format!("{url} answered {status}, and not as a Rootline node would"));
-            Error { retry_after_ms: seconds.map(|seconds| seconds.saturating_mul(1000)), ..error }
+            Error { retry_after_ms, ..error }
         })
     }
+}
+
+/// `Retry-After` is a number of seconds, or a date.
+fn milliseconds_to_wait(retry_after: &HeaderValue) -> Option<u64> {
+    let text = retry_after.to_str().ok()?;
+    let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    let wait = text.parse().ok().map(Duration::from_secs).or_else(until_date)?;
+    wait.as_millis().try_into().ok()
 }
 
 /// Waits for a node's next bytes, as long as it is alive and `timeout` has not passed.

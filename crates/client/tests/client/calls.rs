@@ -1,8 +1,12 @@
 //! What each call sends, and what it makes of the reply.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::{Duration, SystemTime};
 
-use rootline_client::protocol::{Code, CommonAncestor, Error, SearchQuery, TreeDescription};
+use axum::response::IntoResponse;
+use http::StatusCode;
+use http::header::RETRY_AFTER;
+use rootline_client::protocol::{Code, CommonAncestor, Error, Format, SearchQuery, TreeDescription};
 use rootline_client::{Client, Options};
 
 use crate::mock::{Mock, ok, refuse};
@@ -101,5 +105,26 @@ async fn forks_spread_over_the_urls_and_keep_one_connection_each() {
     for node in nodes {
         assert_eq!(node.calls().len(), 100);
         assert_eq!(node.calls().iter().map(|seen| seen.peer).collect::<HashSet<_>>().len(), 20);
+    }
+}
+
+#[tokio::test]
+async fn only_a_200_acknowledges() {
+    for status in [StatusCode::ACCEPTED, StatusCode::NO_CONTENT, StatusCode::TEMPORARY_REDIRECT] {
+        let gateway = Mock::answering(move |_| status.into_response()).await;
+        let error = gateway.client().append_encoded("t", Format::Json, "{}".into()).await.unwrap_err();
+        assert!(error.message.contains(status.as_str()), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_may_ask_for_a_pause_in_seconds_or_until_a_date() {
+    let in_an_hour = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(3600));
+    for pause in ["3600".to_owned(), in_an_hour] {
+        let busy = move |_| (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, pause.clone())]).into_response();
+        let gateway = Mock::answering(busy).await;
+        let error = gateway.client().list_trees().await.unwrap_err();
+        assert!((3_000_000..=3_600_000).contains(&error.retry_after_ms.unwrap()));
+        assert_eq!(gateway.calls().len(), 1, "the pause ends after the deadline");
     }
 }
