@@ -108,5 +108,5 @@ the other three lost a node or gave a wrong path.
 | 78041 | A slot stayed in a dropped tree: the compact node that had accepted the nudge crashed | The nudge is accepted only once the descriptor lists the incarnation for collection again |
 | 92243 | A dead node's fence landed late in an idle partition, and merge lag grew for ever | Lag counts commits only |
 
-All three pass now and are in the fixed set. A fix changes what a seed does, and these three have no stories of their own, so
-that is weaker evidence than for the bugs above. The 100,000 were not run again.
+All three pass now and are in the fixed set. Each later got a story, and an entry in `guards.toml` that takes its fix out.
+The 100,000 were not run again.

@@ -6,7 +6,7 @@ use rootline_engine::Settings;
 use rootline_protocol::Code;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
-use rootline_sim::world::Mishap;
+use rootline_sim::world::{Mishap, Verb};
 
 use crate::kit::*;
 
@@ -131,27 +131,59 @@ fn a_compactor_that_only_the_owner_took_for_dead_still_hears_of_its_work() {
 
 #[test]
 fn a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected() {
+    for compactor_crashes in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            // Only the owner is this patient, so it still retries once the compactor is done with the tree.
+            cluster.settings.lock().store_deadline = Duration::from_secs(60);
+            cluster.restart("ingest-0").await;
+            let mut pen = Pen::start(&tree, 5).await;
+
+            // The commit lands, and the owner freezes before it can try again for the lost reply.
+            let lost = world.store.trap_next(Mishap::LostReply, |request| request.writes(Object::Slot));
+            let _append = pen.attempt("ingest-0", 5);
+            let slot = lost.sprung().await.key;
+            cluster.pause("ingest-0");
+            wait(0.1).await;
+            cluster.call("query-0", |node| async move { node.drop_tree("main").await }).await.unwrap();
+            wait(20.0).await;
+            assert!(!exists(&world, &slot));
+
+            cluster.resume("ingest-0");
+            wait(0.5).await;
+            assert!(exists(&world, &slot));
+            if compactor_crashes {
+                // It accepts the owner's nudge, which is not sent again, and dies before it has deleted.
+                let delete = world.store.trap_all(Mishap::Error, |request| {
+                    request.verb == Verb::Delete && request.concerns(Object::Slot)
+                });
+                delete.sprung().await;
+                cluster.restart("compact-0").await;
+                delete.release();
+            }
+            wait(70.0).await;
+            assert_no_garbage(&cluster, &[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_dead_nodes_fence_that_lands_in_an_idle_partition_is_no_lag() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-        // Only the owner is this patient, so it still retries once the compactor is done with the tree.
-        cluster.settings.lock().store_deadline = Duration::from_secs(60);
-        cluster.restart("ingest-0").await;
         let mut pen = Pen::start(&tree, 5).await;
-
-        // The commit lands, and the owner freezes before it can try again for the lost reply.
-        let lost = world.store.trap_next(Mishap::LostReply, |request| request.writes(Object::Slot));
+        cluster.restart("ingest-0").await;
+        let fence = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
         let _append = pen.attempt("ingest-0", 5);
-        let slot = lost.sprung().await.key;
-        cluster.pause("ingest-0");
-        wait(0.1).await;
-        cluster.call("query-0", |node| async move { node.drop_tree("main").await }).await.unwrap();
-        wait(20.0).await;
-        assert!(!exists(&world, &slot));
+        let slot = fence.sprung().await.key;
+        cluster.kill("ingest-0");
+        wait_until_presumed_dead().await;
+        fall_silent(&cluster).await;
 
-        cluster.resume("ingest-0");
-        wait(0.5).await;
-        assert!(exists(&world, &slot));
-        wait(70.0).await;
-        assert_no_garbage(&cluster, &[]).await;
+        // Nobody is left to tell the compactor.
+        fence.release();
+        wait(30.0).await;
+        assert!(world.inspect(slot.as_ref()).contains("kind: Fence"));
+        assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
     });
 }

@@ -58,6 +58,30 @@ fn two_hundred_cold_queries_fetch_each_range_once() {
 }
 
 #[test]
+fn a_small_cache_holds_an_index_that_takes_much_of_it() {
+    story(|world| async move {
+        // One file of 250 blocks, whose index is too large for an eighth of the cache.
+        let settings = Settings { file_bytes: 1 << 20, most_cache_bytes: 40_000, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let leaf = Pen::start(&tree, 2000).await.leaf();
+        fall_silent(&cluster).await;
+        cluster.restart("query-0").await;
+
+        let only_the_leaf = PathQuery { last: Some(1), ..PathQuery::default() };
+        let look_up_far_apart = async {
+            for up in (0..2000).step_by(100) {
+                tree.narrowed_path("query-0", leaf - up, &only_the_leaf, Format::Json).await.unwrap();
+            }
+        };
+        let requests = world.store.requests_during(look_up_far_apart).await;
+        let reads_an_index = |request: &&Request| {
+            request.reads(Object::Data) && request.range.as_ref().is_some_and(|range| range.start == 0)
+        };
+        assert_eq!(requests.iter().filter(reads_an_index).count(), 1);
+    });
+}
+
+#[test]
 fn two_hundred_queries_share_one_failure() {
     story(|world| async move {
         let (_, tree) = scene(&world, [1, 1, 1]).await;
