@@ -35,6 +35,18 @@ What remains: two imports of one file that start together both find nothing. The
 overtakes the killed run's first batch; opening the new stream before the look-up makes it wait for one commit, which
 narrows that but does not close it. And running a finished import again costs as much as sending it.
 
+## Imports that start together
+Two imports can agree on one stream only through something that both can claim, and the API has nothing of the kind that
+leaves no nodes behind. Streams opened by name would be that, at the price of a new stored object. Three cheaper things
+were built instead:
+
+- On one machine, imports with the same first batch take turns, by binding one abstract socket name. A lock file was
+  rejected: it differs with `TMPDIR`, belongs to one user, and stays behind.
+- Each import saves its first batch alone and then looks again. Of two that both write and then read, at least one sees the
+  other, and it stops. Letting the lower id go on does not work, because the higher may not have seen it.
+- A stream that grows while it is compared is followed, not continued. Reading the code showed a fifth hole: a file that
+  begins like one that is being imported could put its batches between the other's. This narrows that to a stalled import.
+
 ## The order
 Depth first, with the largest subtree straight after its parent. A path then lies in at most log2(n) + 1 ranges of ids. In
 plain depth-first order, a spine whose side branches happen to come first is cut at every node.

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use rootline_protocol::{Code, Error};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::import::Collision;
 use crate::output::note;
 
 pub const HELP: &str = "Exit codes: 0 done, 1 failed for good, 2 bad usage, 75 failed for now (the same command may succeed later).";
@@ -19,11 +20,14 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     note(format!("error: {error:#}"));
-    let Some(error) = error.downcast_ref::<Error>() else { return ExitCode::FAILURE };
-    if let Some(advice) = advice(error.code) {
+    if let Some(advice) = error.downcast_ref::<Error>().and_then(|error| advice(error.code)) {
         note(advice);
     }
-    if error.is_retryable() { RETRYABLE.into() } else { ExitCode::FAILURE }
+    if is_retryable(&error) { RETRYABLE.into() } else { ExitCode::FAILURE }
+}
+
+pub fn is_retryable(error: &anyhow::Error) -> bool {
+    error.is::<Collision>() || error.downcast_ref().is_some_and(Error::is_retryable)
 }
 
 fn advice(code: Code) -> Option<&'static str> {

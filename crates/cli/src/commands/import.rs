@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use rootline_client::Client;
-use rootline_protocol::{Error, validate_tree_name};
+use rootline_protocol::validate_tree_name;
+use sysinfo::System;
 
+use crate::exit::is_retryable;
 use crate::import::{Plan, Progress, upload};
 use crate::output::{count, note, print};
 
@@ -23,15 +25,12 @@ pub async fn run(client: Client, Args { tree, file }: Args) -> Result<()> {
     // A large file takes a while to prepare; a wrong URL should not wait for that.
     client.healthy().await?;
     let (progress, name) = (Progress::new(), file.display());
-    let plan = tokio::task::block_in_place(|| Plan::new(&file, &progress))
+    let plan = tokio::task::block_in_place(|| Plan::new(&file, memory_bytes(), &progress))
         .with_context(|| format!("nothing was imported from {name}"))?;
     let uploaded = upload(&client, &tree, &plan, &progress).await.map_err(|error| {
-        let can_resume = error.downcast_ref().is_some_and(Error::is_retryable);
-        error.context(if can_resume {
-            "the import stopped; the same command continues it"
-        } else {
-            "the import failed"
-        })
+        let stopped = "the import stopped; the same command continues it";
+        let outcome = if is_retryable(&error) { stopped } else { "the import failed" };
+        error.context(outcome)
     })?;
     drop(progress);
 
@@ -48,4 +47,11 @@ pub async fn run(client: Client, Args { tree, file }: Args) -> Result<()> {
             count(some.into(), "node")
         ),
     })
+}
+
+/// The machine's memory, or the container's.
+fn memory_bytes() -> u64 {
+    let mut system = System::new();
+    system.refresh_memory();
+    system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
 }

@@ -6,8 +6,9 @@ mod plan;
 mod progress;
 mod source;
 mod spill;
+mod turn;
 mod upload;
 
 pub use plan::Plan;
 pub use progress::Progress;
-pub use upload::upload;
+pub use upload::{Collision, upload};

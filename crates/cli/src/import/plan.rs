@@ -7,18 +7,24 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use indicatif::HumanBytes;
 use rootline_protocol::{Batch, NodeId, Payloads, limits};
 
 use super::order::{self, Fault, NONE};
 use super::progress::Progress;
 use super::source::{self, Row, Summary, is_null_word};
 use super::spill::{Cursor, Records, Sorter, Spool};
+use crate::output::count;
 
 /// An earlier import is recognised by its first batch, so it goes unnoticed if these two have grown since.
 const BATCH_NODES: usize = 16_384;
 const BATCH_BYTES: usize = 2 << 20;
 /// A node must fit a batch, in which each event also takes a time and offsets.
 const NODE_BYTES: usize = limits::BATCH_BYTES - (2 << 20);
+
+/// Ordering takes five numbers for each node, beside the buffers of the sorts.
+const MEMORY_PER_NODE: u64 = 20;
+const BUFFER_MEMORY: u64 = 128 << 20;
 
 const DAMAGED: &str = "a temporary file is damaged";
 
@@ -33,7 +39,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(file: &Path, progress: &Progress) -> Result<Plan> {
+    pub fn new(file: &Path, memory_bytes: u64, progress: &Progress) -> Result<Plan> {
         progress.begin("Reading", 0);
         let (mut rows, mut row_count, mut events, mut stray_time) = (Sorter::new(), 0u64, 0, None);
         let mut encoded = Vec::new();
@@ -54,6 +60,7 @@ impl Plan {
 
         progress.begin("Gathering", row_count);
         let (nodes, children) = Nodes::gather(rows, place, progress)?;
+        check_memory(nodes.count, memory_bytes)?;
         progress.begin("Linking", nodes.count.into());
         let parents = nodes.link(children, progress)?;
         let positions = match order::positions(&parents, limits::PATH_NODES) {
@@ -71,6 +78,19 @@ impl Plan {
         cursor.skip(if positions.is_empty() { 0 } else { positions.start })?;
         Ok(Batches { cursor, first_id, positions })
     }
+}
+
+/// Refuses what would end with the process killed for its memory.
+fn check_memory(nodes: u32, memory_bytes: u64) -> Result<()> {
+    let needed = BUFFER_MEMORY + MEMORY_PER_NODE * u64::from(nodes);
+    ensure!(
+        needed <= memory_bytes,
+        "ordering its {} takes {} of memory, and this machine has {}; use a larger one, or a client's writer",
+        count(nodes.into(), "node"),
+        HumanBytes(needed),
+        HumanBytes(memory_bytes)
+    );
+    Ok(())
 }
 
 pub struct Batches {
@@ -264,4 +284,20 @@ fn unnumbered(record_key: &[u8]) -> (&[u8], u64) {
 
 fn key_text(key: &[u8]) -> String {
     String::from_utf8_lossy(&key[2..]).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_whose_nodes_do_not_fit_in_memory_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "key,parent_key\na,\nb,a\n").unwrap();
+        let plan =
+            |memory_bytes| Plan::new(file.path(), memory_bytes, &Progress::new()).map(|plan| plan.nodes);
+        let enough = BUFFER_MEMORY + 2 * MEMORY_PER_NODE;
+        assert_eq!(plan(enough).unwrap(), 2);
+        assert!(plan(enough - 1).unwrap_err().to_string().contains("2 nodes takes 128.00 MiB of memory"));
+    }
 }

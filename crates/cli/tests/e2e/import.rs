@@ -1,12 +1,18 @@
 //! `rootline import`: what is saved, and what happens when it runs again.
 
 use std::fmt::Write;
+use std::sync::{Arc, Mutex};
 
+use axum::http::{HeaderMap, Method, Uri};
+use bytes::Bytes;
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rootline_local::{Role, Signal};
 use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::sync::Barrier;
 
 use crate::support::{Program, World, eventually, ids_of, node, on_each_store};
 
@@ -110,6 +116,73 @@ async fn an_interrupted_import_is_continued_and_no_other_file_takes_its_place() 
     assert_eq!(nodes(&world).await, 600_000);
     for file in ["tree.csv", "other.csv"] {
         assert!(program.ok(&["import", "t", file]).await.starts_with("Nothing to add"));
+    }
+}
+
+#[tokio::test]
+async fn imports_that_start_together_on_one_machine_save_the_file_once() {
+    let world = World::with(|config| config.store_profile = "s3".into()).await;
+    let program = world.program();
+    world.write("tree.csv", shuffled_csv(&parents(20_000), 1));
+    let said = join_all((0..4).map(|_| program.ok(&["import", "t", "tree.csv"]))).await;
+    assert_eq!(said.iter().filter(|line| line.starts_with("Nothing to add")).count(), 3, "{said:?}");
+    assert_eq!(nodes(&world).await, 20_000);
+}
+
+/// A way to the node at `url` that holds the first append back: it passes the barrier twice before it goes on.
+async fn holding_first_append(url: &str, barrier: Arc<Barrier>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (own_url, url) = (format!("http://{}", listener.local_addr().unwrap()), url.to_owned());
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let barrier = Arc::new(Mutex::new(Some(barrier)));
+    let relay = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let barrier = barrier.lock().unwrap().take_if(|_| uri.path().ends_with("/nodes"));
+        if let Some(barrier) = barrier {
+            barrier.wait().await;
+            barrier.wait().await;
+        }
+        let request = client.request(method, format!("{url}{uri}")).headers(headers);
+        let reply = request.body(body).send().await.unwrap();
+        let (status, mut headers) = (reply.status(), reply.headers().clone());
+        headers.remove("rootline-route");
+        headers.remove("transfer-encoding");
+        (status, headers, reply.bytes().await.unwrap())
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(relay)).into_future());
+    own_url
+}
+
+#[tokio::test]
+async fn an_import_that_meets_its_twin_from_another_machine_stops_after_one_batch() {
+    const BATCH: u64 = 16_384;
+    let world = World::start().await;
+    let rows = (1..40_000).map(|node| format!("k{node},k{}\n", node - 1));
+    world.write("chain.csv", format!("{HEADER}k0,\n{}", String::from_iter(rows)));
+
+    // The other machine's first batch is saved after this import has looked for it. Only the same nodes are a twin.
+    for (tree, is_twin) in [("same", true), ("other", false)] {
+        let (http, barrier) = (world.http(), Arc::new(Barrier::new(2)));
+        let url = holding_first_append(world.cluster.url(), barrier.clone()).await;
+        let (program, args) = (Program::new(&url, world.dir.path()), ["import", tree, "chain.csv"]);
+        let other_machine = async {
+            barrier.wait().await;
+            let first = http.open(tree).await;
+            let keyed = |n: u64| {
+                let mut node = node(first + n, n.checked_sub(1).map(|parent| first + parent), &[]);
+                node["key"] = if n == 9 && !is_twin { "odd".into() } else { format!("k{n}").into() };
+                node
+            };
+            http.append(tree, &Vec::from_iter((0..BATCH).map(keyed))).await.assert_ok();
+            barrier.wait().await;
+        };
+        let (ended, ()) = tokio::join!(program.run(&args), other_machine);
+        assert_eq!(ended.code, Some(if is_twin { 75 } else { 0 }), "{}", ended.stderr);
+        if is_twin {
+            assert!(ended.stderr.contains("the first 16,384 nodes twice"), "{}", ended.stderr);
+            assert_eq!(http.get(tree).await["nodes"], 2 * BATCH);
+            assert!(program.ok(&args).await.contains("an earlier run had saved"));
+        }
+        assert_eq!(http.get(tree).await["nodes"], 40_000 + BATCH);
     }
 }
 
