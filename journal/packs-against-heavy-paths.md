@@ -40,6 +40,10 @@ With towers alone, heavy paths lose to packs. All figures below use exits.
 
 ## Method
 
+The trial borrows files of the benchmark and the engine, and is not kept up with them. It builds at `ee6335c`, whose
+engine is later than the one measured here.
+
+    git switch --detach ee6335c
     cargo build --release && (cd journal/heavy-paths && cargo build --release)
     taskset -c 0-7 journal/heavy-paths/measure heavy-paths search 20000000     # LINKS=towers for towers
     taskset -c 0-7 journal/heavy-paths/measure packs search 20000000           # rootline bench

@@ -11,6 +11,9 @@
 //!
 //! `format` has the bytes, `compact` orders and merges runs, `query` serves paths over HTTP, and `trial`
 //! feeds it the benchmark's trees and measures it. `./measure` runs a whole trial.
+//!
+//! This is a record, and is not kept up. It borrows files of the benchmark and the engine, and builds at the
+//! commit `ee6335c`, where it also passes clippy. Later commits check only its formatting.
 
 mod compact;
 mod format;
@@ -18,12 +21,15 @@ mod query;
 mod store;
 mod trial;
 
+#[rustfmt::skip]
 #[allow(dead_code)]
 #[path = "../../../crates/bench/src/check/mod.rs"]
 mod check;
+#[rustfmt::skip]
 #[allow(dead_code, unused_imports)]
 #[path = "../../../crates/bench/src/tree/mod.rs"]
 mod tree;
+#[rustfmt::skip]
 #[allow(dead_code)]
 #[path = "../../../crates/engine/src/format/wire.rs"]
 mod wire;
