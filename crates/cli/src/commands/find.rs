@@ -30,9 +30,7 @@ pub async fn search(client: Client, args: SearchArgs) -> Result<()> {
         let limit = limits::SEARCH_PAGE_NODES.min(args.limit as usize - found.rows.len());
         let query = SearchQuery { filter: args.events.filter(), limit, cursor: found.cursor };
         let SearchPage { rows, cursor, unknown_kinds } = client.search(&args.tree, &query).await?;
-        found.rows.payloads.extend_from(&rows.payloads, 0..rows.len());
-        found.rows.depths.extend(rows.depths);
-        found.rows.ids.extend(rows.ids);
+        found.rows.extend_from(&rows, 0..rows.len());
         (found.cursor, found.unknown_kinds) = (cursor, unknown_kinds);
         if found.cursor.is_none() || found.rows.len() >= args.limit as usize {
             break;

@@ -9,7 +9,7 @@ use rootline_client::Client;
 use rootline_protocol::{Code, MemberStatus, PartitionStatus, TreeStatus};
 use serde_json::json;
 
-use crate::output::{ReportFormat, print, print_json, print_table};
+use crate::output::{ReportFormat, print, print_headed, print_json, seconds};
 
 const TREES_AT_ONCE: usize = 8;
 
@@ -99,17 +99,6 @@ fn print_partitions(tree: &TreeStatus) -> Result<()> {
     print_headed(["packer", "pack lag"], [[or_dash(tree.packer.as_ref()), seconds(tree.pack_lag_s)]])
 }
 
-fn print_headed<const N: usize>(
-    heading: [&str; N],
-    rows: impl IntoIterator<Item = [String; N]>,
-) -> Result<()> {
-    print_table([heading.map(String::from)].into_iter().chain(rows))
-}
-
 fn or_dash(value: Option<&impl ToString>) -> String {
     value.map_or("-".into(), ToString::to_string)
-}
-
-fn seconds(seconds: f64) -> String {
-    format!("{seconds:.1} s")
 }

@@ -8,7 +8,7 @@ use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
 use rootline_protocol::json::TreeList;
 
-use crate::output::{ReportFormat, note, print, print_json, print_table};
+use crate::output::{ReportFormat, note, print, print_headed, print_json, print_table, seconds};
 
 #[derive(clap::Args)]
 pub struct ListArgs {
@@ -44,15 +44,15 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
         ("partitions", description.partitions.to_string()),
         ("files", HumanCount(description.files).to_string()),
         ("size", HumanBytes(description.bytes).to_string()),
-        ("merge lag", format!("{:.1} s", description.merge_lag_s)),
-        ("pack lag", format!("{:.1} s", description.pack_lag_s)),
+        ("merge lag", seconds(description.merge_lag_s)),
+        ("pack lag", seconds(description.pack_lag_s)),
     ];
     print_table(facts.map(|(name, value)| [name.into(), value]))?;
     print("")?;
     let mut kinds = Vec::from_iter(description.events_by_kind);
     kinds.sort_by_key(|&(_, events)| Reverse(events));
     let kinds = kinds.into_iter().map(|(kind, events)| [kind, HumanCount(events).to_string()]);
-    print_table([["kind", "events"].map(String::from)].into_iter().chain(kinds))?;
+    print_headed(["kind", "events"], kinds)?;
     if description.kinds_truncated {
         note("The tree has more kinds than are counted.");
     }

@@ -44,6 +44,13 @@ pub fn print_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) 
     })
 }
 
+pub fn print_headed<const N: usize>(
+    heading: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> Result<()> {
+    print_table([heading.map(String::from)].into_iter().chain(rows))
+}
+
 /// Writes to standard error. A message may quote a file or a server, so it is escaped too.
 pub fn note(message: impl Display) {
     for line in message.to_string().lines() {
@@ -54,4 +61,8 @@ pub fn note(message: impl Display) {
 /// `1 node`, `1,200 nodes`
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+pub fn seconds(seconds: f64) -> String {
+    format!("{seconds:.1} s")
 }
