@@ -8,15 +8,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, pending, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
 use rootline_protocol::{Code, NodeId, Result};
 
 use super::allowance::Allowance;
 use super::piece::{Nodes, Piece, check_gap_free};
-use crate::fault::broken_links;
+use crate::fault::{Outcome, broken_links};
 use crate::format::block::Head;
+use crate::format::names::PACKS;
 use crate::format::pack::Address;
 use crate::id;
 use crate::packs::read::{self, Leg};
@@ -34,12 +36,33 @@ pub struct Found {
     pub head: Arc<Head>,
 }
 
+/// Finds a path's leaf. If that takes reads, the way to the packs is opened meanwhile, which saves a round.
 pub async fn find(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Found> {
-    let head = if id::partition(id) < tree.partition_count() { tree.head(id, trace).await? } else { None };
+    let read = async {
+        if id::partition(id) < tree.partition_count() { tree.head(id, trace).await } else { Ok(None) }
+    };
+    let ahead = async {
+        // A failure here is met again by the lookup that needs the file, if one does.
+        let _ = read_pack_index_ahead(tree, trace.shared()).await;
+        pending().await
+    };
+    let head = tokio::select! {
+        biased;
+        head = read => head?,
+        never = ahead => never,
+    };
     let head =
         head.ok_or_else(|| Code::UnknownNode.error(format!("the tree {} has no node {id}", tree.name)))?;
     let depth = head.topology.depth(id).ok_or_else(|| broken_links(id))?;
     Ok(Found { link: Link { depth, id }, head })
+}
+
+/// Reads the file indexes that a lookup of any anchor starts with: those of the runs that are one file.
+async fn read_pack_index_ahead(tree: &Tree, trace: Trace) -> Outcome<()> {
+    let view = tree.partition(PACKS).view(&trace).await?;
+    let lone_files = view.manifest.runs.iter().filter_map(|run| run.files.iter().exactly_one().ok());
+    let sources = lone_files.map(|file| view.run_source(file)).collect_vec();
+    try_join_all(sources.iter().map(|source| source.index(&tree.context, &trace))).await.map(drop)
 }
 
 /// The path to one leaf.

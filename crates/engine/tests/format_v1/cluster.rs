@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rootline_engine::{Environment, Host, Node, Peers, Settings};
 use rootline_protocol::{Error, Result, Role};
 
-const BUCKET: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format_v1/bucket");
+const BUCKET: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/", env!("CARGO_CRATE_NAME"), "/bucket");
 
 #[derive(Clone, Default)]
 pub struct Cluster {
@@ -53,8 +53,12 @@ impl Cluster {
     }
 
     pub async fn start(&self, role: Role) -> Node {
-        let url = format!("http://{role:?}").to_lowercase();
         let settings = Settings { file_bytes: 16 << 10, pack_tier_bytes: [6000, 20_000], ..Settings::tiny() };
+        self.start_with(role, settings).await
+    }
+
+    pub async fn start_with(&self, role: Role, settings: Settings) -> Node {
+        let url = format!("http://{role:?}").to_lowercase();
         let node = Node::start(role, url.clone(), self.environment(), settings).await.unwrap();
         self.nodes.lock().insert(url, node.clone());
         node
