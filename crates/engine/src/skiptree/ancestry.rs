@@ -26,8 +26,8 @@ pub struct Ancestry {
     pub trail: SmallVec<[Link; TRAIL_LINKS]>,
     /// The marked anchor, if there is one, and the nearest anchor. They may be the same node.
     pub anchors: SmallVec<[Link; 2]>,
-    /// Where the earlier trails since the nearest anchor began.
-    pub starts: SmallVec<[Link; TRAIL_LINKS]>,
+    /// Where the earlier trails since the nearest anchor began. There are none unless stays are short.
+    pub starts: SmallVec<[Link; 0]>,
     /// It lacks the starts, and of the tower all that follows from the trail and from its [`Self::base`].
     pub is_thin: bool,
 }
@@ -74,8 +74,9 @@ impl Ancestry {
     /// Drops what [`Self::complete`] can restore. One with a full trail stays whole: it is the next ones' base.
     pub fn thin(&mut self) {
         if (1..TRAIL_LINKS).contains(&self.trail.len()) {
-            let (parent, trail) = (self.tower.last().copied(), &self.trail);
-            self.tower.retain(|link| Some(*link) == parent || *link > trail[0] && !trail.contains(link));
+            let (parent, trail) = (self.tower.last().copied(), &self.trail[..]);
+            self.tower.drain(..self.tower.partition_point(|link| *link < trail[0]));
+            self.tower.retain(|link| Some(*link) == parent || !trail.contains(link));
             self.starts.clear();
             self.is_thin = true;
         }
@@ -112,20 +113,28 @@ impl Ancestry {
     }
 
     pub fn decode(near: NodeId, bytes: &[u8]) -> Option<Self> {
+        let mut ancestry = Ancestry::default();
+        ancestry.decode_over(near, bytes)?;
+        Some(ancestry)
+    }
+
+    /// In place, since moving an ancestry costs about as much as decoding it.
+    pub fn decode_over(&mut self, near: NodeId, bytes: &[u8]) -> Option<()> {
         let mut reader = Reader(bytes);
-        let depth = reader.number()?;
-        let node = Link { depth, id: near };
-        let (mut tower, trail) = (decode_links(node, &mut reader)?, decode_links(node, &mut reader)?);
-        let anchors = decode_links(node, &mut reader)?;
-        let (mut starts, mut is_thin) = (SmallVec::new(), false);
+        self.depth = reader.number()?;
+        let node = Link { depth: self.depth, id: near };
+        decode_links(&mut self.tower, node, &mut reader)?;
+        decode_links(&mut self.trail, node, &mut reader)?;
+        decode_links(&mut self.anchors, node, &mut reader)?;
+        self.is_thin = reader.0 == [0];
+        self.starts.clear();
         if !reader.0.is_empty() {
-            starts = decode_links(node, &mut reader)?;
-            is_thin = starts.is_empty();
+            decode_links(&mut self.starts, node, &mut reader)?;
         }
-        if is_thin && tower.last() < Some(trail.last()?) {
-            tower.extend(trail.last().copied());
+        if self.is_thin && self.tower.last() < Some(self.trail.last()?) {
+            self.tower.extend(self.trail.last().copied());
         }
-        Some(Ancestry { depth, tower, trail, anchors, starts, is_thin })
+        Some(())
     }
 
     fn push_on_tower(&mut self, ancestor: Link, levels: Levels) {
@@ -169,6 +178,7 @@ fn encode_link(link: Link, below: Link, out: &mut Vec<u8>) {
     }
 }
 
+#[inline]
 fn decode_link(below: Link, reader: &mut Reader) -> Option<Link> {
     let tagged: u64 = reader.number()?;
     let distance = u32::try_from(tagged >> 2).ok()?;
@@ -180,14 +190,20 @@ fn decode_link(below: Link, reader: &mut Reader) -> Option<Link> {
     Some(Link { depth: below.depth.checked_sub(distance)?, id })
 }
 
-fn decode_links<const N: usize>(mut below: Link, reader: &mut Reader) -> Option<SmallVec<[Link; N]>> {
-    let mut links = SmallVec::new();
-    for _ in 0..reader.number::<usize>()? {
+fn decode_links<const N: usize>(
+    links: &mut SmallVec<[Link; N]>,
+    mut below: Link,
+    reader: &mut Reader,
+) -> Option<()> {
+    links.clear();
+    let count = reader.count()?;
+    links.reserve(count);
+    for _ in 0..count {
         below = decode_link(below, reader)?;
         links.push(below);
     }
     links.reverse();
-    Some(links)
+    Some(())
 }
 
 #[cfg(test)]

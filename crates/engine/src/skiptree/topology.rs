@@ -141,9 +141,9 @@ impl Topology {
 
     /// Every node's parent. Here and below, `None` means that an entry is malformed.
     pub fn parents(&self) -> Option<Vec<Option<NodeId>>> {
-        let mut parents = Vec::with_capacity(self.len());
+        let (mut parents, mut entry) = (Vec::with_capacity(self.len()), Ancestry::default());
         for (index, chain) in self.chains.iter().enumerate() {
-            parents.push(self.parent_of(chain)?.0);
+            parents.push(self.parent_of(chain, &mut entry)?);
             parents.extend((self.first_of(chain)..self.chain_end(index) - 1).map(Some));
         }
         Some(parents)
@@ -151,19 +151,8 @@ impl Topology {
 
     /// The path's stay in this block: the ancestry of its entry, and the ids from there down to `id`.
     pub fn climb(&self, id: NodeId) -> Option<(Ancestry, IdRuns)> {
-        let mut runs = IdRuns::default();
-        let mut offset = self.ids.contains(&id).then(|| (id - self.ids.start) as u32)?;
-        loop {
-            let chain = &self.chains[self.chains.partition_point(|chain| chain.start <= offset) - 1];
-            runs.0.push(self.first_of(chain)..self.ids.start + u64::from(offset) + 1);
-            match &chain.origin {
-                Origin::Fork { parent } => offset = *parent,
-                Origin::Entry(bytes) => {
-                    runs.0.reverse();
-                    return Some((self.entry(bytes)?, runs));
-                }
-            }
-        }
+        let (entry, runs) = self.stay(id)?;
+        Some((Ancestry::decode(self.ids.start, entry)?, runs))
     }
 
     /// Climbs from a link's node, and checks that the node is as deep as the link says.
@@ -172,7 +161,8 @@ impl Topology {
     }
 
     pub fn ancestry(&self, id: NodeId, levels: Levels) -> Option<Ancestry> {
-        let (mut ancestry, runs) = self.climb(id)?;
+        let ((entry, runs), mut ancestry) = (self.stay(id)?, Ancestry::default());
+        ancestry.decode_over(self.ids.start, entry)?;
         runs.iter().take_while(|&node| node != id).for_each(|node| ancestry.descend(node, levels));
         Some(ancestry)
     }
@@ -200,19 +190,40 @@ impl Topology {
         Self::decode_chains(first_id, &mut Reader(&decompress(reader.field()?)?))
     }
 
+    /// As [`Self::climb`], with the entry still encoded.
+    fn stay(&self, id: NodeId) -> Option<(&[u8], IdRuns)> {
+        let mut runs = IdRuns::default();
+        let mut offset = self.ids.contains(&id).then(|| (id - self.ids.start) as u32)?;
+        loop {
+            // Where each node is a chain, the search would be over hundreds, and mostly miss the CPU's cache.
+            let own = self.chains.get(offset as usize).filter(|chain| chain.start == offset);
+            let search = || &self.chains[self.chains.partition_point(|chain| chain.start <= offset) - 1];
+            let chain = own.unwrap_or_else(search);
+            runs.0.push(self.first_of(chain)..self.ids.start + u64::from(offset) + 1);
+            match &chain.origin {
+                Origin::Fork { parent } => offset = *parent,
+                Origin::Entry(bytes) => {
+                    runs.0.reverse();
+                    return Some((self.entry(bytes), runs));
+                }
+            }
+        }
+    }
+
     fn extend_with(&mut self, next: &Topology, prepare: impl Fn(&mut Ancestry)) -> Option<()> {
+        let mut entry = Ancestry::default();
         for (index, chain) in next.chains.iter().enumerate() {
-            match next.parent_of(chain)? {
-                (parent, None) => self.push_child(parent?),
-                (parent, Some(mut entry)) => {
-                    prepare(&mut entry);
-                    match parent.filter(|parent| self.ids.contains(parent)) {
-                        // A node whose ancestry is whole may be a base, so it never goes under a thin entry.
-                        Some(parent) if entry.is_thin || !self.climb(parent)?.0.is_thin => {
-                            self.push_child(parent)
-                        }
-                        _ => self.push_entry(&entry),
+            let parent = next.parent_of(chain, &mut entry)?;
+            if let Origin::Fork { .. } = chain.origin {
+                self.push_child(parent?);
+            } else {
+                prepare(&mut entry);
+                match parent.filter(|parent| self.ids.contains(parent)) {
+                    // A node whose ancestry is whole may be a base, so it never goes under a thin entry.
+                    Some(parent) if entry.is_thin || !self.climb(parent)?.0.is_thin => {
+                        self.push_child(parent)
                     }
+                    _ => self.push_entry(&entry),
                 }
             }
             self.ids.end = next.chain_end(index);
@@ -266,15 +277,17 @@ impl Topology {
         self.chains.get(index + 1).map_or(self.ids.end, |next| self.first_of(next))
     }
 
-    fn entry(&self, bytes: &Range<u32>) -> Option<Ancestry> {
-        Ancestry::decode(self.ids.start, &self.entries[bytes.start as usize..bytes.end as usize])
+    fn entry(&self, bytes: &Range<u32>) -> &[u8] {
+        &self.entries[bytes.start as usize..bytes.end as usize]
     }
 
-    /// The parent of a chain's first node, and its ancestry if it is an entry.
-    fn parent_of(&self, chain: &Chain) -> Option<(Option<NodeId>, Option<Ancestry>)> {
-        Some(match &chain.origin {
-            Origin::Fork { parent } => (Some(self.ids.start + u64::from(*parent)), None),
-            Origin::Entry(bytes) => self.entry(bytes).map(|entry| (entry.parent(), Some(entry)))?,
-        })
+    /// The parent of a chain's first node. If that is an entry, its ancestry is left in `entry`.
+    fn parent_of(&self, chain: &Chain, entry: &mut Ancestry) -> Option<Option<NodeId>> {
+        match &chain.origin {
+            Origin::Fork { parent } => Some(Some(self.ids.start + u64::from(*parent))),
+            Origin::Entry(bytes) => {
+                entry.decode_over(self.ids.start, self.entry(bytes)).map(|()| entry.parent())
+            }
+        }
     }
 }
