@@ -107,6 +107,8 @@ fn main() -> ExitCode {
     if let Command::Serve(args) = &command {
         args.set_priority();
     }
-    let runtime = tokio::runtime::Runtime::new().map_err(anyhow::Error::from);
+    let runtime = rootline_local::take_own_session()
+        .and_then(|()| tokio::runtime::Runtime::new())
+        .map_err(anyhow::Error::from);
     exit::report(runtime.and_then(|runtime| runtime.block_on(command.run(leading))))
 }

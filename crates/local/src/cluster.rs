@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_all;
-use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signal::Signal;
 use tokio::process::Child;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::session::Lifeline;
 use crate::{Bucket, ClusterFile, Config, Port, Process, Role};
 
 const START_TIME: Duration = Duration::from_secs(120);
@@ -27,6 +28,7 @@ pub struct Cluster {
     /// One for each process; `None` once it is known to have ended.
     children: Vec<Option<Child>>,
     ports: Vec<Port>,
+    lifeline: Lifeline,
     _lock: File,
 }
 
@@ -36,7 +38,8 @@ impl Cluster {
         let lock = claim(&config.dir).await?;
         let (processes, ports) = config.processes()?;
         let children = processes.iter().map(|_| None).collect();
-        let mut cluster = Cluster { config, file: ClusterFile { processes }, children, ports, _lock: lock };
+        let (file, lifeline) = (ClusterFile { processes }, Lifeline::new()?);
+        let mut cluster = Cluster { config, file, children, ports, lifeline, _lock: lock };
         cluster.start_missing().await?;
         timeout(START_TIME, cluster.until_acquainted()).await.context("the nodes do not find each other")?;
         cluster.file.write(&cluster.config.dir)?;
@@ -195,15 +198,7 @@ impl Cluster {
     fn spawn(&mut self, index: usize) -> Result<()> {
         ensure!(!self.is_running(index), "{} is still running", self.processes()[index].url);
         let log = self.log(index);
-        let process = &mut self.file.processes[index];
-        // A child inherits the signal mask of the thread that starts it.
-        let mask = SigSet::thread_get_mask()?;
-        if process.role == Role::Store && self.config.store_outlasts_ctrl_c {
-            SigSet::from(Signal::SIGINT).thread_block()?;
-        }
-        let child = process.spawn(&log);
-        mask.thread_set_mask()?;
-        self.children[index] = Some(child?);
+        self.children[index] = Some(self.file.processes[index].spawn(&log, &self.lifeline)?);
         Ok(())
     }
 

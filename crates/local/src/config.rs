@@ -28,9 +28,6 @@ pub struct Config {
     pub node_args: Vec<String>,
     /// More environment for every `rootline serve`.
     pub node_env: BTreeMap<String, String>,
-    /// Ctrl-C reaches every process of a terminal's group at once. With this set the store does not hear it,
-    /// so the caller must catch it and shut the cluster down.
-    pub store_outlasts_ctrl_c: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -57,7 +54,6 @@ impl Config {
             memory: None,
             node_args: Vec::new(),
             node_env: BTreeMap::new(),
-            store_outlasts_ctrl_c: false,
         }
     }
 

@@ -16,9 +16,11 @@ mod cluster;
 mod config;
 mod ports;
 mod process;
+mod session;
 
 pub use cluster::Cluster;
 pub use config::{Bucket, Config};
 pub use nix::sys::signal::Signal;
 pub use ports::Port;
 pub use process::{ClusterFile, Process, Role};
+pub use session::take_own_session;

@@ -6,7 +6,6 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,6 +14,8 @@ use nix::unistd::Pid;
 use rootline_protocol::ClusterStatus;
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
+
+use crate::session::Lifeline;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,13 +51,14 @@ pub struct Process {
 impl Process {
     /// Runs the recorded command with its output appended to `log`, and records the new pid.
     /// Dropping the child kills it.
-    pub fn spawn(&mut self, log: &Path) -> Result<Child> {
+    pub(crate) fn spawn(&mut self, log: &Path, lifeline: &Lifeline) -> Result<Child> {
         let (program, args) = self.command.split_first().context("the recorded command is empty")?;
         let log = File::options().create(true).append(true).open(log)?;
-        let child = Command::new(program)
+        let mut command = Command::new(program);
+        lifeline.attach(&mut command, self.role)?;
+        let child = command
             .args(args)
             .envs(&self.env)
-            .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
             .kill_on_drop(true)

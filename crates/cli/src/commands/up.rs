@@ -43,7 +43,6 @@ pub async fn run(args: Args) -> Result<()> {
         store_profile: args.store_profile,
         memory: args.memory,
         node_env: node_settings(),
-        store_outlasts_ctrl_c: true,
         ..Config::new(std::env::current_exe()?, args.dir)
     };
     let mut interrupted = Box::pin(interruption()?);
