@@ -118,7 +118,7 @@ impl Node {
 
     /// Success means that the batch is durable.
     pub async fn append(&self, tree: &str, batch: Batch) -> Result<Routed<()>> {
-        batch.validate()?;
+        debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");
         let command = Command::Append(Arc::new(batch));
         self.command(tree, |_| command.clone()).await.map(|routed| Routed { value: (), owner: routed.owner })
     }

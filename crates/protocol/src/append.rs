@@ -13,11 +13,7 @@ pub fn decode_batch(format: Format, body: Bytes) -> Result<Batch> {
     let mut nodes = Collector::new(Side::Append);
     match format {
         Format::Json => json::read_nodes(&body, &mut nodes)?,
-        Format::Arrow => {
-            let mut reader = arrow::Reader::default();
-            reader.push(body, &mut nodes)?;
-            reader.finish()?;
-        }
+        Format::Arrow => arrow::Reader::read_append(body, &mut nodes)?,
     }
     nodes.into_batch()
 }

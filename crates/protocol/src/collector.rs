@@ -39,8 +39,18 @@ pub(crate) struct Collector {
 
 impl Collector {
     pub fn new(side: Side) -> Self {
-        let (parents, events) = (Vec::new(), Vec::new());
+        let (parents, events) = (Vec::new(), Vec::with_capacity(1024));
         Collector { side, rows: Rows::default(), parents, nodes: 0, events, event_count: 0 }
+    }
+
+    /// Spares an append its regrowth. The sizes are guesses, and may come from the sender.
+    pub fn reserve(&mut self, nodes: usize, bytes: usize) {
+        if self.side == Side::Append {
+            let nodes = nodes.min(limits::BATCH_NODES);
+            self.rows.ids.reserve(nodes);
+            self.parents.reserve(nodes);
+            self.rows.payloads.reserve(nodes, bytes.min(limits::BATCH_BYTES));
+        }
     }
 
     pub fn add_event(&mut self, event: Event<'_>) -> Result<()> {

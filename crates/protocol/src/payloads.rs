@@ -84,6 +84,11 @@ impl Payloads {
         Payloads { ends: Vec::with_capacity(nodes), bytes: Vec::with_capacity(bytes) }
     }
 
+    pub(crate) fn reserve(&mut self, nodes: usize, bytes: usize) {
+        self.ends.reserve(nodes);
+        self.bytes.reserve(bytes);
+    }
+
     /// Adopts payloads that end at `ends` in `bytes`; `None` if any is malformed.
     pub fn from_encoded(ends: Vec<u32>, bytes: Vec<u8>) -> Option<Self> {
         let covers = ends.is_sorted() && ends.last().map_or(0, |&end| end as usize) == bytes.len();

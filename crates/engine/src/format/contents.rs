@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rootline_protocol::Payloads;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::wire::{Reader, Writer, compress, decompress, frame, unframe};
 
@@ -34,7 +34,7 @@ pub struct Kind<'a> {
 
 impl Contents {
     pub fn of(payloads: &Payloads, nodes: Range<usize>) -> Self {
-        let mut sizes = FxHashMap::<&[u8], (usize, u64)>::default();
+        let mut sizes = FxHashMap::<&[u8], (usize, u64)>::with_capacity_and_hasher(14, FxBuildHasher);
         for event in nodes.clone().flat_map(|node| payloads.get(node).raw_events()) {
             let (bytes, events) = sizes.entry(event.kind).or_default();
             *bytes += event.kind.len() + event.body.len() + 4;
@@ -46,7 +46,8 @@ impl Contents {
 
         let total: usize = by_size.iter().map(|kind| kind.0).sum();
         let room = (total / DIGEST_SHARE).clamp(DIGEST_BYTES.start, DIGEST_BYTES.end);
-        let (mut kinds, mut rare, mut used) = (Vec::with_capacity(64), FxHashSet::default(), 0);
+        let (mut kinds, mut rare, mut used) =
+            (Vec::with_capacity(256), FxHashSet::with_capacity_and_hasher(sizes.len(), FxBuildHasher), 0);
         for (bytes, kind, events) in by_size {
             used += bytes;
             if used <= room {

@@ -18,7 +18,7 @@ const PREFIX: usize = 8;
 
 /// One whole message.
 pub(super) struct Frame {
-    bytes: Bytes,
+    pub bytes: Bytes,
     body_start: usize,
 }
 

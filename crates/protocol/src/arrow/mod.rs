@@ -5,6 +5,7 @@
 
 mod columns;
 mod frames;
+mod last_schema;
 mod read;
 mod schema;
 mod sizes;

@@ -10,7 +10,7 @@ use arrow_schema::SchemaRef;
 use bytes::Bytes;
 
 use super::frames::{END_MARKER, Frame, Frames};
-use super::{columns, malformed, schema, sizes};
+use super::{columns, last_schema, malformed, schema, sizes};
 use crate::collector::{Collector, Side};
 use crate::{Result, limits, rules};
 
@@ -40,6 +40,14 @@ impl Reader {
         reader.finish()
     }
 
+    /// Reads a whole request body.
+    pub fn read_append(mut body: Bytes, nodes: &mut Collector) -> Result<()> {
+        let schema = last_schema::skip(&mut body);
+        let mut reader = Reader { messages: schema.iter().len(), schema, ..Reader::default() };
+        reader.push(body, nodes)?;
+        reader.finish()
+    }
+
     pub fn push(&mut self, mut chunk: Bytes, nodes: &mut Collector) -> Result<()> {
         loop {
             let read = match self.frames.next(&mut chunk) {
@@ -65,17 +73,19 @@ impl Reader {
                 return Err(malformed("big-endian streams are not supported"));
             }
             let sent = arrow_ipc::convert::try_fb_to_schema(sent).map_err(malformed)?;
-            self.schema = Some(schema::for_decoding(&sent, nodes.side)?);
+            let schema = self.schema.insert(schema::for_decoding(&sent, nodes.side)?);
+            if nodes.side == Side::Append {
+                last_schema::remember(&frame.bytes, schema);
+            }
             return Ok(());
         };
         let (body, version) = (Buffer::from(frame.body()), header.version());
         if let Some(batch) = header.header_as_record_batch() {
             self.admit(batch, &body, nodes.side)?;
             let decoded = read_record_batch(&body, batch, schema, &self.dictionaries, None, &version);
-            return columns::collect(
-                &decoded.map_err(|cause| sizes::undecodable(cause, batch, &body))?,
-                nodes,
-            );
+            let decoded = decoded.map_err(|cause| sizes::undecodable(cause, batch, &body))?;
+            nodes.reserve(decoded.num_rows(), body.len());
+            return columns::collect(&decoded, nodes);
         }
         let dictionary = header.header_as_dictionary_batch();
         let dictionary = dictionary.ok_or_else(|| malformed("expected a record batch or a dictionary"))?;

@@ -4,7 +4,7 @@ use arrow_schema::ArrowError;
 use bytes::{Buf, Bytes};
 
 use super::frames::Frames;
-use super::malformed;
+use super::{last_schema, malformed};
 use crate::{Error, Result, limits, rules};
 
 pub(super) struct Declared {
@@ -31,6 +31,7 @@ pub(super) fn declared(batch: arrow_ipc::RecordBatch<'_>, body: &[u8]) -> Result
 
 /// An append's buffers, with a kind's worth of its dictionaries for each event.
 pub(crate) fn decoded_size(mut body: Bytes) -> Result<usize> {
+    last_schema::skip(&mut body);
     let mut frames = Frames::default();
     let (mut bytes, mut dictionary_bytes, mut items) = (0usize, 0, 0);
     while let Some(frame) = frames.next(&mut body)? {
