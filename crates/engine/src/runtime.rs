@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, RemoteHandle};
+use futures::future::{BoxFuture, RemoteHandle, ready};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -81,8 +81,17 @@ impl Runtime {
         bytes: usize,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        self.start_computing(bytes, job).await
+    }
+
+    /// Like [`Self::compute`], but the job starts now and not when its result is awaited.
+    pub fn start_computing<T, F>(&self, bytes: usize, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
         if bytes < INLINE_BYTES {
-            return job();
+            return ready(job()).left_future();
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.host.compute(Box::new(move || {
@@ -90,7 +99,7 @@ impl Runtime {
                 drop(sender.send(job()));
             }
         }));
-        receiver.await.expect("a compute job panicked")
+        receiver.map(|result| result.expect("a compute job panicked")).right_future()
     }
 
     pub fn unix_ms(&self) -> u64 {

@@ -49,18 +49,12 @@ impl Block {
     ///
     /// Its frame may have thin ancestries. Its `head` keeps them whole, for the children that come next.
     pub fn encode(
-        topology: Topology,
+        topology: &Topology,
         parents: &[Option<NodeId>],
         payloads: &Payloads,
         nodes: Range<usize>,
     ) -> Block {
-        Block::encode_as(
-            &topology,
-            topology.thinned().as_ref().unwrap_or(&topology),
-            parents,
-            payloads,
-            nodes,
-        )
+        Block::encode_as(topology, topology.thinned().as_ref().unwrap_or(topology), parents, payloads, nodes)
     }
 
     fn encode_as(

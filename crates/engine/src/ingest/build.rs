@@ -1,12 +1,15 @@
 //! Turns the new nodes of a batch into blocks and index rows. This is where the skiptree grows.
+//!
+//! It takes two steps, because a stream's next batch has to wait only for the first: [`build`] links the nodes
+//! to their ancestors, and [`Draft::encode`] compresses their events.
 
 use std::sync::Arc;
 
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 
 use super::log::Entry;
-use super::parents::Ancestries;
-use crate::format::block::{Block, Head};
+use super::parents::{Ancestries, ancestry_in};
+use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::rows::{Term, mark};
 use crate::skiptree::{Ancestry, Topology};
@@ -21,14 +24,9 @@ pub fn memory_bytes(batch: &Batch) -> u64 {
 }
 
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.
-pub fn build(
-    tree: &Tree,
-    batch: &Batch,
-    first_id: NodeId,
-    ancestries: &Ancestries,
-) -> Result<(Entry, Vec<Arc<Head>>)> {
+pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestries) -> Result<Draft> {
     let (settings, levels) = (&tree.context.settings, tree.levels());
-    let mut builder = Builder { tree, batch, entry: Entry::default(), heads: Vec::new() };
+    let mut draft = Draft::default();
     let mut topology = Topology::starting_at(first_id);
     let mut depths: Vec<u32> = Vec::with_capacity(batch.len());
     for id in first_id..batch.end_id() {
@@ -37,7 +35,7 @@ pub fn build(
             || topology.byte_len() >= THINNING * settings.block_topology_bytes
             || batch.payloads.bytes_of(position - topology.len()..position + 1).len() > settings.block_bytes;
         if is_full && topology.len() > 0 {
-            builder.finish_block(std::mem::replace(&mut topology, Topology::starting_at(id)));
+            draft.blocks.push(std::mem::replace(&mut topology, Topology::starting_at(id)).into());
         }
 
         let depth = match batch.parents[position] {
@@ -46,10 +44,11 @@ pub fn build(
                 depths[(parent - first_id) as usize] + 1
             }
             Some(parent) => {
-                let known = ancestries.get(&parent).cloned().or_else(|| builder.ancestry_in_batch(parent));
+                let known =
+                    ancestries.get(&parent).cloned().or_else(|| ancestry_in(&draft.blocks, parent, levels));
                 let mut ancestry = known.ok_or_else(|| unknown_parent(id, parent))?;
                 let marked = ancestry.cross(parent, levels, settings.anchor_spacing);
-                builder.entry.rows.extend(marked.map(mark));
+                draft.entry.rows.extend(marked.map(mark));
                 topology.push_entry(&ancestry);
                 ancestry.depth
             }
@@ -63,41 +62,43 @@ pub fn build(
                 .error(format!("node {id} would make a path of over {} nodes", limits::PATH_NODES)));
         }
         depths.push(depth);
-        builder.entry.tally.count_nodes(levels.of(id) as usize, 1);
-        builder
-            .entry
-            .rows
-            .extend(batch.payloads.get(position).key().map(|key| Term::key(tree.id, key).row(id)));
+        draft.entry.tally.count_nodes(levels.of(id) as usize, 1);
     }
-    builder.finish_block(topology);
-    builder.entry.tally.max_depth = depths.into_iter().max().unwrap_or(0);
-    Ok((builder.entry, builder.heads))
+    draft.blocks.push(topology.into());
+    draft.entry.tally.max_depth = depths.into_iter().max().unwrap_or(0);
+    Ok(draft)
 }
 
-struct Builder<'a> {
-    tree: &'a Tree,
-    batch: &'a Batch,
+/// The blocks of a batch, still without their payloads.
+#[derive(Default)]
+pub struct Draft {
+    pub blocks: Vec<Arc<Topology>>,
     entry: Entry,
-    heads: Vec<Arc<Head>>,
 }
 
-impl Builder<'_> {
-    fn ancestry_in_batch(&self, id: NodeId) -> Option<Ancestry> {
-        let head = self.heads.get(self.heads.partition_point(|head| head.ids().end <= id))?;
-        head.topology.ancestry(id, self.tree.levels())
+impl Draft {
+    /// About its size in a log slot, if events shrink to half.
+    pub fn stored_bytes(&self, batch: &Batch) -> usize {
+        batch.payloads.byte_len() / 2 + self.blocks.iter().map(|block| block.byte_len()).sum::<usize>()
     }
 
-    fn finish_block(&mut self, topology: Topology) {
-        let ids = topology.ids();
-        let nodes = (ids.start - self.batch.first_id) as usize..(ids.end - self.batch.first_id) as usize;
-        let block = Block::encode(topology, &self.batch.parents[nodes.clone()], &self.batch.payloads, nodes);
-        for kind in block.head.contents.kinds() {
-            self.entry.tally.count_events(kind.name, kind.events);
-            self.entry.rows.push(Term::kind(self.tree.id, kind.name).row(ids.end - 1));
+    pub fn encode(self, tree: u64, batch: &Batch) -> Entry {
+        let Draft { blocks, mut entry } = self;
+        for topology in blocks {
+            let ids = topology.ids();
+            let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
+            for (id, node) in ids.clone().zip(nodes.clone()) {
+                entry.rows.extend(batch.payloads.get(node).key().map(|key| Term::key(tree, key).row(id)));
+            }
+            let block = Block::encode(&topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
+            for kind in block.head.contents.kinds() {
+                entry.tally.count_events(kind.name, kind.events);
+                entry.rows.push(Term::kind(tree, kind.name).row(ids.end - 1));
+            }
+            entry.rows.extend(block.head.contents.kinds().next().map(|_| Term::ANY_EVENT.row(ids.end - 1)));
+            entry.items.push(Item::Block(block));
         }
-        self.entry.rows.extend(block.head.contents.kinds().next().map(|_| Term::ANY_EVENT.row(ids.end - 1)));
-        self.heads.push(block.head.clone());
-        self.entry.items.push(Item::Block(block));
+        entry
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::sleep;
@@ -24,14 +24,7 @@ pub struct Entry {
     pub items: Vec<Item>,
     pub rows: Vec<Row>,
     pub tally: Tally,
-    pub memory: Vec<Reservation>,
-}
-
-impl Entry {
-    fn byte_len(&self) -> usize {
-        let block_bytes = |item: &Item| if let Item::Block(block) = item { block.byte_len() } else { 0 };
-        self.items.iter().map(block_bytes).sum::<usize>() + size_of_val(&self.rows[..])
-    }
+    pub memory: Option<Reservation>,
 }
 
 /// The outcome of one slot. Success also proves that this node was the owner when it was written.
@@ -66,7 +59,7 @@ struct State {
 }
 
 struct Group {
-    entry: Entry,
+    entries: Vec<BoxFuture<'static, Entry>>,
     bytes: usize,
     succeeded: oneshot::Sender<()>,
     commit: Commit,
@@ -104,14 +97,19 @@ impl Log {
         Ok(state.streams - 1)
     }
 
-    /// Queues `entry` behind all earlier ones. If one of those fails, so does this.
-    pub fn push(self: &Arc<Self>, mut entry: Entry) -> Commit {
-        let (context, bytes) = (&self.partition.context, entry.byte_len());
+    /// Queues an entry of about `bytes`, which may still be in the making, behind all earlier ones. If one of
+    /// those fails, so does this.
+    pub fn push(
+        self: &Arc<Self>,
+        bytes: usize,
+        entry: impl Future<Output = Entry> + Send + 'static,
+    ) -> Commit {
+        let (context, entry) = (&self.partition.context, entry.boxed());
         let mut state = self.state.lock();
         if state.waiting.back().is_none_or(|group| group.bytes >= context.settings.slot_bytes) {
             let (succeeded, outcome) = oneshot::channel();
             state.waiting.push_back(Group {
-                entry: Entry::default(),
+                entries: Vec::new(),
                 bytes: 0,
                 succeeded,
                 commit: Commit(outcome.shared()),
@@ -119,10 +117,7 @@ impl Log {
         }
         let group = state.waiting.back_mut().expect("a group was just ensured");
         group.bytes += bytes;
-        group.entry.items.append(&mut entry.items);
-        group.entry.rows.append(&mut entry.rows);
-        group.entry.memory.append(&mut entry.memory);
-        group.entry.tally.add(&entry.tally);
+        group.entries.push(entry);
         let commit = group.commit.clone();
         if state.failed {
             state.waiting.clear();
@@ -134,13 +129,13 @@ impl Log {
 
     /// Waits until all that is queued is durable, and proves that nobody else has taken the log over.
     pub async fn barrier(self: &Arc<Self>) -> Result<()> {
-        self.push(Entry::default()).wait().await
+        self.push(0, ready(Entry::default())).wait().await
     }
 
     async fn write_waiting(self: Arc<Self>) {
         while let Some((group, number, streams)) = self.next_group() {
             let pace = sleep(self.partition.context.settings.slot_interval);
-            if let Err(error) = self.write(group.entry, group.bytes, number, streams).await {
+            if let Err(error) = self.write(group.entries, group.bytes, number, streams).await {
                 tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
                 // The slot may have landed all the same.
                 self.nudger.nudge();
@@ -162,9 +157,23 @@ impl Log {
         Some((group?, state.next_slot - 1, state.streams))
     }
 
-    async fn write(&self, entry: Entry, bytes: usize, number: u64, streams: u32) -> Result<()> {
+    async fn write(
+        &self,
+        entries: Vec<BoxFuture<'_, Entry>>,
+        bytes: usize,
+        number: u64,
+        streams: u32,
+    ) -> Result<()> {
         let context = &self.partition.context;
-        let Entry { mut items, mut rows, tally, memory: _memory } = entry;
+        let (mut items, mut rows, mut tally, mut memory) =
+            (Vec::new(), Vec::new(), Tally::default(), Vec::new());
+        for entry in entries {
+            let entry = entry.await;
+            items.extend(entry.items);
+            rows.extend(entry.rows);
+            tally.add(&entry.tally);
+            memory.push(entry.memory);
+        }
         let head = |item: &Item| if let Item::Block(block) = item { Some(block.head.clone()) } else { None };
         let (heads, nodes) = (items.iter().filter_map(head).collect::<Vec<_>>(), tally.nodes());
         let header = SlotHeader {

@@ -6,7 +6,10 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
+use futures::future::ready;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
@@ -19,9 +22,9 @@ use super::parents::{Parents, outside_parents};
 use super::takeover::fence;
 use crate::compact::Nudger;
 use crate::fault::broken_links;
-use crate::format::block::Head;
 use crate::format::file::{Item, SlotKind};
 use crate::id;
+use crate::skiptree::Topology;
 use crate::store::Trace;
 use crate::tree::{Partition, Tree, unknown_tree};
 
@@ -42,6 +45,8 @@ struct Stream {
     /// Held by the batch whose turn it is. `None` until it is read.
     progress: tokio::sync::Mutex<Option<Progress>>,
     advanced: Notify,
+    /// The stream's ids below this are known to be committed.
+    committed: AtomicU64,
 }
 
 /// How far a stream has come, counting what is queued.
@@ -49,7 +54,7 @@ struct Progress {
     next_id: NodeId,
     sealed: bool,
     /// What may not be committed yet, and so is in no cache.
-    pending: Vec<(Commit, Vec<Arc<Head>>)>,
+    pending: Vec<(Commit, Vec<Arc<Topology>>)>,
 }
 
 type Turn<'a> = tokio::sync::MappedMutexGuard<'a, Progress>;
@@ -103,7 +108,7 @@ impl Owner {
     pub async fn open_stream(&self) -> Result<NodeId> {
         let first_id = id::first_of_stream(self.partition.key.number, self.log.take_stream_number()?);
         let progress = Some(Progress { next_id: first_id, sealed: false, pending: Vec::new() }).into();
-        let stream = Arc::new(Stream { progress, advanced: Notify::new() });
+        let stream = Arc::new(Stream { progress, ..Stream::default() });
         self.streams.lock().entry(first_id).or_insert((stream, Instant::now()));
         self.log.barrier().await.map(|()| first_id)
     }
@@ -118,7 +123,7 @@ impl Owner {
         let next_id = turn.next_id;
         let items =
             if std::mem::replace(&mut turn.sealed, true) { Vec::new() } else { vec![Item::Seal(next_id)] };
-        let commit = self.log.push(Entry { items, ..Entry::default() });
+        let commit = self.log.push(0, ready(Entry { items, ..Entry::default() }));
         turn.pending.push((commit.clone(), Vec::new()));
         drop(turn);
         stream.advanced.notify_waiters();
@@ -138,9 +143,9 @@ impl Owner {
             || context.append_budget.try_reserve(2 * memory_bytes(batch)).ok_or_else(too_many_appends);
         let memory = reserve()?;
 
-        // Other streams' nodes are looked up before the turn, so a stream's batches do that in parallel.
-        let (own, foreign) = outside_parents(batch);
-        let mut ancestries = parents.look_up(&self.tree, foreign, &[]).await?;
+        // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
+        let (own, committed) = outside_parents(batch, stream.committed.load(SeqCst));
+        let mut ancestries = parents.look_up(&self.tree, committed, &[]).await?;
 
         // Batches that came early must not keep out the one that they wait for.
         drop(memory);
@@ -163,7 +168,7 @@ impl Owner {
         }
 
         turn.pending.retain(|(commit, _)| !commit.is_done());
-        let pending: Vec<_> = turn.pending.iter().flat_map(|(_, heads)| heads).cloned().collect();
+        let pending: Vec<_> = turn.pending.iter().flat_map(|(_, blocks)| blocks).cloned().collect();
         let saved_parents = batch
             .parents
             .iter()
@@ -175,14 +180,21 @@ impl Owner {
 
         let (tree, new) = (self.tree.clone(), batch.clone());
         let work = move || build(&tree, &new, saved.end, &ancestries);
-        let (mut entry, heads) = context.runtime.compute(memory_bytes(batch) as usize, work).await?;
-        entry.memory.push(memory);
-        let commit = self.log.push(entry);
+        let size = memory_bytes(batch) as usize;
+        let draft = context.runtime.compute(size, work).await?;
+
+        // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
+        let (blocks, bytes) = (draft.blocks.clone(), draft.stored_bytes(batch));
+        let (tree, new) = (self.tree.id, batch.clone());
+        let encode = move || Entry { memory: Some(memory), ..draft.encode(tree, &new) };
+        let commit = self.log.push(bytes, context.runtime.start_computing(size, encode));
         turn.next_id = batch.end_id();
-        turn.pending.push((commit.clone(), heads));
+        turn.pending.push((commit.clone(), blocks));
         drop(turn);
         stream.advanced.notify_waiters();
-        commit.wait().await
+        commit.wait().await?;
+        stream.committed.fetch_max(batch.end_id(), SeqCst);
+        Ok(())
     }
 
     async fn stream(&self, id: NodeId) -> Result<Arc<Stream>> {

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::fault::broken_links;
 use crate::format::block::Head;
 use crate::id;
-use crate::skiptree::{Ancestry, Levels};
+use crate::skiptree::{Ancestry, Levels, Topology};
 use crate::store::Trace;
 use crate::tree::Tree;
 
@@ -44,12 +44,17 @@ struct Question {
     answer: oneshot::Sender<Vec<Bytes>>,
 }
 
-/// The parents that lie before the batch in its own stream, and those in other streams.
-pub fn outside_parents(batch: &Batch) -> (Vec<NodeId>, Vec<NodeId>) {
+/// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
+pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
     let own_stream = |parent: NodeId| id::same_stream(parent, batch.first_id);
     let outside =
         batch.parents.iter().flatten().filter(|&&parent| parent < batch.first_id || !own_stream(parent));
-    outside.partition(|&&parent| own_stream(parent))
+    outside.partition(|&&parent| own_stream(parent) && parent >= committed)
+}
+
+/// Looks in `blocks`, which are in order.
+pub fn ancestry_in(blocks: &[Arc<Topology>], id: NodeId, levels: Levels) -> Option<Ancestry> {
+    blocks.get(blocks.partition_point(|block| block.ids().end <= id))?.ancestry(id, levels)
 }
 
 /// Answers [`Request::Ancestries`].
@@ -74,7 +79,7 @@ impl Parents {
         self: &Arc<Self>,
         tree: &Arc<Tree>,
         ids: Vec<NodeId>,
-        pending: &[Arc<Head>],
+        pending: &[Arc<Topology>],
     ) -> Result<Ancestries> {
         let mut found = self.look_up_as_held(tree, ids, pending).await?;
         let bases = found.values().filter_map(Ancestry::base).collect_vec();
@@ -92,25 +97,29 @@ impl Parents {
         self: &Arc<Self>,
         tree: &Arc<Tree>,
         mut ids: Vec<NodeId>,
-        pending: &[Arc<Head>],
+        pending: &[Arc<Topology>],
     ) -> Result<Ancestries> {
         ids.sort_unstable();
         ids.dedup();
         let mut found = Ancestries::with_capacity_and_hasher(ids.len(), Default::default());
-        let mut last: Option<Arc<Head>> = None;
+        let (metrics, wanted, mut last) = (&tree.context.metrics, ids.len(), None::<Arc<Head>>);
         ids.retain(|&id| {
-            let holds = |head: &&Arc<Head>| head.ids().contains(&id);
-            if last.as_ref().filter(holds).is_none() {
-                last = pending.iter().find(holds).cloned().or_else(|| tree.context.heads.get(tree.id, id));
-            }
-            let ancestry = last.as_ref().and_then(|head| head.topology.ancestry(id, tree.levels()));
+            let ancestry = ancestry_in(pending, id, tree.levels()).or_else(|| {
+                let head = last.take().filter(|head| head.ids().contains(&id));
+                last = head.or_else(|| tree.context.heads.get(tree.id, id));
+                last.as_ref()?.topology.ancestry(id, tree.levels())
+            });
             ancestry.map(|ancestry| found.insert(id, ancestry)).is_none()
         });
+        metrics.parents_cached.inc_by(found.len() as u64);
         if ids.is_empty() {
             return Ok(found);
         }
 
-        found.extend(self.ask_owners(tree, &ids).await);
+        let answers = self.ask_owners(tree, &ids).await;
+        metrics.parents_from_owners.inc_by(answers.len() as u64);
+        found.extend(answers);
+        metrics.parents_from_store.inc_by((wanted - found.len()) as u64);
         ids.retain(|id| !found.contains_key(id) && id::partition(*id) < tree.partition_count());
         let read = |id| async move { (id, tree.head(id, &Trace::default()).await) };
         let mut reads = stream::iter(ids).map(read).buffer_unordered(STORE_LOOKUPS_IN_FLIGHT);
