@@ -119,6 +119,11 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Whether this generator writes that stream of the history.
+    pub fn writes(self, stream: usize) -> bool {
+        stream as u64 % self.count == self.index
+    }
+
     /// This generator's share of `total`.
     pub fn share(self, total: u64) -> u64 {
         (total + self.count - 1 - self.index) / self.count

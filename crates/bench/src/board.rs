@@ -30,6 +30,10 @@ impl Board {
         Ok(Board { client, name, shard, next_id: Mutex::new(None) })
     }
 
+    pub fn generators(&self) -> u64 {
+        self.shard.count
+    }
+
     pub async fn post(&self, key: &str, body: &[u8]) -> Result<()> {
         let mut next_id = self.next_id.lock().await;
         let first_id = match next_id.take() {

@@ -1,10 +1,11 @@
 //! The cluster under test: one that this run starts, or one that runs already.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rootline_client::{Client, Options};
 use rootline_local::{Cluster, Config, Role};
 use serde::Deserialize;
@@ -22,6 +23,7 @@ pub struct Target {
     /// For the ingest nodes. It also takes the benchmark's own questions, which must not warm a query node.
     pub ingest: Client,
     pub compress: bool,
+    ingest_urls: Vec<String>,
     pub query_urls: Vec<String>,
     pub stores: Stores,
     pub board: Board,
@@ -55,7 +57,32 @@ impl Target {
         let stores = Stores { http: http.build()?, urls: store_urls };
         let tree = args.tree_name();
         let board = Board::open(ingest.fork(), &tree, args.shard).await?;
-        Ok(Target { tree, ingest, compress: args.compress, query_urls, stores, board, local, options })
+        Ok(Target {
+            tree,
+            ingest,
+            compress: args.compress,
+            ingest_urls,
+            query_urls,
+            stores,
+            board,
+            local,
+            options,
+        })
+    }
+
+    /// This machine's address on the network that the ingest nodes are on.
+    pub async fn own_address(&self) -> Result<IpAddr> {
+        let url = reqwest::Url::parse(&self.ingest_urls[0])?;
+        let connection = tokio::net::TcpStream::connect(&*url.socket_addrs(|| None)?).await;
+        Ok(connection.with_context(|| format!("cannot connect to {url}"))?.local_addr()?.ip())
+    }
+
+    /// The Prometheus text of each ingest node; empty for one that does not answer.
+    pub async fn ingest_metrics(&self) -> Vec<String> {
+        let once = Options { deadline: Duration::ZERO, ..self.options.clone() };
+        let read = async |url| Client::with_options(url, once.clone())?.metrics().await;
+        let texts = join_all(self.ingest_urls.iter().map(|url| read(url))).await;
+        texts.into_iter().map(Result::unwrap_or_default).collect()
     }
 
     /// Clients with connections of their own, spread evenly over the query nodes.

@@ -57,6 +57,7 @@ fn one_load_serves_later_runs_of_each_sort_of_phase() {
     let figures = figures(bench(Some(dir.path()), &format!("--seconds 2 --phases {phases}")));
     assert!(figures["load"].is_null());
     assert!(number(&figures["ingest"]["per_billion_nodes"]["puts"]) > 0.0);
+    assert!(number(&figures["ingest"]["pack_lag_max_by_quarter_s"]["fourth"]) >= 0.0);
     assert!(number(&figures["json"]["query_ms"]["count"]) > 0.0);
     assert_eq!(figures["burst-rare"]["query_ms"]["count"], 4.0);
     assert!(number(&figures["cold"]["started_rare_reads"]["max"]) > 0.0);
@@ -74,7 +75,7 @@ async fn generators_share_one_load_on_a_running_cluster() {
     let cluster = Cluster::start(Config::new(PROGRAM, dir.path())).await.unwrap();
     let urls = format!("--url {} --store-url {}", cluster.url(), cluster.urls(Role::Store)[0]);
     let options = format!("{urls} --nodes 300k --depth 1000 --writer-changes 10 --seconds 2 --phases rare");
-    let generators = [0, 1].map(|index| start(None, &format!("{options} --shard {index}/2")));
+    let generators = [0, 1, 2].map(|index| start(None, &format!("{options} --shard {index}/3")));
     for generator in generators {
         let figures = figures(generator.wait_with_output().unwrap());
         assert!(number(&figures["load"]["tree"]["nodes"]) >= 300_000.0);

@@ -5,7 +5,7 @@ use rootline_client::Client;
 use rootline_protocol::{Format, PathQuery};
 
 use super::Bench;
-use crate::report::PhaseReport;
+use crate::report::{Costs, PhaseReport};
 use crate::traffic::Answer;
 use crate::tree::Kinds;
 
@@ -27,7 +27,8 @@ impl Coldness {
 
 impl Bench<'_> {
     pub(super) async fn burst(&self, kinds: Kinds) -> Result<PhaseReport> {
-        let live = self.live(self.pace()).await?;
+        // The appends that count are those beside the burst, whose times are not known yet.
+        let live = self.live(self.pace(), f64::INFINITY..f64::INFINITY).await?;
         let ask = async {
             if self.pace().is_some() {
                 live.until(self.args.warmup.into()).await;
@@ -36,23 +37,23 @@ impl Bench<'_> {
             let clients = self.target.queriers(self.args.shard.share(self.args.queriers))?;
             let asks: Vec<_> =
                 clients.into_iter().map(|client| (client, self.tree.deep_leaf(&mut rand::rng()))).collect();
-            let start_s = live.start.elapsed().as_secs_f64();
+            live.acks.lock().window.start = live.start.elapsed().as_secs_f64();
             let answers = self.queriers(&self.tree, kinds, Format::Arrow).burst(asks).await?;
+            live.acks.lock().window.end = live.start.elapsed().as_secs_f64();
             live.stop.cancel();
-            Ok((start_s, answers))
+            Ok(answers)
         };
-        let (acks, (start_s, answers)) = tokio::try_join!(live.write(), ask)?;
+        let ((), answers) = tokio::try_join!(live.write(), ask)?;
 
         let mut report = self.cold_report();
-        report.answers("query", &answers);
+        report.answers("query", &Costs::of(&answers));
         let each_node = |of: fn(&Answer) -> u64| {
             answers.iter().map(of).sum::<u64>() as f64 / self.target.query_urls.len() as f64
         };
         let (reads, bytes) = (each_node(|answer| answer.cost.reads), each_node(|answer| answer.cost.bytes));
         report.row("each_query_node", [("store_reads", reads), ("store_bytes", bytes)]);
         if self.pace().is_some() {
-            let longest_ms = answers.iter().map(|answer| answer.latency_ms).fold(0.0, f64::max);
-            report.appends(&acks, &(start_s..start_s + longest_ms / 1e3));
+            report.appends(&live.acks.lock());
         }
         Ok(report)
     }
@@ -67,7 +68,7 @@ impl Bench<'_> {
                 for &leaf in &leaves {
                     answers.extend(queriers.burst([(self.cold_client(coldness).await?, leaf)]).await?);
                 }
-                report.answers(&format!("{state}_{events}"), &answers);
+                report.answers(&format!("{state}_{events}"), &Costs::of(&answers));
                 bytes.push(answers.iter().map(|answer| answer.cost.bytes).sum::<u64>() as f64);
             }
             report.row(format!("{state}_store_bytes"), [("rare_over_all", bytes[0] / bytes[1])]);

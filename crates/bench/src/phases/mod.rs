@@ -122,8 +122,8 @@ impl Bench<'_> {
         let mixed = |kinds, format| self.steady(self.pace(), Some((kinds, format)), phase.fault());
         match phase {
             Phase::Load | Phase::Settle => load::settle(self.args, self.target).await,
-            Phase::Ingest => self.steady(self.pace(), None, None).await,
-            Phase::IngestMax => self.steady(Some(Pace::FlatOut), None, None).await,
+            Phase::Ingest => self.ingest(self.pace()).await,
+            Phase::IngestMax => self.ingest(Some(Pace::FlatOut)).await,
             Phase::All => mixed(Kinds::All, Format::Arrow).await,
             Phase::Json => mixed(Kinds::Rare, Format::Json).await,
             Phase::JsonAll => mixed(Kinds::All, Format::Json).await,

@@ -5,29 +5,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rootline_protocol::Format;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::Bench;
 use super::faults::Fault;
-use crate::report::PhaseReport;
-use crate::traffic::{Ack, BATCH_INTERVAL_S, Leaves, Pace, Writers};
+use crate::report::{AppendTally, PhaseReport, QueryTally};
+use crate::traffic::{Leaves, Pace, Writers};
 use crate::tree::Kinds;
 
 /// The writers of one phase, if it has any, and the leaves that they feed.
 pub struct Live {
     writers: Option<Arc<Writers>>,
     pub leaves: Arc<Leaves>,
+    pub acks: Arc<Mutex<AppendTally>>,
     pub start: Instant,
     pub stop: CancellationToken,
 }
 
 impl Live {
     /// Writes until `stop`.
-    pub async fn write(&self) -> Result<Vec<Vec<Ack>>> {
-        let Some(writers) = &self.writers else { return Ok(Vec::new()) };
-        writers.run(&self.leaves, self.start, &self.stop).await
+    pub async fn write(&self) -> Result<()> {
+        let Some(writers) = &self.writers else { return Ok(()) };
+        writers.run(&self.leaves, &self.acks, self.start, &self.stop).await
     }
 
     pub async fn until(&self, seconds: f64) {
@@ -36,14 +38,15 @@ impl Live {
 }
 
 impl Bench<'_> {
-    pub(super) async fn live(&self, pace: Option<Pace>) -> Result<Live> {
+    pub(super) async fn live(&self, pace: Option<Pace>, window: Range<f64>) -> Result<Live> {
         let count = self.args.shard.share(self.args.writers);
         let writers = match pace {
             Some(pace) => Some(Writers::open(self.target, &self.tree, count, pace).await?),
             None => None,
         };
         let leaves = Leaves::new(&self.tree, writers.clone());
-        Ok(Live { writers, leaves, start: Instant::now(), stop: CancellationToken::new() })
+        let acks = Arc::new(Mutex::new(AppendTally::new(count as usize, window)));
+        Ok(Live { writers, leaves, acks, start: Instant::now(), stop: CancellationToken::new() })
     }
 
     pub(super) async fn steady(
@@ -53,14 +56,16 @@ impl Bench<'_> {
         fault: Option<Fault>,
     ) -> Result<PhaseReport> {
         let clients = self.target.queriers(self.args.shard.share(self.args.queriers))?;
-        let live = self.live(pace).await?;
         let (warmup, seconds) = (f64::from(self.args.warmup), f64::from(self.args.seconds));
         let window = warmup..warmup + seconds;
         let trouble = warmup + seconds / 3.0..warmup + seconds * 2.0 / 3.0;
+        let answers = Arc::new(Mutex::new(QueryTally::new(window.clone(), trouble.clone())));
+        let live = self.live(pace, window.clone()).await?;
+        live.acks.lock().trouble_s = trouble.start;
         let ask = async {
-            let Some((kinds, format)) = asks else { return Ok(Vec::new()) };
+            let Some((kinds, format)) = asks else { return Ok(()) };
             let queriers = self.queriers(&live.leaves.tree, kinds, format);
-            queriers.run(clients, &live.leaves, live.start, &live.stop).await
+            queriers.run(clients, &live.leaves, &answers, live.start, &live.stop).await
         };
         let direct = async {
             if let Some(fault) = fault {
@@ -73,33 +78,32 @@ impl Bench<'_> {
             live.stop.cancel();
             Ok(())
         };
-        let (acks, answers, ()) = tokio::try_join!(live.write(), ask, direct)?;
+        tokio::try_join!(live.write(), ask, direct)?;
 
-        let mut report = PhaseReport::default();
+        let (mut report, answers, acks) = (PhaseReport::default(), answers.lock(), live.acks.lock());
         if asks.is_some() {
-            report.queries(&answers, &window);
+            report.queries(&answers);
         }
         if pace.is_some() {
-            report.appends(&acks, &window);
+            report.appends(&acks);
         }
         if let Some(Pace::Steady(_)) = pace {
-            report.notes.extend(unsent(&acks, &window));
+            report.unsent_batches(&acks);
         }
         if fault.is_some() {
-            report.fault(&answers, &acks, &window, &trouble);
+            report.queries_in_fault(&answers);
+        }
+        if fault.is_some() && pace.is_some() {
+            report.appends_in_fault(&acks);
         }
         Ok(report)
     }
-}
 
-/// Batches that were due but never sent have no latency to count, so the report must mention them.
-fn unsent(acks: &[Vec<Ack>], window: &Range<f64>) -> Option<String> {
-    let due = ((window.end / BATCH_INTERVAL_S) as usize).saturating_sub(1);
-    let behind = acks.iter().map(|acks| due.saturating_sub(acks.len()));
-    let (unsent, worst) = (behind.clone().sum::<usize>(), behind.max()? as f64 * BATCH_INTERVAL_S);
-    (unsent > 0).then(|| {
-        format!(
-            "the writers ended up to {worst} s behind schedule; ack_ms leaves out {unsent} batches never sent"
-        )
-    })
+    /// Writers alone.
+    pub(super) async fn ingest(&self, pace: Option<Pace>) -> Result<PhaseReport> {
+        let before = self.target.ingest_metrics().await;
+        let mut report = self.steady(pace, None, None).await?;
+        report.parents(&before, &self.target.ingest_metrics().await);
+        Ok(report)
+    }
 }

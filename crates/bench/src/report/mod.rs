@@ -1,14 +1,19 @@
 //! What a run found: for each phase, named rows of named numbers, printed as a table or as JSON.
 
+mod appends;
 mod monitor;
-mod summaries;
+mod parents;
+mod queries;
+mod spread;
 
 use std::fmt;
 
 use serde::ser::{Serialize, Serializer};
 
+pub use appends::AppendTally;
 pub use monitor::Monitor;
-pub use summaries::{GET_DOLLARS, Spread};
+pub use queries::{Costs, GET_DOLLARS, QueryTally};
+pub use spread::Spread;
 
 use crate::tree::Spec;
 
@@ -101,11 +106,5 @@ mod tests {
     fn numbers_keep_three_digits() {
         let shown = [0.0, 0.001234, 1.234, 45.0, 456.7, 400_000.0, 1_500_000.0, 3e10].map(short);
         assert_eq!(shown, ["0", "0.00123", "1.23", "45", "457", "400000", "1.50M", "30.00G"]);
-    }
-
-    #[test]
-    fn percentiles_are_nearest_ranks() {
-        let spread = Spread::of((1..=200).rev().map(f64::from));
-        assert_eq!([0.5, 0.99, 1.0].map(|share| spread.percentile(share)), [100.0, 198.0, 200.0]);
     }
 }

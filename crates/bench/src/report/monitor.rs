@@ -15,6 +15,7 @@ use crate::tree::mean_body_bytes;
 
 /// S3's price for one write or listing.
 const PUT_DOLLARS: f64 = 5e-6;
+const GENERATOR: &str = "generator";
 const PROCESS_INTERVAL: Duration = Duration::from_millis(250);
 const TREE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -58,6 +59,10 @@ impl Monitor<'_> {
         report.tree_state(&timeline);
         let appended = self.prices_nodes.then(|| end.nodes.saturating_sub(timeline[0].nodes));
         report.store_use(&before, &self.target.stores.stats().await?, end.seconds, appended);
+        if let Some(nodes) = appended {
+            let own_nodes = nodes as f64 / self.target.board.generators() as f64;
+            report.row("generator", [("nodes_per_cpu_s", own_nodes / processes.used[GENERATOR].cpu_s)]);
+        }
         for (name, used) in processes.used {
             let figures = [
                 ("peak_bytes", used.peak_bytes as f64),
@@ -105,6 +110,8 @@ impl PhaseReport {
         course("merge_lag_s", |moment| moment.merge_lag_s);
         course("pack_lag_s", |moment| moment.pack_lag_s);
         course("files", |moment| moment.files as f64);
+        self.row("merge_lag_max_by_quarter_s", most_by_quarter(timeline, |moment| moment.merge_lag_s));
+        self.row("pack_lag_max_by_quarter_s", most_by_quarter(timeline, |moment| moment.pack_lag_s));
         let (nodes, bytes) = (end.nodes as f64, end.bytes as f64);
         let per_body_byte = bytes / (nodes * mean_body_bytes());
         self.row("tree", [("nodes", nodes), ("live_bytes", bytes), ("per_body_byte", per_body_byte)]);
@@ -148,6 +155,17 @@ impl PhaseReport {
     }
 }
 
+/// A lag that is steady is no higher in the last quarter of a phase than in the second.
+fn most_by_quarter(timeline: &[Moment], of: fn(&Moment) -> f64) -> [(&'static str, f64); 4] {
+    let mut quarters = ["first", "second", "third", "fourth"].map(|name| (name, f64::NAN));
+    for moment in timeline {
+        let quarter = (moment.seconds / timeline[timeline.len() - 1].seconds * 4.0) as usize;
+        let (_, most) = &mut quarters[quarter.min(3)];
+        *most = most.max(of(moment));
+    }
+    quarters
+}
+
 /// What the generator and a local cluster's processes have used since the first sample.
 #[derive(Default)]
 struct Processes {
@@ -171,7 +189,7 @@ impl Processes {
             let number = cluster[..index].iter().filter(|other| other.role == process.role).count();
             (format!("{}_{number}", process.role.name()), Pid::from_u32(process.pid))
         });
-        let named: Vec<_> = nodes.chain([("generator".into(), Pid::from_u32(std::process::id()))]).collect();
+        let named: Vec<_> = nodes.chain([(GENERATOR.into(), Pid::from_u32(std::process::id()))]).collect();
         let pids: Vec<_> = named.iter().map(|&(_, pid)| pid).collect();
         let wanted = ProcessRefreshKind::nothing().without_tasks().with_memory().with_cpu();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, wanted);

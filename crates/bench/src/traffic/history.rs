@@ -1,70 +1,73 @@
-//! Writes the history as fast as its parents are acknowledged.
+//! Writes the history as fast as its parents are acknowledged. A batch is made ahead of time, and waits only
+//! for the streams that hold its parents, whichever generator writes them.
 
+use std::num::NonZero;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::feeds::Feeds;
 use super::streams::Streams;
 use crate::args::Shard;
 use crate::target::Target;
-use crate::tree::{Slice, Tree};
+use crate::tree::{Grid, Slice, Tree};
 
 const BATCH_NODES: u64 = 8192;
 const STREAM_IN_FLIGHT: usize = 12;
-/// Batches that are being made, waiting for their parents, or sent.
-const LOOK_AHEAD: usize = 192;
-
-enum Step<T> {
-    Batch(T),
-    EndOfEpoch(u64),
-}
+const IN_FLIGHT: usize = 192;
+/// Batches that are being made, waiting for their parents, or sent: this many epochs' worth, so that the next
+/// is ready when its parents are, but no more than about 1 GB.
+const EPOCHS_AHEAD: usize = 3;
+const MOST_AHEAD: usize = 1024;
 
 /// Writes this generator's streams, and returns the number of retries once all generators are done.
 pub async fn write_history(target: &Target, tree: &Arc<Tree>, shard: Shard) -> Result<u64> {
     let mut retries = 0;
     for segment in 0..tree.segments.len() {
-        retries += write_segment(target, tree, segment, shard).await?;
+        let grid = tree.segments[segment].grid;
+        // One lane is one chain of acknowledgements, which more generators would only slow.
+        let shard = if grid.lanes == 1 { Shard { count: 1, ..shard } } else { shard };
+        let streams = Arc::new(Streams::new(target, tree.clone(), segment, STREAM_IN_FLIGHT, IN_FLIGHT));
+        let mut feeds = Feeds::open(target, &streams, segment, shard).await?;
+        retries += tokio::select! {
+            retries = write_segment(&streams, segment, shard) => retries?,
+            failure = feeds.failure() => return Err(failure),
+        };
         target.board.meet(&format!("segment {segment}")).await?;
     }
     Ok(retries)
 }
 
-async fn write_segment(target: &Target, tree: &Arc<Tree>, segment: usize, shard: Shard) -> Result<u64> {
-    let grid = tree.segments[segment].grid;
-    // One lane is one chain of acknowledgements, which more generators would only slow.
-    let generators = if grid.lanes == 1 { 1 } else { shard.count };
-    let turns = move |epoch| (0..grid.lanes).map(move |lane| grid.turn_of(epoch, lane));
-    let steps = (0..grid.epochs()).flat_map(|epoch| {
-        let own = turns(epoch).filter(move |&(stream, _)| stream as u64 % generators == shard.index);
-        let batches = own.flat_map(move |(stream, turn)| {
-            let nodes = turn.end - turn.start;
-            let size = nodes.div_ceil(nodes.div_ceil(BATCH_NODES));
-            let slice = move |start| Slice { segment, stream, sequences: start..turn.end.min(start + size) };
-            (turn.start..turn.end).step_by(size as usize).map(slice).map(Step::Batch)
+async fn write_segment(streams: &Arc<Streams>, segment: usize, shard: Shard) -> Result<u64> {
+    let grid = streams.tree.segments[segment].grid;
+    let batches = |epoch| own_batches(grid, segment, epoch, shard);
+    let ahead = (batches(0).count() * EPOCHS_AHEAD).clamp(IN_FLIGHT, MOST_AHEAD);
+    let cores = Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)));
+    // Batches start in order, so the oldest that any generator lacks never waits for another.
+    let started = stream::iter((0..grid.epochs()).flat_map(batches)).then(async |slice| {
+        let (streams, core) = (streams.clone(), cores.clone().acquire_owned().await?);
+        // On another thread, so that no batch that may go waits for the making of later ones.
+        let maker = streams.clone();
+        let made = tokio::task::spawn_blocking(move || {
+            let _busy = core;
+            maker.make(slice)
         });
-        batches.chain((generators > 1).then_some(Step::EndOfEpoch(epoch)))
+        let send = async move { streams.send(&streams.release(made.await?).await).await };
+        let sent = AbortOnDropHandle::new(tokio::spawn(send));
+        Ok(async { sent.await? })
     });
-    let streams = Arc::new(Streams::new(target, tree.clone(), segment, STREAM_IN_FLIGHT));
-    let started = stream::iter(steps).map(|step| {
-        let streams = streams.clone();
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            match step {
-                Step::Batch(slice) => streams.send(&streams.prepare(slice).await).await.map(Step::Batch),
-                Step::EndOfEpoch(epoch) => Ok(Step::EndOfEpoch(epoch)),
-            }
-        }))
-    });
-    let (mut finished, mut retries) = (started.buffered(LOOK_AHEAD), 0);
-    while let Some(step) = finished.next().await {
-        match step?? {
-            Step::Batch(failed) => retries += u64::from(failed),
-            Step::EndOfEpoch(epoch) => {
-                target.board.meet(&format!("epoch {segment} {epoch}")).await?;
-                turns(epoch).for_each(|(stream, turn)| streams.acknowledge(stream, turn.end));
-            }
-        }
-    }
-    Ok(retries)
+    started.try_buffer_unordered(ahead).try_fold(0, async |sum, retries| Ok(sum + u64::from(retries))).await
+}
+
+fn own_batches(grid: Grid, segment: usize, epoch: u64, shard: Shard) -> impl Iterator<Item = Slice> {
+    let turns = (0..grid.lanes).map(move |lane| grid.turn_of(epoch, lane));
+    turns.filter(move |&(stream, _)| shard.writes(stream)).flat_map(move |(stream, turn)| {
+        let nodes = turn.end - turn.start;
+        let size = nodes.div_ceil(nodes.div_ceil(BATCH_NODES));
+        let slice = move |start| Slice { segment, stream, sequences: start..turn.end.min(start + size) };
+        (turn.start..turn.end).step_by(size as usize).map(slice)
+    })
 }

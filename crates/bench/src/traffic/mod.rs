@@ -1,5 +1,6 @@
 //! The load: the history's writers, the live writers and the queriers.
 
+mod feeds;
 mod history;
 mod leaves;
 mod queriers;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use rootline_client::Client;
 use rootline_protocol::{Format, PathQuery, StoreCost};
 use tokio::time::Instant;
@@ -10,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{LeafClass, Leaves, run_all};
 use crate::check::{Checker, wrong_path};
+use crate::report::QueryTally;
 use crate::tree::{Kinds, Node, Tree};
 
 /// One answer, which the checker has.
@@ -57,24 +59,25 @@ impl Queriers {
         self: &Arc<Self>,
         clients: Vec<Client>,
         leaves: &Arc<Leaves>,
+        tally: &Arc<Mutex<QueryTally>>,
         start: Instant,
         stop: &CancellationToken,
-    ) -> Result<Vec<Answer>> {
+    ) -> Result<()> {
         let queriers = clients.into_iter().map(|client| {
-            let (this, leaves, stop) = (self.clone(), leaves.clone(), stop.clone());
+            let (this, leaves, tally, stop) = (self.clone(), leaves.clone(), tally.clone(), stop.clone());
             async move {
-                let mut answers = Vec::new();
                 while !stop.is_cancelled() {
                     let (class, leaf) = leaves.pick();
                     let answer = this.ask(&client, leaf, start).await?;
                     let waiting = Instant::now();
                     this.checker.backlog.room().await?;
-                    answers.push(Answer { class, held_s: waiting.elapsed().as_secs_f64(), ..answer });
+                    let held_s = waiting.elapsed().as_secs_f64();
+                    tally.lock().add(&Answer { class, held_s, ..answer });
                 }
-                Ok(answers)
+                Ok(())
             }
         });
-        Ok(run_all(queriers).await?.concat())
+        run_all(queriers).await.map(drop)
     }
 
     /// Each client asks for its leaf at the same moment.

@@ -33,6 +33,9 @@ pub struct Streams {
     name: String,
     compress: bool,
     streams: Vec<Stream>,
+    in_flight: Arc<Semaphore>,
+    /// Changes whenever one of this generator's batches is acknowledged.
+    pub saved: watch::Sender<()>,
 }
 
 struct Stream {
@@ -43,42 +46,65 @@ struct Stream {
     in_flight: Arc<Semaphore>,
 }
 
+/// An encoded batch, and how many nodes of which other streams must be acknowledged before it is sent.
+pub struct Made {
+    slice: Slice,
+    body: Bytes,
+    needs: Vec<(usize, u64)>,
+}
+
 /// A batch that nothing holds back any more.
 pub struct Ready {
     pub slice: Slice,
     /// It had to wait for a parent or for room in its stream's pipeline.
     pub was_held: bool,
     body: Bytes,
-    _slot: OwnedSemaphorePermit,
+    _slots: [OwnedSemaphorePermit; 2],
 }
 
 impl Streams {
-    /// Each of the segment's streams gets its own connections, and may have `in_flight` batches on them.
-    pub fn new(target: &Target, tree: Arc<Tree>, segment: usize, in_flight: usize) -> Self {
+    /// Each of the segment's streams gets its own connections, and may have `each` batches in flight on them.
+    /// Together they may have `all`.
+    pub fn new(target: &Target, tree: Arc<Tree>, segment: usize, each: usize, all: usize) -> Self {
         let streams = tree.segments[segment].first_ids.iter().map(|_| Stream {
             client: target.ingest.fork(),
             released: watch::Sender::new(0),
             acknowledged: watch::Sender::new(0),
-            in_flight: Arc::new(Semaphore::new(in_flight)),
+            in_flight: Arc::new(Semaphore::new(each)),
         });
-        Streams { streams: streams.collect(), name: target.tree.clone(), compress: target.compress, tree }
+        Streams {
+            streams: streams.collect(),
+            in_flight: Arc::new(Semaphore::new(all)),
+            saved: watch::Sender::new(()),
+            name: target.tree.clone(),
+            compress: target.compress,
+            tree,
+        }
     }
 
-    /// Makes the batch, then waits until it may be sent.
-    pub async fn prepare(&self, slice: Slice) -> Ready {
+    pub fn count(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn make(&self, slice: Slice) -> Made {
         let (batch, needs) = self.tree.batch(&slice);
         let body =
             if self.compress { encode_compressed_batch(&batch) } else { encode_batch(Format::Arrow, &batch) };
-        drop(batch);
+        Made { slice, body: body.into(), needs }
+    }
+
+    /// Waits until the batch may be sent.
+    pub async fn release(&self, Made { slice, body, needs }: Made) -> Ready {
         let own = &self.streams[slice.stream];
         let mut was_held = own.in_flight.available_permits() == 0;
         for (stream, count) in needs {
             was_held |= reach(&self.streams[stream].acknowledged, count).await;
         }
         reach(&own.released, slice.sequences.start).await;
-        let slot = own.in_flight.clone().acquire_owned().await.expect("never closed");
+        let take = async |slots: &Arc<Semaphore>| slots.clone().acquire_owned().await.expect("never closed");
+        let slots = [take(&own.in_flight).await, take(&self.in_flight).await];
         own.released.send_replace(slice.sequences.end);
-        Ready { slice, was_held, body: body.into(), _slot: slot }
+        Ready { slice, was_held, body, _slots: slots }
     }
 
     /// Returns how many attempts failed before the acknowledgement.
@@ -89,6 +115,7 @@ impl Streams {
         let first_id = self.tree.segments[segment].first_ids[stream] + sequences.start;
         let appended = sent.with_context(|| format!("the batch from node {first_id} was not saved"))?;
         self.acknowledge(stream, sequences.end);
+        self.saved.send_replace(());
         Ok(appended.retries)
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rand::Rng;
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep_until};
@@ -13,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::streams::{Streams, open_streams};
 use super::{Leaves, run_all};
+use crate::report::AppendTally;
 use crate::target::Target;
 use crate::tree::{Node, Slice, Tree, live_grid};
 
@@ -36,10 +38,11 @@ pub enum Pace {
 /// One acknowledged batch. Times are seconds from the start of the phase.
 #[derive(Clone, Copy)]
 pub struct Ack {
-    pub due_s: f32,
-    pub done_s: f32,
-    pub nodes: u32,
-    pub retries: u16,
+    pub writer: usize,
+    pub due_s: f64,
+    pub done_s: f64,
+    pub nodes: u64,
+    pub retries: u32,
     pub was_held: bool,
 }
 
@@ -60,7 +63,7 @@ impl Writers {
         let grid = live_grid(history.spec.shape, count, batch_nodes);
         let tree = Arc::new(history.with_live(grid, open_streams(target, count).await?));
         let segment = history.segments.len();
-        let streams = Streams::new(target, tree, segment, IN_FLIGHT);
+        let streams = Streams::new(target, tree, segment, IN_FLIGHT, IN_FLIGHT * count as usize);
         Ok(Arc::new(Writers { streams, segment, count: count as usize, pace, batch_nodes }))
     }
 
@@ -69,18 +72,20 @@ impl Writers {
         &self.streams.tree
     }
 
-    /// Writes from `start` until `stop`, and returns each writer's acknowledgements.
+    /// Writes from `start` until `stop`.
     pub async fn run(
         self: &Arc<Self>,
         leaves: &Arc<Leaves>,
+        tally: &Arc<Mutex<AppendTally>>,
         start: Instant,
         stop: &CancellationToken,
-    ) -> Result<Vec<Vec<Ack>>> {
+    ) -> Result<()> {
         let writers = (0..self.count).map(|stream| {
-            let (writers, leaves, stop) = (self.clone(), leaves.clone(), stop.child_token());
-            async move { writers.write(stream, &leaves, start, stop).await }
+            let (writers, leaves, tally, stop) =
+                (self.clone(), leaves.clone(), tally.clone(), stop.child_token());
+            async move { writers.write(stream, &leaves, &tally, start, stop).await }
         });
-        AbortOnDropHandle::new(THREADS.spawn(run_all(writers.collect::<Vec<_>>()))).await?
+        AbortOnDropHandle::new(THREADS.spawn(run_all(writers.collect::<Vec<_>>()))).await?.map(drop)
     }
 
     /// A random acknowledged node; `None` if the writer that was drawn has none.
@@ -94,9 +99,10 @@ impl Writers {
         &self,
         stream: usize,
         leaves: &Leaves,
+        tally: &Mutex<AppendTally>,
         start: Instant,
         stop: CancellationToken,
-    ) -> Result<Vec<Ack>> {
+    ) -> Result<()> {
         let ready = stream::iter(0u32..).then(|number| async move {
             let sequence = |number: u32| (f64::from(number) * self.batch_nodes) as u64;
             let stagger = stream as f64 / self.count as f64;
@@ -107,21 +113,17 @@ impl Writers {
             sleep_until(due).await;
             let slice =
                 Slice { segment: self.segment, stream, sequences: sequence(number)..sequence(number + 1) };
-            (due, self.streams.prepare(slice).await)
+            (due, self.streams.release(self.streams.make(slice)).await)
         });
         let sent = ready.take_until(stop.cancelled()).boxed().map(|(due, ready)| async move {
             let retries = self.streams.send(&ready).await?;
-            let done_s = start.elapsed().as_secs_f32();
+            let done_s = start.elapsed().as_secs_f64();
             let sequences = ready.slice.sequences;
             let newest_first = sequences.clone().rev().map(|sequence| self.node(stream, sequence));
             leaves.offer(newest_first);
-            Ok(Ack {
-                due_s: (due - start).as_secs_f32(),
-                done_s,
-                nodes: (sequences.end - sequences.start) as u32,
-                retries: retries.try_into().unwrap_or(u16::MAX),
-                was_held: ready.was_held,
-            })
+            let (due_s, nodes) = ((due - start).as_secs_f64(), sequences.end - sequences.start);
+            tally.lock().add(Ack { writer: stream, due_s, done_s, nodes, retries, was_held: ready.was_held });
+            Ok(())
         });
         let in_flight = if matches!(self.pace, Pace::FlatOut) { 1 } else { IN_FLIGHT + 1 };
         sent.buffer_unordered(in_flight).try_collect().await

@@ -1,0 +1,141 @@
+//! Sums up the queriers' answers as they come.
+
+use std::ops::Range;
+
+use super::{PhaseReport, Spread};
+use crate::traffic::{Answer, LeafClass};
+
+/// S3's price for one read.
+pub const GET_DOLLARS: f64 = 0.4e-6;
+
+/// Latency and store cost.
+#[derive(Default)]
+pub struct Costs {
+    latency_ms: Spread,
+    rounds: Spread,
+    reads: Spread,
+    sums: Sums,
+}
+
+#[derive(Default)]
+struct Sums {
+    depth: f64,
+    reply_bytes: f64,
+    store_bytes: f64,
+    store_reads: f64,
+    retries: f64,
+    latency_s: f64,
+    held_s: f64,
+}
+
+impl Costs {
+    pub fn of(answers: &[Answer]) -> Self {
+        let mut costs = Costs::default();
+        answers.iter().for_each(|answer| costs.add(answer));
+        costs
+    }
+
+    fn add(&mut self, answer: &Answer) {
+        self.latency_ms.add(answer.latency_ms);
+        self.rounds.add(answer.cost.rounds.into());
+        self.reads.add(answer.cost.reads as f64);
+        self.sums.depth += answer.depth as f64;
+        self.sums.reply_bytes += answer.reply_bytes as f64;
+        self.sums.store_bytes += answer.cost.bytes as f64;
+        self.sums.store_reads += answer.cost.reads as f64;
+        self.sums.retries += f64::from(answer.retries);
+        self.sums.latency_s += answer.latency_ms / 1e3;
+        self.sums.held_s += answer.held_s;
+    }
+}
+
+/// Latency and cost are of the queries that overlap `window`, the rates of those that ended in it.
+#[derive(Default)]
+pub struct QueryTally {
+    window: Range<f64>,
+    /// When a fault lasts.
+    trouble: Range<f64>,
+    costs: Costs,
+    /// In the order of [`LeafClass`].
+    class_ms: [Spread; 3],
+    /// Of the queries that ended before `trouble`, overlapped it, and began after it.
+    third_ms: [Spread; 3],
+    ended: f64,
+    ended_bytes: f64,
+}
+
+impl QueryTally {
+    pub fn new(window: Range<f64>, trouble: Range<f64>) -> Self {
+        QueryTally { window, trouble, ..QueryTally::default() }
+    }
+
+    pub fn add(&mut self, answer: &Answer) {
+        if answer.end_s() < self.window.start {
+            return;
+        }
+        self.costs.add(answer);
+        self.class_ms[answer.class as usize].add(answer.latency_ms);
+        let third = match answer.start_s {
+            _ if answer.end_s() < self.trouble.start => 0,
+            start if start < self.trouble.end => 1,
+            _ => 2,
+        };
+        self.third_ms[third].add(answer.latency_ms);
+        if answer.end_s() < self.window.end {
+            self.ended += 1.0;
+            self.ended_bytes += answer.reply_bytes as f64;
+        }
+    }
+}
+
+impl PhaseReport {
+    pub fn queries(&mut self, tally: &QueryTally) {
+        self.answers("query", &tally.costs);
+        for (class, name) in LeafClass::NAMED {
+            self.percentiles(format!("query_{name}_ms"), &tally.class_ms[class as usize]);
+        }
+        let (seconds, sums) = (tally.window.end - tally.window.start, &tally.costs.sums);
+        let waiting = sums.held_s / (sums.held_s + sums.latency_s) * 100.0;
+        self.row(
+            "queries",
+            [
+                ("per_s", tally.ended / seconds),
+                ("reply_bytes_per_s", tally.ended_bytes / seconds),
+                ("waiting_for_checks_percent", (waiting * 100.0).round() / 100.0),
+            ],
+        );
+        if waiting > 1.0 {
+            self.notes.push(format!(
+                "checking throttled the queriers: they waited for it {waiting:.0}% of the time"
+            ));
+        }
+    }
+
+    /// Compares the queries that overlap the fault, and those after it, with those that ended before it.
+    pub fn queries_in_fault(&mut self, tally: &QueryTally) {
+        for (name, spread) in ["calm", "in_fault", "after_fault"].into_iter().zip(&tally.third_ms) {
+            self.percentiles(format!("query_{name}_ms"), spread);
+        }
+        let [calm, during, after] = tally.third_ms.each_ref().map(|spread| spread.percentile(0.99));
+        self.row("query_p99_over_calm", [("in_fault", during / calm), ("after_fault", after / calm)]);
+    }
+
+    /// Adds rows that begin with `name`.
+    pub fn answers(&mut self, name: &str, costs: &Costs) {
+        self.percentiles(format!("{name}_ms"), &costs.latency_ms);
+        self.percentiles(format!("{name}_rounds"), &costs.rounds);
+        self.percentiles(format!("{name}_reads"), &costs.reads);
+        let (sums, count) = (&costs.sums, costs.latency_ms.count());
+        self.row(
+            format!("{name}_mean"),
+            [
+                ("depth", (sums.depth / count).round()),
+                ("reply_bytes", sums.reply_bytes / count),
+                ("store_bytes", sums.store_bytes / count),
+                ("store_reads", sums.store_reads / count),
+                ("retries", sums.retries / count),
+                ("dollars_per_thousand", sums.store_reads / count * 1e3 * GET_DOLLARS),
+            ],
+        );
+    }
+}
