@@ -12,7 +12,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [url, tree, leaf] = &arguments[..] else { return Err("give a URL, a tree and a leaf".into()) };
     let (client, leaf) = (Client::new(url)?, leaf.parse()?);
-    for (name, query) in [("all events", ""), ("faults", "kinds=fault")] {
+    let uncached = client.clone().with_cache_bytes(0);
+    let cases = [
+        ("all events", "", &client),
+        ("faults", "kinds=fault", &client),
+        ("all events, no cache", "", &uncached),
+        ("faults, no cache", "kinds=fault", &uncached),
+    ];
+    for (name, query, client) in cases {
         let query = PathQuery::parse(query)?;
         let mut times = Vec::new();
         for _ in 0..11 {

@@ -1,6 +1,7 @@
 //! The contract's calls, one method each. Path reads are in `path`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,12 +12,14 @@ use rootline_protocol::{encode_batch, json, query_string, validate_tree_name};
 use serde::de::DeserializeOwned;
 
 use crate::Options;
+use crate::decoding::{BatchCache, DEFAULT_CACHE_BYTES};
 use crate::transport::{Outcome, Reply, Request, Transport, unreadable};
 
 /// Calls retry by themselves, across the given URLs, until the deadline. Clones share connections.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) transport: Transport,
+    pub(crate) batches: Option<Arc<BatchCache>>,
 }
 
 /// The batch is durable.
@@ -33,13 +36,16 @@ impl Client {
     }
 
     pub fn with_options(urls: &str, options: Options) -> Result<Client> {
-        Ok(Client { transport: Transport::new(urls, &options)? })
+        Ok(Client {
+            transport: Transport::new(urls, &options)?,
+            batches: BatchCache::new(DEFAULT_CACHE_BYTES),
+        })
     }
 
     /// A cheap copy with its own connections and its own `Rootline-Route` hint, which prefers the next
     /// URL. Forks share the TLS set-up and what they learn about nodes being down.
     pub fn fork(&self) -> Client {
-        Client { transport: self.transport.fork() }
+        Client { transport: self.transport.fork(), batches: self.batches.clone() }
     }
 
     pub fn with_caller(mut self, caller: &str) -> Result<Client> {
@@ -49,6 +55,13 @@ impl Client {
 
     pub fn with_deadline(mut self, deadline: Duration) -> Client {
         self.transport.deadline = deadline;
+        self
+    }
+
+    /// Memory for the decoded parts that paths share, in this client and its later clones and forks: 128 MiB
+    /// by default, and 0 for none. Every query is still sent.
+    pub fn with_cache_bytes(mut self, bytes: usize) -> Client {
+        self.batches = BatchCache::new(bytes);
         self
     }
 

@@ -6,6 +6,7 @@ use rootline_protocol::{Code, Error, Format, NodeId, PathQuery, PathSummary, Res
 
 use crate::Client;
 use crate::client::on_tree;
+use crate::decoding::PathDecoder;
 use crate::transport::{Outcome, Reply, Request, unreadable};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +41,8 @@ impl Client {
     pub async fn path(&self, tree: &str, leaf: NodeId, query: &PathQuery) -> Result<Path> {
         let read = |mut reply: Reply| async move {
             let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
-            let mut decoder = reply::Decoder::new(Format::from_content_type(&reply.head.headers));
+            let format = Format::from_content_type(&reply.head.headers);
+            let mut decoder = PathDecoder::new(format, self.batches.as_deref());
             while let Some(chunk) = reply.chunk().await? {
                 decoder.read(chunk).map_err(undecodable)?;
             }
