@@ -1,9 +1,14 @@
-"""Loads the peers' tree into a new Rootline cluster and times bursts of queries. Prints JSON lines."""
+"""Loads the peers' tree into a new Rootline cluster and times bursts of queries, in turns with the peers.
+
+Prints JSON lines, and then a table.
+"""
 
 import argparse
 import json
+import subprocess
 import tempfile
 import time
+from collections import defaultdict
 from itertools import product
 from pathlib import Path
 
@@ -11,6 +16,8 @@ import numpy as np
 from burst import CORES, Burst, Outcome, run
 from cluster import Cluster, call
 from tree import TREE, Tree
+
+KINDS = ("fault", "all")
 
 
 def load(cluster: Cluster, tree: Tree) -> None:
@@ -36,43 +43,72 @@ def report(**figures: object) -> None:
     print(json.dumps(rounded), flush=True)
 
 
-def report_burst(burst: Burst, cache: str, outcome: Outcome) -> None:
+def report_burst(burst: Burst, nodes: str, outcome: Outcome) -> float:
+    """Returns the p99."""
     answers = outcome.answers
     p50, p99 = np.percentile([answer.ended - outcome.began for answer in answers], [50, 99])
     report(
         **vars(burst),
-        cache=cache,
+        query_nodes=nodes,
         p50=p50,
         p99=p99,
         right=sum(answer.right for answer in answers),
         client_cpu_s=outcome.cpu_s,
-        reply_mb=np.mean([answer.reply_bytes for answer in answers]) / 1e6,
-        store_reads=sum(answer.store_reads for answer in answers),
-        most_rounds=max(answer.store_rounds for answer in answers),
-        retries=sum(answer.retries for answer in answers),
+        store_reads=sum(answer.cost.store_reads for answer in answers),
+        waited_for_store=sum(answer.cost.store_rounds > 0 for answer in answers),
+        most_rounds=max(answer.cost.store_rounds for answer in answers),
     )
     assert all(answer.right for answer in answers), "wrong answers"
+    return float(p99)
 
 
-def compare(cluster: Cluster, tree: Tree) -> None:
+def time_rootline(cluster: Cluster, tree: Tree) -> dict[Burst, float]:
+    """The p99 of each sort of burst, on query nodes that have answered one burst for other leaves."""
+
     def ask(leaves: list[int], burst: Burst) -> Outcome:
         return run([node.address for node in cluster.query], tree, leaves, burst)
 
-    others = tree.other_leaves()
+    others, p99s = tree.other_leaves(), {}
     clients = ((CORES, 1), (len(tree.leaves), CORES))
-    for kinds, client, decoded in product(("fault", "all"), clients, (False, True)):
-        burst = Burst(kinds, *client, decoded)
-        cluster.replace_query_nodes()
-        report_burst(burst, "cold", ask(tree.leaves, burst))
+    for kinds, client, client_cache in product(KINDS, clients, (True, False)):
+        burst = Burst(kinds, *client, client_cache)
         cluster.replace_query_nodes()
         ask(others, burst)
-        report_burst(burst, "warm", ask(tree.leaves, burst))
-        report_burst(burst, "repeated", ask(tree.leaves, burst))
+        p99s[burst] = report_burst(burst, "warm", ask(tree.leaves, burst))
+    return p99s
+
+
+def time_peers(command: str, work: Path) -> dict[str, float]:
+    """The better peer's p99 for each of `KINDS`, from the lines that the command adds to their results."""
+    results = work / "results.jsonl"
+    earlier = len(results.read_text().splitlines())
+    subprocess.run(command, shell=True, check=True)
+    lines = map(json.loads, results.read_text().splitlines()[earlier:])
+    bursts = [line for line in lines if line["what"] == "burst" and line["finished"] == line["asked"]]
+    return {kinds: min(burst["p99"] for burst in bursts if burst["kinds"] == kinds) for kinds in KINDS}
+
+
+def compare(cluster: Cluster, tree: Tree, arguments: argparse.Namespace) -> None:
+    peers: list[dict[str, float]] = []
+    ours: defaultdict[Burst, list[float]] = defaultdict(list)
+    for _ in range(arguments.rounds):
+        peers.append(time_peers(arguments.peers, arguments.work))
+        for burst, p99 in time_rootline(cluster, tree).items():
+            ours[burst].append(p99)
+    print("| kinds | connections | processes | client cache | p99 (s) | the better peer's | times better |")
+    print("|---" * 7 + "|")
+    for burst, p99s in ours.items():
+        theirs = [best[burst.kinds] for best in peers]
+        columns = (p99s, theirs, np.divide(theirs, p99s))
+        cells = [", ".join(f"{value:.2f}" for value in column) for column in columns]
+        print("|", " | ".join(map(str, [*vars(burst).values(), *cells])), "|")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work", type=Path, help="the peers' work folder, with the generated tree in data/")
+    parser.add_argument("peers", help="a shell command that times the peers once, into WORK/results.jsonl")
+    parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--program", type=Path, default=Path("target/release/rootline"))
     arguments = parser.parse_args()
     tree = Tree(arguments.work / "data")
@@ -81,7 +117,7 @@ def main() -> None:
         try:
             cluster.start()
             load(cluster, tree)
-            compare(cluster, tree)
+            compare(cluster, tree, arguments)
         finally:
             cluster.stop()
 

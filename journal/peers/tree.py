@@ -13,7 +13,8 @@ import pyarrow.compute as pc
 from cluster import call
 
 ARROW = "application/vnd.apache.arrow.stream"
-TREE = "/v1/trees/peers"
+NAME = "peers"
+TREE = f"/v1/trees/{NAME}"
 # The generator numbers its kinds; 0 stands for "no event" in its digests.
 KINDS = pa.array(["", "fault", "log", "coverage"])
 BATCH_NODES = 65_536

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Self
 from urllib.parse import urlsplit
 
+from rootline.decoding import Decoder
 from rootline.errors import BadRequest, RetryableError, UnknownTree
 from rootline.reports import MemberStatus, from_json
 from rootline.transport import Reply, Request, Transport
@@ -24,6 +25,7 @@ class Client:
         ca_file: PEM certificates to trust instead of the system's. Default: `ROOTLINE_CA_FILE`.
         caller: The name under which the server shares out its capacity.
         retry_for: Seconds for which a call is retried before its retryable error is raised.
+        cache_bytes: Memory for the decoded parts that paths share; 0 for none. Every query is still sent.
     """
 
     def __init__(
@@ -34,7 +36,11 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         caller: str | None = None,
         retry_for: float = 30.0,
+        cache_bytes: int = 128 << 20,
     ) -> None:
+        if cache_bytes < 0:
+            raise BadRequest(f"cache_bytes is {cache_bytes}; use 0 for no cache")
+        self._decoder = Decoder(cache_bytes)
         urls = _parse_urls((os.environ.get("ROOTLINE_URL") or DEFAULT_URL) if url is None else url)
         headers = {}
         if token := (os.environ.get("ROOTLINE_TOKEN", "") if token is None else token).strip():
@@ -47,7 +53,7 @@ class Client:
 
     def tree(self, name: str) -> Tree:
         """A handle to a tree that exists already."""
-        return Tree(self._transport, name)
+        return Tree(self._transport, self._decoder, name)
 
     def create_tree(self, name: str, *, partitions: int | None = None) -> Tree:
         """Creates the tree unless it exists. `partitions` also grows a live tree."""

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rootline import tables
+from rootline.decoding import Decoder
 from rootline.errors import IncompleteReply, UnexpectedReply
 from rootline.reports import PathSummary
 from rootline.transport import ARROW, Reply, Request
@@ -30,9 +31,9 @@ class PathQuery:
             "to_depth": self.to_depth,
             "last": self.last,
         }
-        return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, {"Accept": ARROW})
+        return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, {"Accept": ARROW}, streams=True)
 
-    def read(self, reply: Reply) -> pa.Table:
+    def read(self, reply: Reply, decoder: Decoder) -> pa.Table:
         try:
             rows, nodes, *cost = (
                 int(reply.headers[f"Rootline-{name}"])
@@ -42,8 +43,7 @@ class PathQuery:
         except (KeyError, ValueError) as cause:
             raise UnexpectedReply(f"{reply.url} sent a path without Rootline's headers ({cause})") from None
         try:
-            table = pa.ipc.open_stream(pa.py_buffer(reply.body)).read_all()
-            table = table.select(tables.NODE_SCHEMA.names).cast(tables.NODE_SCHEMA)
+            table = decoder.decode(reply.chunks())
         except (pa.ArrowException, OSError, KeyError) as cause:
             raise IncompleteReply(f"the path from {reply.url} cannot be decoded: {cause}") from cause
         if flaw := self._flaw(table, rows, nodes):

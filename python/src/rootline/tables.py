@@ -43,9 +43,13 @@ def with_summary(path: pa.Table, summary: PathSummary) -> pa.Table:
     return path.replace_schema_metadata({_SUMMARY: json.dumps(dataclasses.asdict(summary)).encode()})
 
 
-def kinds_in(nodes: pa.Table) -> set[str]:
-    kinds = pc.unique(pc.struct_field(pc.list_flatten(nodes["events"]), "kind"))
-    return {str(kind) for kind in kinds.to_pylist()}
+def kinds_not_in(nodes: pa.Table, kinds: Iterable[str]) -> set[str]:
+    absent = set(kinds)
+    for events in nodes["events"].chunks:
+        if not absent:
+            break
+        absent -= set(pc.unique(pc.struct_field(pc.list_flatten(events), "kind")).to_pylist())
+    return absent
 
 
 def from_json(nodes: Iterable[Mapping[str, Any]]) -> pa.Table:

@@ -5,7 +5,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -13,6 +13,7 @@ from urllib.parse import quote, urlencode
 import urllib3
 
 from rootline import errors
+from rootline.connections import READ_BUFFER_BYTES, new_pools
 
 T = TypeVar("T")
 
@@ -23,7 +24,6 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.02, 1.0
 #: A writer's threads sleep through a pause, so a proxy cannot ask for a longer one.
 LONGEST_ASKED_PAUSE_S = 10.0
 LONGEST_SILENCE_S = 120.0
-IDLE_CONNECTIONS = 64
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,8 @@ class Request:
     body: bytes | None = None
     #: How long a node may stay silent before another is tried. It doubles each time that this happens.
     silence_s: float = 10.0
+    #: The reply is handed over once its headers have come, for its chunks to be read to their end.
+    streams: bool = False
 
     def target(self) -> str:
         query = urlencode({k: v for k, v in self.query.items() if v is not None}, quote_via=quote)
@@ -44,14 +46,21 @@ class Request:
 @dataclass(frozen=True)
 class Reply:
     url: str
-    headers: Mapping[str, str]
-    body: bytes
+    response: urllib3.BaseHTTPResponse
+
+    @property
+    def headers(self) -> Mapping[str, str]:
+        return self.response.headers
+
+    def chunks(self) -> Iterator[bytes]:
+        return self.response.stream(READ_BUFFER_BYTES)
 
     def json(self) -> Any:
+        body = self.response.data
         try:
-            return json.loads(self.body)
+            return json.loads(body)
         except ValueError:
-            raise errors.UnexpectedReply(f"{self.url} is not a Rootline node: {self.body[:80]!r}") from None
+            raise errors.UnexpectedReply(f"{self.url} is not a Rootline node: {body[:80]!r}") from None
 
 
 class Transport:
@@ -89,7 +98,7 @@ class Transport:
         while True:
             url = self._choose(route)
             try:
-                return read(self._send(url, request, silence))
+                return self._send(url, request, silence, read)
             except errors.RetryableError as error:
                 if not isinstance(error, errors.SequenceGap):
                     self._failed_at[url] = time.monotonic()
@@ -119,10 +128,10 @@ class Transport:
         # A forked child that shared its parent's sockets would read the parent's replies.
         pid = os.getpid()
         if pid not in self._pools:
-            self._pools = {pid: urllib3.PoolManager(64, maxsize=IDLE_CONNECTIONS, ssl_context=self._tls)}
+            self._pools = {pid: new_pools(self._tls)}
         return self._pools[pid]
 
-    def _send(self, url: str, request: Request, silence_s: float) -> Reply:
+    def _send(self, url: str, request: Request, silence_s: float, read: Callable[[Reply], T]) -> T:
         try:
             response = self._pool().request(
                 request.method,
@@ -132,7 +141,16 @@ class Transport:
                 timeout=silence_s,
                 retries=False,
                 redirect=False,
+                preload_content=not request.streams,
             )
+            try:
+                if response.status != 200:
+                    raise errors.from_reply(url, response.status, response.headers, response.data)
+                return read(Reply(url, response))
+            finally:
+                # A connection is in the pool again once its reply is read. This closes one that is not.
+                response.close()
+                response.release_conn()
         except urllib3.exceptions.NewConnectionError as cause:
             raise errors.Unavailable(f"cannot connect to {url}: {cause.__cause__}") from None
         except urllib3.exceptions.HTTPError as cause:
@@ -140,6 +158,3 @@ class Transport:
                 advice = "pass its authority's certificate as ca_file"
                 raise errors.TlsError(f"{url} is not trusted ({cause}); {advice}") from cause
             raise errors.Unavailable(f"no whole reply from {url}: {cause}") from cause
-        if response.status != 200:
-            raise errors.from_reply(url, response.status, response.headers, response.data)
-        return Reply(url, response.headers, response.data)

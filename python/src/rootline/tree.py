@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from rootline import limits, tables
 from rootline.batch import check_id, check_kind
+from rootline.decoding import Decoder
 from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
 from rootline.path import PathQuery
 from rootline.reports import (
@@ -31,12 +32,13 @@ Kinds = str | Iterable[str] | None
 class Tree:
     """One named tree; `Client.tree` and `Client.create_tree` return it. Safe to share between threads."""
 
-    def __init__(self, transport: Transport, name: str) -> None:
+    def __init__(self, transport: Transport, decoder: Decoder, name: str) -> None:
         if not re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,62}", name):
             rule = "1 to 63 of a-z, 0-9, _ and -, starting with a letter or a digit"
             raise BadRequest(f"{name!r} is not a tree's name: use {rule}")
         self.name = name
         self._transport = transport
+        self._decoder = decoder
         self._path = f"/v1/trees/{name}"
 
     def __repr__(self) -> str:
@@ -171,10 +173,10 @@ class Tree:
         return from_json(TreeStatus, {**status, "partitions": partitions})
 
     def _fetch(self, query: PathQuery) -> pa.Table:
-        return self._transport.call(query.request(self._path), query.read)
+        return self._transport.call(query.request(self._path), lambda reply: query.read(reply, self._decoder))
 
     def _unknown_among(self, kinds: list[str] | None, nodes: pa.Table) -> dict[str, list[str]]:
-        absent = set(kinds) - tables.kinds_in(nodes) if kinds else None
+        absent = tables.kinds_not_in(nodes, kinds) if kinds else None
         return self.unknown_kinds(absent) if absent else {}
 
     def _warn(self, unknown: Mapping[str, list[str]]) -> None:
