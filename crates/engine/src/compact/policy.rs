@@ -36,15 +36,17 @@ pub fn log_merge(view: &View, waited: Duration, settings: &Settings) -> Option<R
 /// Runs are tiered by size. Only neighbours merge, so each run stays one window of time, and a stream's
 /// ids rise from run to run. Smaller runs that lie between those of a tier are taken along.
 ///
-/// Runs that end after slot `packed_until` wait for the packer, which reads them while they are small.
+/// Runs that end after slot `packed_until` wait for the packer, which takes small ones in the order of time.
+/// They wait no longer once they would soon stop the appends, and even then are kept apart from the packed ones.
 pub fn run_merge(manifest: &Manifest, packed_until: u64, settings: &Settings) -> Option<Range<u64>> {
     let tier = |run: &Run| match run.bytes() / settings.smallest_tier_bytes {
         0 => 0,
         multiple => 1 + multiple.ilog(settings.merge_fan_in as u64),
     };
+    let is_crowded = manifest.runs.len() >= settings.backlog_runs / 3 * 2;
     let is_free = |run: &Run| {
         run.bytes() < settings.largest_run_bytes
-            && run.slots.end <= packed_until
+            && (run.slots.end <= packed_until || is_crowded && run.slots.start > packed_until)
             && !manifest.is_claimed(&run.slots)
     };
     let highest = manifest.runs.iter().map(tier).max()?;

@@ -14,14 +14,15 @@ use rootline_protocol::{Error, Result, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::gather::{self, Cutting};
+use super::cut::{Cutting, cut};
 use super::stretches::{self, Stretch};
 use crate::cluster::{Membership, Messenger, Reply, Request};
 use crate::tree::Tree;
 
 /// Outlasts a stalled read. A node that has died is given up on sooner.
 const PATIENCE: Duration = Duration::from_secs(12);
-const IN_FLIGHT_FOR_A_PARTITION: usize = 4;
+/// Errands in flight, unless that leaves a partition fewer than three.
+const IN_FLIGHT: usize = 48;
 
 #[derive(Serialize, Deserialize)]
 pub enum Errand {
@@ -51,9 +52,8 @@ impl Crew {
         };
         let queues = errands.into_iter().chunk_by(|(partition, _)| *partition);
         let queues = queues.into_iter().map(|(_, queue)| queue.collect_vec()).collect_vec();
-        let run_queue = |queue| {
-            stream::iter(queue).map(start).buffered(IN_FLIGHT_FOR_A_PARTITION).try_collect::<Vec<_>>()
-        };
+        let in_flight = (IN_FLIGHT / queues.len().max(1)).max(3);
+        let run_queue = |queue| stream::iter(queue).map(start).buffered(in_flight).try_collect::<Vec<_>>();
         Ok(try_join_all(queues.into_iter().map(run_queue)).await?.into_iter().flatten().collect())
     }
 
@@ -81,7 +81,7 @@ pub async fn run_errand(tree: &Arc<Tree>, partition: u16, errand: &[u8]) -> Resu
     let partition = tree.partition(partition);
     Ok(match decode(errand)? {
         Errand::Climb(stretches) => encode(&stretches::climb(&partition, stretches).await?),
-        Errand::Cut { cuttings, slices } => encode(&gather::cut(&partition, cuttings, slices).await?),
+        Errand::Cut { cuttings, slices } => encode(&cut(&partition, cuttings, slices).await?),
     })
 }
 

@@ -19,13 +19,14 @@
 //! - The pack index is a partition without a log. Its rows are merged and collected like any others.
 //!
 //! One job at a time packs a tree, and `packer` runs its steps: `window` picks the runs that are new, `survey`
-//! decides what their marks need, `stretches` finds those nodes, `gather` fetches their events, `plan` decides
-//! the tiers, and `files` writes the packs. Finding and fetching are `errands` for all the compact nodes.
+//! decides what their marks need, `stretches` finds those nodes, `batch` gathers their events, `plan` decides
+//! the tiers, and `files` writes the packs. The work on blocks is sent as `errands` to all compact nodes.
 //! `read` serves queries.
 
+mod batch;
+mod cut;
 mod errands;
 mod files;
-mod gather;
 mod memory;
 mod packer;
 mod plan;

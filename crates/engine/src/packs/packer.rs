@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_protocol::{Code, Result, Rows};
 use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::batch::Batch;
 use super::errands::Crew;
 use super::files::{Files, Ingredient, Plan};
-use super::gather::gather;
 use super::memory::Memory;
 use super::plan::{Step, tier};
 use super::stretches::Stretch;
-use super::survey::unpacked_stretches;
+use super::survey::Survey;
 use super::window::Window;
-use crate::chunks;
 use crate::compact::RunWriter;
 use crate::fault::Outcome;
 use crate::format::manifest::{Claim, Manifest, Packing, Run, Unfinished};
@@ -26,13 +27,11 @@ use crate::format::rows::Row;
 use crate::tree::{Tree, View};
 
 /// Stretches are found for one mark for each of these bytes of the packer's memory at a time.
-const MEMORY_PER_MARK: u64 = 12 << 10;
-/// A batch fills the packer's memory at worst, if its events do not compress, and has this many slices.
-const SLICES: usize = 10;
+const MEMORY_PER_MARK: u64 = 16 << 10;
 
 pub struct Packer {
     crew: Crew,
-    memory: Memory,
+    memory: Mutex<Memory>,
     /// The memory is right only if this job was the last one published.
     last_job: Option<u64>,
 }
@@ -88,7 +87,7 @@ pub async fn reset(tree: &Tree) -> Result<()> {
 
 impl Packer {
     pub fn new(crew: Crew) -> Self {
-        Packer { crew, memory: Memory::default(), last_job: None }
+        Packer { crew, memory: Mutex::default(), last_job: None }
     }
 
     /// `views` has one of each partition, and `packing` is from the manifest that holds the claim.
@@ -96,9 +95,9 @@ impl Packer {
         let tree = &self.crew.tree.clone();
         let context = &tree.context;
         if self.last_job.take().is_none_or(|job| Some(job) != packing.last_job) {
-            self.memory = Memory::default();
+            self.memory = Mutex::default();
         }
-        self.memory.forget_old(tree);
+        self.memory.lock().forget_old(tree);
         let window = Window::choose(tree, views, packing);
         let done = packing.unfinished.as_ref().map(|unfinished| unfinished.done);
 
@@ -106,10 +105,8 @@ impl Packer {
         let packed = async {
             let ((marks, is_all), new_files) =
                 futures::try_join!(window.marks(tree, done), window.new_files(tree, packing))?;
-            new_files.iter().for_each(|file| self.memory.note_recent(file));
-            for marks in marks.chunks(context.pack_budget.bytes().div_ceil(MEMORY_PER_MARK) as usize) {
-                self.pack(marks, &mut files).await?;
-            }
+            new_files.iter().for_each(|file| self.memory.lock().note_recent(file));
+            self.pack(&marks, &mut files).await?;
             Outcome::Ok(marks.last().copied().filter(|_| !is_all))
         };
         let stopped_after = match packed.await {
@@ -117,7 +114,7 @@ impl Packer {
                 // Waiting would not mend it, and would stop the merges and then the appends.
                 tracing::error!(tree = tree.name, %fault, "leaving some paths unpacked");
                 context.metrics.job_failures.inc();
-                self.memory = Memory::default();
+                self.memory = Mutex::default();
                 None
             }
             packed => packed?,
@@ -136,56 +133,48 @@ impl Packer {
         Ok(Packed { rows, ends: window.ends, stopped_after, files: files.count as u64, bytes: files.bytes })
     }
 
-    async fn pack(&mut self, marks: &[Row], files: &mut Files) -> Result<()> {
-        let tree = self.crew.tree.clone();
-        let (context, budget) = (&tree.context, tree.context.pack_budget.bytes() as usize);
-        let mut since = Instant::now();
-        let mut lap = || std::mem::replace(&mut since, Instant::now()).elapsed();
-        let stretches = unpacked_stretches(&self.crew, &mut self.memory, marks).await?;
-        let finding = lap();
-        let is_copied = |stretch: &&Arc<Stretch>| stretch.bytes <= context.settings.largest_pack_bytes;
-        let weight = |stretch: &Arc<Stretch>| if is_copied(&stretch) { stretch.weight() } else { 0 };
-        for batch in chunks::by_weight(&stretches, budget, weight) {
-            let _memory = context.pack_budget.reserve(batch.iter().map(weight).sum::<usize>() as u64).await;
-            let slices = chunks::by_weight(batch, budget / SLICES, weight);
-            let copied =
-                slices.iter().map(|slice| slice.iter().filter(is_copied).cloned().collect()).collect();
+    /// Each batch is found and gathered while the one before is written.
+    async fn pack(&self, marks: &[Row], files: &mut Files) -> Result<()> {
+        let (sender, batches) = mpsc::channel(1);
+        futures::try_join!(self.gather_batches(marks, sender), self.write_batches(batches, files)).map(drop)
+    }
 
-            let gathered = gather(&self.crew, copied).await?;
-            let gathering = lap();
-            // Each slice is expanded while the one before is encoded and written.
-            let mut plans = Vec::new();
-            for (slice, gathered) in slices.into_iter().zip(gathered) {
-                let (copies, ()) = futures::try_join!(gathered.expand(&context.runtime), files.write(plans))?;
-                let mut copies = copies.into_iter();
-                let rows = slice.iter().map(|stretch| if is_copied(&stretch) { copies.next() } else { None });
-                plans = self.plan(&tree, slice.iter().zip(rows));
+    async fn gather_batches(&self, marks: &[Row], batches: mpsc::Sender<Batch>) -> Result<()> {
+        let (tree, budget) = (&self.crew.tree, self.crew.tree.context.pack_budget.bytes());
+        let mut survey = Survey::new(&self.crew, &self.memory);
+        for marks in marks.chunks(budget.div_ceil(MEMORY_PER_MARK) as usize) {
+            let began = Instant::now();
+            let stretches = survey.unpacked_stretches(marks).await?;
+            for stretches in Batch::divide(tree, &stretches) {
+                let batch = Batch::gather(&self.crew, stretches).await?;
+                tracing::debug!(tree = tree.name, stretches = stretches.len(), took = ?began.elapsed(), "gathered a batch");
+                batches.send(batch).await.expect("the writer outlives this");
             }
-            files.write(plans).await?;
-            let writing = lap();
-            tracing::debug!(
-                tree = tree.name,
-                stretches = batch.len(),
-                ?finding,
-                ?gathering,
-                ?writing,
-                "packed a batch"
-            );
+        }
+        Ok(())
+    }
+
+    /// Each slice is expanded while the one before is encoded.
+    async fn write_batches(&self, mut batches: mpsc::Receiver<Batch>, files: &mut Files) -> Result<()> {
+        let tree = &self.crew.tree;
+        while let Some(mut batch) = batches.recv().await {
+            let (began, mut plans) = (Instant::now(), Vec::new());
+            while let (Some(slice), ()) = futures::try_join!(batch.next_slice(tree), files.write(plans))? {
+                plans = self.plan(slice);
+            }
+            tracing::debug!(tree = tree.name, took = ?began.elapsed(), "wrote a batch");
         }
         Ok(())
     }
 
     /// A stretch without rows becomes a hole.
-    fn plan<'a>(
-        &mut self,
-        tree: &Tree,
-        stretches: impl Iterator<Item = (&'a Arc<Stretch>, Option<Rows>)>,
-    ) -> Vec<Plan> {
+    fn plan(&self, stretches: Vec<(Arc<Stretch>, Option<Rows>)>) -> Vec<Plan> {
+        let (tree, mut memory) = (&self.crew.tree, self.memory.lock());
         let mut plans = Vec::<Plan>::new();
         let mut planned = FxHashMap::<*const Step, usize>::default();
         for (stretch, rows) in stretches {
             let route =
-                stretch.above.map(|above| self.memory.route(above.id).expect("the stretch above came first"));
+                stretch.above.map(|above| memory.route(above.id).expect("the stretch above came first"));
             let weight = rows.as_ref().map_or(0, |rows| rows.memory_bytes() as u32);
             let tier = rows.as_ref().map_or(TOP_TIER, |_| {
                 tier(&route, stretch.anchor.id, weight, tree.id, &tree.context.settings)
@@ -203,7 +192,7 @@ impl Packer {
                 own.map(|own| absorbed.iter().rev().flat_map(ingredients_of).chain([own]).collect());
             let step = Arc::new(step);
             planned.insert(Arc::as_ptr(&step), plans.len());
-            self.memory.remember(stretch.anchor.id, step.clone());
+            memory.remember(stretch.anchor.id, step.clone());
             plans.push(Plan { anchor: stretch.anchor, step, ingredients: ingredients.unwrap_or_default() });
         }
         plans

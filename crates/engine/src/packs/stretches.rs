@@ -55,7 +55,7 @@ impl Stretch {
     }
 
     /// About the memory of its rows.
-    pub fn weight(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         self.bytes + Rows::ROW_BYTES * self.nodes() as usize
     }
 

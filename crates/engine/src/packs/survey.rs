@@ -1,12 +1,14 @@
 //! Decides which stretches a job's marks need packed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
+use rustc_hash::FxHashSet;
 
 use super::errands::Crew;
 use super::memory::Memory;
@@ -28,32 +30,52 @@ const TASKS_IN_FLIGHT: usize = 32;
 /// An anchor is old once this many times the packer's memory has been appended after it.
 const OLD_AFTER: u64 = 3;
 
-/// The stretches that the marks need, and those above them that have no pack yet, shallowest first.
-/// The routes above all of them are in `memory` afterwards.
-pub async fn unpacked_stretches(
-    crew: &Crew,
-    memory: &mut Memory,
-    marks: &[Row],
-) -> Result<Vec<Arc<Stretch>>> {
-    let mut found = BTreeMap::<Link, Arc<Stretch>>::new();
-    let (mut anchors, mut needed): (BTreeSet<Link>, _) = (marks.iter().map(marked_anchor).collect(), false);
-    while !anchors.is_empty() {
-        let unknown = anchors.into_iter().filter(|anchor| memory.route(anchor.id).is_none());
-        let (mut unpacked, older): (Vec<_>, Vec<_>) = unknown.partition(|anchor| memory.is_recent(anchor.id));
-        for (&anchor, finding) in older.iter().zip(examine_all(&crew.tree, &older, needed).await?) {
+/// Takes one job's marks, shallowest first.
+pub struct Survey<'a> {
+    crew: &'a Crew,
+    memory: &'a Mutex<Memory>,
+    /// The anchors of the stretches that were returned, which may not have their routes yet.
+    found: FxHashSet<NodeId>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(crew: &'a Crew, memory: &'a Mutex<Memory>) -> Self {
+        Survey { crew, memory, found: FxHashSet::default() }
+    }
+
+    /// The stretches that the marks need, and those above them that have no pack yet, shallowest first.
+    /// The anchor above each is that of an earlier stretch, or has its route in the memory.
+    pub async fn unpacked_stretches(&mut self, marks: &[Row]) -> Result<Vec<Arc<Stretch>>> {
+        let mut stretches = Vec::new();
+        let (mut anchors, mut needed): (BTreeSet<Link>, _) =
+            (marks.iter().map(marked_anchor).collect(), false);
+        while !anchors.is_empty() {
+            let unpacked = self.unpacked(anchors, needed).await?;
+            self.found.extend(unpacked.iter().map(|anchor| anchor.id));
+            let more = stretches::find(self.crew, &unpacked).await?;
+            (anchors, needed) = (more.iter().filter_map(|stretch| stretch.above).collect(), true);
+            stretches.extend(more.into_iter().map(Arc::new));
+        }
+        stretches.sort_unstable_by_key(|stretch| stretch.anchor);
+        Ok(stretches)
+    }
+
+    async fn unpacked(&self, anchors: BTreeSet<Link>, needed: bool) -> Result<Vec<Link>> {
+        let (mut unpacked, older): (Vec<_>, Vec<_>) = {
+            let memory = self.memory.lock();
+            let is_unknown =
+                |anchor: &Link| !self.found.contains(&anchor.id) && memory.route(anchor.id).is_none();
+            anchors.into_iter().filter(is_unknown).partition(|anchor| memory.is_recent(anchor.id))
+        };
+        for (&anchor, finding) in older.iter().zip(examine_all(&self.crew.tree, &older, needed).await?) {
             match finding {
-                Finding::Packed(step) => memory.remember(anchor.id, step),
+                Finding::Packed(step) => self.memory.lock().remember(anchor.id, step),
                 Finding::Unpacked => unpacked.push(anchor),
                 Finding::NotWorthIt => {}
             }
         }
-        let stretches = stretches::find(crew, &unpacked).await?;
-        anchors = stretches.iter().filter_map(|stretch| stretch.above).collect();
-        found.extend(stretches.into_iter().map(|stretch| (stretch.anchor, Arc::new(stretch))));
-        anchors.retain(|anchor| !found.contains_key(anchor));
-        needed = true;
+        Ok(unpacked)
     }
-    Ok(found.into_values().collect())
 }
 
 enum Finding {
