@@ -117,6 +117,7 @@ impl Keeper<'_> {
         self.compactor
             .note_waiting(view.key, views.iter().filter_map(|view| unpacked_since_ms(view, packing)).min());
         let is_due = !view.manifest.is_claimed(&slots)
+            && self.packer.try_lock().is_ok_and(|packer| packer.is_rested())
             && (packing.rebuilding || !Window::choose(self.tree, &views, packing).is_empty());
 
         let packer = self.packer.clone();

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use rootline_protocol::{Code, Result};
 
 use super::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
-use super::scan::{self, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
+use super::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
 use crate::Settings;
 use crate::context::Context;
 use crate::fault::{Outcome, broken_links};
@@ -24,8 +24,6 @@ use crate::tree::{Source, View};
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
 const UNIT_BYTES: usize = 512 << 10;
 const UNITS_IN_FLIGHT: usize = 4;
-/// What a block takes in memory besides its stored bytes: ten times as much, if it is one small node.
-const BLOCK_OVERHEAD_BYTES: usize = 600;
 
 pub struct Merged {
     run: Run,
@@ -67,7 +65,8 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     let needs = |input_bytes: u64, held: u64| 2 * held + output_bytes.min(2 * input_bytes);
     let _memory = if runs.is_empty() {
         let bytes = slots.iter().map(|slot| slot.bytes).sum();
-        context.log_merge_budget.reserve(needs(bytes, bytes)).await
+        let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
+        context.log_merge_budget.reserve(needs(bytes, bytes) + blocks * u64::from(BLOCK_OVERHEAD_BYTES)).await
     } else {
         let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum::<u64>() / 2;
         context.run_merge_budget.reserve(needs(runs.iter().map(Run::bytes).sum(), held)).await
@@ -184,7 +183,7 @@ impl Group {
         match self {
             Group::Seal(_) => size_of::<Group>(),
             Group::Blocks { blocks, .. } => {
-                blocks.iter().map(|block| block.byte_len() + BLOCK_OVERHEAD_BYTES).sum()
+                blocks.iter().map(|block| block.byte_len() + BLOCK_OVERHEAD_BYTES as usize).sum()
             }
         }
     }

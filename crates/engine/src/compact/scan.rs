@@ -20,12 +20,19 @@ use crate::tree::Source;
 /// About what one read takes. An input has [`WINDOWS_AHEAD`] in flight and one in use.
 pub const WINDOW_BYTES: u32 = 2 << 20;
 pub const WINDOWS_AHEAD: usize = 2;
+/// What a block takes in memory besides its stored bytes: ten times as much, if it is one small node.
+pub const BLOCK_OVERHEAD_BYTES: u32 = 600;
 
 pub type Scan<T> = BoxStream<'static, Outcome<Vec<T>>>;
 
 /// The blocks and seals of files that are sorted as one.
 pub fn items(context: &Arc<Context>, files: Vec<Source>) -> Scan<Item> {
-    scan(context, files, |index| windows(&index.blocks, |block| block.head.len + block.body.len), read_items)
+    scan(
+        context,
+        files,
+        |index| windows(&index.blocks, |block| block.head.len + block.body.len + BLOCK_OVERHEAD_BYTES),
+        read_items,
+    )
 }
 
 pub fn rows(context: &Arc<Context>, files: Vec<Source>) -> Scan<Row> {

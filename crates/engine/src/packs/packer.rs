@@ -28,12 +28,16 @@ use crate::tree::{Tree, View};
 
 /// Stretches are found for one mark for each of these bytes of the packer's memory at a time.
 const MEMORY_PER_MARK: u64 = 16 << 10;
+/// Each job decodes again most blocks of the job before. So the next starts only after this many times the
+/// job's duration, or the merge interval if that is less.
+const PACE: u32 = 3;
 
 pub struct Packer {
     crew: Crew,
     memory: Mutex<Memory>,
     /// The memory is right only if this job was the last one published.
     last_job: Option<u64>,
+    rests_until: Instant,
 }
 
 /// A finished job.
@@ -87,13 +91,17 @@ pub async fn reset(tree: &Tree) -> Result<()> {
 
 impl Packer {
     pub fn new(crew: Crew) -> Self {
-        Packer { crew, memory: Mutex::default(), last_job: None }
+        Packer { crew, memory: Mutex::default(), last_job: None, rests_until: Instant::now() }
+    }
+
+    pub fn is_rested(&self) -> bool {
+        self.rests_until <= Instant::now()
     }
 
     /// `views` has one of each partition, and `packing` is from the manifest that holds the claim.
     pub async fn run(&mut self, views: &[Arc<View>], packing: &Packing, claim: &Claim) -> Result<Packed> {
         let tree = &self.crew.tree.clone();
-        let context = &tree.context;
+        let (context, began) = (&tree.context, Instant::now());
         if self.last_job.take().is_none_or(|job| Some(job) != packing.last_job) {
             self.memory = Mutex::default();
         }
@@ -128,6 +136,9 @@ impl Packer {
         }
         let (index_files, sum) = writer.finish().await?;
         self.last_job = Some(claim.job);
+        if stopped_after.is_none() {
+            self.rests_until = began + PACE * began.elapsed().min(context.settings.merge_interval);
+        }
         let now = context.runtime.unix_ms();
         let rows = Run { slots: claim.slots.clone(), first_ms: now, last_ms: now, sum, files: index_files };
         Ok(Packed { rows, ends: window.ends, stopped_after, files: files.count as u64, bytes: files.bytes })

@@ -1,5 +1,6 @@
 //! Finds the stretch of path that ends at an anchor, for many anchors at once.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -105,9 +106,9 @@ pub async fn find(crew: &Crew, anchors: &[Link]) -> Result<Vec<Stretch>> {
 pub async fn climb(partition: &Arc<Partition>, mut stretches: Vec<Stretch>) -> Result<Vec<Stretch>> {
     let mut read = Vec::new();
     loop {
-        let (at, bytes, missing);
-        (at, bytes) = (partition.clone(), CLIMB_BYTES * stretches.len());
-        let work = move || climb_known(&at, &read, &mut stretches).map(|missing| (stretches, missing));
+        let missing;
+        let (at, bytes) = (partition.clone(), CLIMB_BYTES * stretches.len());
+        let work = move || climb_known(&at, read, &mut stretches).map(|missing| (stretches, missing));
         (stretches, missing) = partition.context.runtime.compute(bytes, work).await?;
         if missing.is_empty() {
             return Ok(stretches);
@@ -117,12 +118,20 @@ pub async fn climb(partition: &Arc<Partition>, mut stretches: Vec<Stretch>) -> R
 }
 
 /// Climbs through the heads that were just `read` or are cached. Returns the nodes whose heads to read next.
-fn climb_known(partition: &Partition, read: &[Arc<Head>], stretches: &mut [Stretch]) -> Result<Vec<NodeId>> {
+fn climb_known(
+    partition: &Partition,
+    read: Vec<Arc<Head>>,
+    stretches: &mut [Stretch],
+) -> Result<Vec<NodeId>> {
     let is_here = |link: &Link| id::partition(link.id) == partition.key.number;
-    let known = |id| {
-        let read = read[..read.partition_point(|head| head.ids().start <= id)].last();
-        let read = read.filter(|head| head.ids().contains(&id)).cloned();
-        read.or_else(|| partition.context.heads.get(partition.key.tree, id))
+    // Neighbouring stretches share their blocks, and other errands share the cache's locks.
+    let mut seen: BTreeMap<_, _> = read.into_iter().map(|head| (head.ids().end, head)).collect();
+    let mut known = |id: NodeId| match seen.range(id + 1..).next().filter(|(_, head)| head.ids().start <= id)
+    {
+        Some((_, head)) => Some(head.clone()),
+        None => partition.context.heads.get(partition.key.tree, id).inspect(|head| {
+            seen.insert(head.ids().end, head.clone());
+        }),
     };
     let mut missing = Vec::new();
     for stretch in stretches {
