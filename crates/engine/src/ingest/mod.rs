@@ -1,6 +1,6 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
-//! `Ingest` routes a command. The `owner` puts a stream's batches in order, `parents` looks up their
+//! `Ingest` routes a command. At the `owner` the batches of a `stream` take turns, `parents` looks up their
 //! parents, `build` turns them into blocks, and the `log` commits them in groups. `takeover` makes a node
 //! the owner, and `lifecycle` creates and drops trees.
 
@@ -9,6 +9,7 @@ pub mod lifecycle;
 mod log;
 mod owner;
 mod parents;
+mod stream;
 mod takeover;
 
 use std::collections::BTreeMap;
@@ -136,18 +137,10 @@ impl Ingest {
         let bytes = if let Command::Append(batch) = command { 2 * build::memory_bytes(batch) } else { 0 };
         let _copy = self.context.append_budget.try_reserve(bytes).ok_or_else(owner::too_many_appends)?;
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
-        let moved = async {
-            while self.keeper(tree, partition).as_deref() == Some(owner) {
-                sleep(REROUTE_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            reply = self.messenger.ask(owner, &request, COMMAND_DEADLINE) => match reply? {
-                Reply::Id(id) => Ok(id),
-                _ => Err(Error::unavailable(format!("{owner} sent an unexpected reply"))),
-            },
-            () = moved => Err(Error::unavailable(format!("partition {partition} has left {owner}"))),
+        let is_keeper = || self.keeper(tree, partition).as_deref() == Some(owner);
+        match self.messenger.ask_while(owner, &request, COMMAND_DEADLINE, is_keeper).await? {
+            Reply::Id(id) => Ok(id),
+            _ => Err(Error::unavailable(format!("{owner} sent an unexpected reply"))),
         }
     }
 
@@ -171,7 +164,12 @@ impl Ingest {
     }
 
     fn working_owner(&self, key: PartitionKey) -> Option<Arc<Owner>> {
-        self.owners.lock().get(&key).filter(|owner| owner.is_working()).cloned()
+        self.owners
+            .lock()
+            .get(&key)
+            .filter(|owner| owner.is_working())
+            .cloned()
+            .inspect(|owner| owner.note_use())
     }
 }
 

@@ -4,27 +4,23 @@
 //! seen waits for a commit of its own first, which a replaced owner cannot make.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::ready;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
-use tokio::sync::{MutexGuard, Notify};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::build::{build, memory_bytes};
-use super::log::{Commit, Entry, Log};
+use super::log::{Entry, Log};
 use super::parents::{Parents, outside_parents};
+use super::stream::{Stream, Turn};
 use super::takeover::fence;
 use crate::compact::Nudger;
 use crate::fault::broken_links;
 use crate::format::file::{Item, SlotKind};
 use crate::id;
-use crate::skiptree::Topology;
 use crate::store::Trace;
 use crate::tree::{Partition, Tree, unknown_tree};
 
@@ -39,25 +35,6 @@ pub struct Owner {
     streams: Mutex<FxHashMap<NodeId, (Arc<Stream>, Instant)>>,
     last_used: Mutex<Instant>,
 }
-
-#[derive(Default)]
-struct Stream {
-    /// Held by the batch whose turn it is. `None` until it is read.
-    progress: tokio::sync::Mutex<Option<Progress>>,
-    advanced: Notify,
-    /// The stream's ids below this are known to be committed.
-    committed: AtomicU64,
-}
-
-/// How far a stream has come, counting what is queued.
-struct Progress {
-    next_id: NodeId,
-    sealed: bool,
-    /// What may not be committed yet, and so is in no cache.
-    pending: Vec<(Commit, Vec<Arc<Topology>>)>,
-}
-
-type Turn<'a> = tokio::sync::MappedMutexGuard<'a, Progress>;
 
 pub fn unopened(id: NodeId) -> Error {
     Code::BadRequest.error(format!("id {id} is not in a stream that was opened in this tree"))
@@ -84,18 +61,17 @@ impl Owner {
     }
 
     pub fn is_working(&self) -> bool {
-        *self.last_used.lock() = Instant::now();
         !self.log.has_failed()
+    }
+
+    pub fn note_use(&self) {
+        *self.last_used.lock() = Instant::now();
     }
 
     /// Returns whether the owner itself is worth keeping.
     pub fn forget_idle_streams(&self) -> bool {
         let idle_after = self.tree.context.settings.idle_after;
-        let is_settled = |stream: &Arc<Stream>| {
-            let committed = |progress: &Progress| progress.pending.iter().all(|(commit, _)| commit.is_done());
-            Arc::strong_count(stream) == 1
-                && stream.progress.try_lock().is_ok_and(|progress| progress.iter().all(committed))
-        };
+        let is_settled = |stream: &Arc<Stream>| Arc::strong_count(stream) == 1 && stream.is_settled();
         let mut streams = self.streams.lock();
         let is_crowded = streams.len() as u64 * MEMORY_PER_STREAM > self.tree.context.settings.memory_bytes;
         let kept_for = idle_after / if is_crowded { 120 } else { 4 };
@@ -107,8 +83,7 @@ impl Owner {
 
     pub async fn open_stream(&self) -> Result<NodeId> {
         let first_id = id::first_of_stream(self.partition.key.number, self.log.take_stream_number()?);
-        let progress = Some(Progress { next_id: first_id, sealed: false, pending: Vec::new() }).into();
-        let stream = Arc::new(Stream { progress, ..Stream::default() });
+        let stream = Arc::new(Stream::opened(first_id));
         self.streams.lock().entry(first_id).or_insert((stream, Instant::now()));
         self.log.barrier().await.map(|()| first_id)
     }
@@ -119,15 +94,12 @@ impl Owner {
             return Err(Code::BadRequest.error(format!("{first_id} is not the first id of a stream")));
         }
         let stream = self.stream(first_id).await?;
-        let mut turn = self.turn(&stream, first_id).await?;
+        let mut turn = stream.turn(&self.partition, first_id).await?;
         let next_id = turn.next_id;
         let items =
             if std::mem::replace(&mut turn.sealed, true) { Vec::new() } else { vec![Item::Seal(next_id)] };
         let commit = self.log.push(0, ready(Entry { items, ..Entry::default() }));
-        turn.pending.push((commit.clone(), Vec::new()));
-        drop(turn);
-        stream.advanced.notify_waiters();
-        commit.wait().await.map(|()| next_id)
+        stream.finish(turn, commit, Vec::new()).await
     }
 
     pub async fn append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>) -> Result<()> {
@@ -144,7 +116,7 @@ impl Owner {
         let memory = reserve()?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
-        let (own, committed) = outside_parents(batch, stream.committed.load(SeqCst));
+        let (own, committed) = outside_parents(batch, stream.committed());
         let mut ancestries = parents.look_up(&self.tree, committed, &[]).await?;
 
         // Batches that came early must not keep out the one that they wait for.
@@ -167,8 +139,7 @@ impl Owner {
             self.compare_with_saved(batch, saved.clone(), &trace).await?;
         }
 
-        turn.pending.retain(|(commit, _)| !commit.is_done());
-        let pending: Vec<_> = turn.pending.iter().flat_map(|(_, blocks)| blocks).cloned().collect();
+        let pending = turn.pending_blocks();
         let saved_parents = batch
             .parents
             .iter()
@@ -188,13 +159,7 @@ impl Owner {
         let (tree, new) = (self.tree.id, batch.clone());
         let encode = move || Entry { memory: Some(memory), ..draft.encode(tree, &new) };
         let commit = self.log.push(bytes, context.runtime.start_computing(size, encode));
-        turn.next_id = batch.end_id();
-        turn.pending.push((commit.clone(), blocks));
-        drop(turn);
-        stream.advanced.notify_waiters();
-        commit.wait().await?;
-        stream.committed.fetch_max(batch.end_id(), SeqCst);
-        Ok(())
+        stream.finish(turn, commit, blocks).await.map(drop)
     }
 
     async fn stream(&self, id: NodeId) -> Result<Arc<Stream>> {
@@ -209,40 +174,14 @@ impl Owner {
         Ok(stream.clone())
     }
 
-    async fn turn<'a>(&self, stream: &'a Stream, id: NodeId) -> Result<Turn<'a>> {
-        let mut progress = stream.progress.lock().await;
-        if progress.is_none() {
-            let (first_id, trace) = (id::stream_start(id), Trace::default());
-            let last_id = first_id + u64::from(u32::MAX);
-            let read = || async {
-                self.partition.entry_up_to(&*self.partition.view(&trace).await?, last_id, &trace).await
-            };
-            let last = self.partition.despite_compaction(&trace, read).await?.map(|location| location.entry);
-            let (next_id, sealed) =
-                last.map_or((first_id, false), |entry| (entry.ids().end, entry.is_seal()));
-            *progress = Some(Progress { next_id, sealed, pending: Vec::new() });
-        }
-        Ok(MutexGuard::map(progress, |progress| progress.as_mut().expect("the progress was just read")))
-    }
-
-    /// Waits briefly for the batches before `first_id`.
     async fn wait_for_turn<'a>(&self, stream: &'a Stream, first_id: NodeId) -> Result<Turn<'a>> {
-        let deadline = Instant::now() + self.tree.context.settings.gap_wait;
-        loop {
-            let turn = self.turn(stream, first_id).await?;
-            let next_id = turn.next_id;
-            if first_id <= next_id || turn.sealed {
-                return Ok(turn);
-            }
-            let advanced = pin!(stream.advanced.notified());
-            drop(turn);
-            if timeout_at(deadline, advanced).await.is_err() {
-                self.log.barrier().await?;
-                let gap = Code::SequenceGap
-                    .error(format!("the stream is saved only up to id {next_id}, exclusive"));
-                return Err(Error { next_id: Some(next_id), ..gap });
-            }
-        }
+        let next_id = match stream.turn_of(&self.partition, first_id).await? {
+            Ok(turn) => return Ok(turn),
+            Err(next_id) => next_id,
+        };
+        self.log.barrier().await?;
+        let gap = Code::SequenceGap.error(format!("the stream is saved only up to id {next_id}, exclusive"));
+        Err(Error { next_id: Some(next_id), ..gap })
     }
 
     /// Succeeds if these `ids` of the batch, which are saved or queued, are saved with the same content.

@@ -81,13 +81,13 @@ impl Bodies {
 /// otherwise as it grows.
 async fn receive(mut body: Body, most: usize, mut charge: impl FnMut(usize) -> Result<()>) -> Result<Bytes> {
     let mut admit = |size: usize| {
-        match size <= most {
-        true => charge(size),
-        false => Err(Code::TooLarge.error(format!(
-            "a request's body may have at most {most} bytes, and a batch {} once decoded: send smaller batches",
-            limits::BATCH_BYTES
-        ))),
-    }
+        if size <= most {
+            return charge(size);
+        }
+        let decoded = limits::BATCH_BYTES;
+        Err(Code::TooLarge.error(format!(
+            "a request's body may have at most {most} bytes, and a batch {decoded} once decoded: send smaller batches"
+        )))
     };
     let declared = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
     admit(declared)?;

@@ -1,0 +1,114 @@
+//! What an owner knows of one stream. Its batches take turns, in the order of their ids.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rootline_protocol::{NodeId, Result};
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
+use tokio::time::{Instant, timeout_at};
+
+use super::log::Commit;
+use crate::id;
+use crate::skiptree::Topology;
+use crate::store::Trace;
+use crate::tree::Partition;
+
+#[derive(Default)]
+pub struct Stream {
+    /// Held by the batch whose turn it is. `None` until it is read.
+    progress: Mutex<Option<Progress>>,
+    advanced: Notify,
+    committed: AtomicU64,
+}
+
+/// How far a stream has come, counting what is queued.
+pub struct Progress {
+    pub next_id: NodeId,
+    pub sealed: bool,
+    /// What may not be committed yet, and so is in no cache.
+    pending: Vec<(Commit, Vec<Arc<Topology>>)>,
+}
+
+pub type Turn<'a> = MappedMutexGuard<'a, Progress>;
+
+impl Progress {
+    /// In order.
+    pub fn pending_blocks(&mut self) -> Vec<Arc<Topology>> {
+        self.pending.retain(|(commit, _)| !commit.is_done());
+        self.pending.iter().flat_map(|(_, blocks)| blocks).cloned().collect()
+    }
+}
+
+impl Stream {
+    pub fn opened(first_id: NodeId) -> Self {
+        let progress = Progress { next_id: first_id, sealed: false, pending: Vec::new() };
+        Stream { progress: Some(progress).into(), ..Stream::default() }
+    }
+
+    /// Its ids below this are committed. More may be.
+    pub fn committed(&self) -> NodeId {
+        self.committed.load(SeqCst)
+    }
+
+    /// Whether the partition's files say all that is known here.
+    pub fn is_settled(&self) -> bool {
+        let committed = |progress: &Progress| progress.pending.iter().all(|(commit, _)| commit.is_done());
+        self.progress.try_lock().is_ok_and(|progress| progress.iter().all(committed))
+    }
+
+    /// `id` is any of the stream's ids.
+    pub async fn turn(&self, partition: &Arc<Partition>, id: NodeId) -> Result<Turn<'_>> {
+        let mut progress = self.progress.lock().await;
+        if progress.is_none() {
+            let (first_id, trace) = (id::stream_start(id), Trace::default());
+            let last_id = first_id + u64::from(u32::MAX);
+            let read =
+                || async { partition.entry_up_to(&*partition.view(&trace).await?, last_id, &trace).await };
+            let last = partition.despite_compaction(&trace, read).await?.map(|location| location.entry);
+            let (next_id, sealed) =
+                last.map_or((first_id, false), |entry| (entry.ids().end, entry.is_seal()));
+            *progress = Some(Progress { next_id, sealed, pending: Vec::new() });
+        }
+        Ok(MutexGuard::map(progress, |progress| progress.as_mut().expect("the progress was just read")))
+    }
+
+    /// Waits briefly for the batches before `first_id`. If they do not come, gives the first id that is missing.
+    pub async fn turn_of(
+        &self,
+        partition: &Arc<Partition>,
+        first_id: NodeId,
+    ) -> Result<Result<Turn<'_>, NodeId>> {
+        let deadline = Instant::now() + partition.context.settings.gap_wait;
+        loop {
+            let turn = self.turn(partition, first_id).await?;
+            let next_id = turn.next_id;
+            if first_id <= next_id || turn.sealed {
+                return Ok(Ok(turn));
+            }
+            let advanced = pin!(self.advanced.notified());
+            drop(turn);
+            if timeout_at(deadline, advanced).await.is_err() {
+                return Ok(Err(next_id));
+            }
+        }
+    }
+
+    /// Ends a turn that has queued `blocks`, or a seal, and waits for their `commit`.
+    pub async fn finish(
+        &self,
+        mut turn: Turn<'_>,
+        commit: Commit,
+        blocks: Vec<Arc<Topology>>,
+    ) -> Result<NodeId> {
+        let next_id = blocks.last().map_or(turn.next_id, |block| block.ids().end);
+        turn.next_id = next_id;
+        turn.pending.push((commit.clone(), blocks));
+        drop(turn);
+        self.advanced.notify_waiters();
+        commit.wait().await?;
+        self.committed.fetch_max(next_id, SeqCst);
+        Ok(next_id)
+    }
+}
