@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use nix::sys::signal::{kill, killpg};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, getsid};
 use rootline_local::{ClusterFile, Port, Process, Role, Signal};
 use tokio::process::Child;
 
@@ -129,6 +129,18 @@ async fn processes_outlive_a_killed_up_and_the_folder_opens_once_they_are_gone()
 
     killpg(group, Signal::SIGKILL).unwrap();
     Up::start(dir.path(), &options).await.http().assert_path("t", first..first + 9).await;
+}
+
+#[tokio::test]
+async fn the_store_and_ingest_nodes_have_their_own_sessions_and_still_end_with_the_group() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path(), &["--port", "0", "--query", "1", "--compact", "1"]).await;
+    for process in &up.processes {
+        let pid = Pid::from_raw(process.pid as i32);
+        assert_eq!(getsid(Some(pid)) == Ok(pid), matches!(process.role, Role::Store | Role::Ingest));
+    }
+    killpg(up.pid(), Signal::SIGKILL).unwrap();
+    eventually("every process has ended", async || !up.processes.iter().any(is_listening)).await;
 }
 
 #[tokio::test]

@@ -147,3 +147,19 @@ fn the_wrong_sizes_that_arrow_js_declares_are_named() {
     let stream = Bytes::from_static(include_bytes!("../fixtures/arrow-js-lz4.refused"));
     assert_refused(decode_batch(Format::Arrow, stream), Code::BadRequest, "arrow-js");
 }
+
+#[test]
+fn a_schema_that_was_seen_before_changes_no_outcome() {
+    let mut streams: Vec<_> = foreign_streams().into_iter().map(|(_, stream)| stream).collect();
+    let ours = Bytes::from(encode_batch(Format::Arrow, &batch(1, 3)));
+    streams.extend((0..=ours.len()).map(|length| ours.slice(..length)));
+    streams.push([&ours[..ours.len() - 8], &ours[..]].concat().into());
+    let outcome =
+        |stream: &Bytes| (decoded_size(Format::Arrow, stream), decode_batch(Format::Arrow, stream.clone()));
+    for stream in &streams {
+        let unseen = std::thread::scope(|scope| scope.spawn(|| outcome(stream)).join().unwrap());
+        outcome(&ours).1.unwrap();
+        assert_eq!(outcome(stream), unseen);
+        assert_eq!(outcome(stream), unseen);
+    }
+}

@@ -143,3 +143,32 @@ fn an_outage_gives_retryable_errors_and_no_answers() {
         assert_intact(&tree).await;
     });
 }
+
+/// Batches this large are encoded on other threads, after their turns, and may finish in any order.
+#[test]
+fn large_batches_in_flight_together_are_saved_in_order_even_across_a_crash() {
+    stories(0..16, |world| async move {
+        let (cluster, tree) =
+            scene_with(&world, [1, 1, 1], Settings { block_nodes: 128, ..Settings::for_memory(256 << 20) })
+                .await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let batches: Vec<_> = (0..8).map(|_| pen.number(400)).collect();
+        let send = |ids| {
+            let tree = tree.clone();
+            world.spawn(async move { tree.append("ingest-0", ids).await })
+        };
+        let attempts: Vec<_> = batches.iter().rev().cloned().map(send).collect();
+        let crashes = world.dice.chance(0.5);
+        if crashes {
+            tokio::time::sleep(world.dice.delay(20)).await;
+            cluster.restart_all().await;
+        }
+        for attempt in attempts {
+            assert!(attempt.await.unwrap().is_ok() || crashes);
+        }
+        for ids in batches {
+            pen.send(ids).await;
+        }
+        assert_intact(&tree).await;
+    });
+}
