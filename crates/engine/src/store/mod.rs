@@ -39,6 +39,8 @@ const SWAP_ATTEMPTS: usize = 32;
 const PAGE_OBJECTS: usize = 1000;
 /// Of one caller. With all 512 partitions of a dropped tree at it, each still gets its turn in seconds.
 const DELETES_IN_FLIGHT: usize = 16;
+/// A slot this large means that appends are queueing, and its copy would take the network from them.
+const LARGE_SLOT_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -51,6 +53,7 @@ struct Inner {
     bulk_reads: Lane,
     /// Log slots and manifests have lanes of their own, so that a query storm cannot starve a commit.
     commits: Lane,
+    large_commits: Lane,
     control: Lane,
     uploads: Lane,
     deletes: Lane,
@@ -75,6 +78,7 @@ impl Store {
             reads: Lane::new(settings.store_reads_in_flight, 0.9),
             bulk_reads: Lane::patient(settings.store_reads_in_flight),
             commits: Lane::new(512, 0.6),
+            large_commits: Lane::new(512, 0.95),
             control: Lane::new(128, 0.9),
             uploads: Lane::new(64, 0.98),
             deletes: Lane::new(256, 0.98),
@@ -162,7 +166,8 @@ impl Store {
                     .ok_or_else(|| "a clash left no readable slot".into())
             }
         };
-        self.0.racer.run(&self.0.commits, file.bytes.len(), attempt).await
+        let lane = if file.bytes.len() < LARGE_SLOT_BYTES { &self.0.commits } else { &self.0.large_commits };
+        self.0.racer.run(lane, file.bytes.len(), attempt).await
     }
 
     /// Writes an object whose name nobody else uses.
