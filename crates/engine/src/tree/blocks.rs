@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rootline_protocol::{NodeId, Payloads, Result};
+use tokio::time::Instant;
 
 use super::{Partition, View};
 use crate::fault::{Fault, Outcome, broken_links};
@@ -128,6 +129,7 @@ impl Partition {
         if let Some(location) = self.entry_up_to(&view, id, trace).await?.filter(holds) {
             return Ok(Some(location));
         }
+        *self.node_sought.lock() = Some(Instant::now());
         let arrival = async {
             loop {
                 let extended = pin!(self.extended.notified());

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Result, Role};
+use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -43,7 +43,10 @@ pub struct Partition {
     manifest_reads: Refresher<()>,
     log_reads: Refresher<u64>,
     log_probed: Mutex<Option<Instant>>,
-    slot_prefix_bytes: AtomicU32,
+    /// When a lookup last sought a node in the log.
+    pub(super) node_sought: Mutex<Option<Instant>>,
+    /// How much to read of the next slot: for its index, and for its heads too.
+    slot_prefix_bytes: [AtomicU32; 2],
 }
 
 struct State {
@@ -64,7 +67,8 @@ impl Partition {
             manifest_reads: Refresher::default(),
             log_reads: Refresher::default(),
             log_probed: Mutex::default(),
-            slot_prefix_bytes: AtomicU32::new(4 * SLOT_PREFIX_BYTES.start),
+            node_sought: Mutex::default(),
+            slot_prefix_bytes: [1, 4].map(|times| AtomicU32::new(times * SLOT_PREFIX_BYTES.start)),
         })
     }
 
@@ -222,10 +226,12 @@ impl Partition {
     }
 
     /// Reads a slot's index. A node that is looking for recent nodes also keeps the heads that come with
-    /// it, which its next lookups are about to need.
+    /// it, which its next lookups are about to need. They are a tenth of the log, so others leave them.
     async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
         let path = self.key.slot(number).path();
-        let mut span = Span::first(self.slot_prefix_bytes.load(SeqCst));
+        let follows_heads = self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
+        let prefix_bytes = &self.slot_prefix_bytes[usize::from(follows_heads)];
+        let mut span = Span::first(prefix_bytes.load(SeqCst));
         let (mut index, read) = loop {
             let decode = |read: Fetched| match Prelude::decode(&read.bytes)?.index_end {
                 end if end > span.len => Some(Err(end)),
@@ -240,7 +246,6 @@ impl Partition {
                 Err(fault) => return Err(fault),
             }
         };
-        let follows_heads = self.context.role != Role::Compact;
         if follows_heads {
             let heads =
                 index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(&read.bytes, 0)?));
@@ -249,9 +254,8 @@ impl Partition {
         if let Some((first, last)) = index.blocks.first().zip(index.blocks.last()) {
             let needed = if follows_heads { last.head.end() } else { first.head.start };
             // Slots vary in size, so aim well above this one and come down slowly.
-            let prefix = needed.saturating_mul(2).max(self.slot_prefix_bytes.load(SeqCst) / 16 * 15);
-            self.slot_prefix_bytes
-                .store(prefix.clamp(SLOT_PREFIX_BYTES.start, SLOT_PREFIX_BYTES.end), SeqCst);
+            let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
+            prefix_bytes.store(prefix.clamp(SLOT_PREFIX_BYTES.start, SLOT_PREFIX_BYTES.end), SeqCst);
         }
         Ok(index.slot.take().map(|header| Slot { header, index: Arc::new(index), bytes: read.meta.size }))
     }
