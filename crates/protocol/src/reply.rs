@@ -47,12 +47,6 @@ pub fn decode_arrow_part(part: Bytes) -> Result<Rows> {
     Ok(nodes.take_rows())
 }
 
-/// Splits a whole Arrow reply, cut into chunks anywhere, into its parts without decoding them.
-/// Only a part that spans chunks is copied.
-pub fn arrow_parts(chunks: &[Bytes]) -> Result<Vec<Bytes>> {
-    arrow::split_parts(chunks)
-}
-
 /// The length of the Arrow message or end marker that begins with these bytes; `None` if they end in its header.
 pub fn arrow_message_length(start: &[u8]) -> Result<Option<usize>> {
     arrow::message_length(start)

@@ -5,7 +5,7 @@
 //! message = 0xFFFFFFFF (header length: 4 bytes) header body     the header gives the body's length
 //! ```
 
-use arrow_ipc::{Message, MessageHeader};
+use arrow_ipc::Message;
 use bytes::{Buf, Bytes};
 use flatbuffers::VerifierOptions;
 
@@ -124,17 +124,4 @@ impl Frames {
             (false, false) => Err(bad_request("the Arrow stream is cut inside a message")),
         }
     }
-}
-
-pub(crate) fn split_parts(chunks: &[Bytes]) -> Result<Vec<Bytes>> {
-    let (mut frames, mut parts) = (Frames::default(), Vec::new());
-    for mut chunk in chunks.iter().cloned() {
-        while let Some(frame) = frames.next(&mut chunk)? {
-            if frame.header()?.header_type() == MessageHeader::RecordBatch {
-                parts.push(frame.bytes);
-            }
-        }
-    }
-    frames.finish()?;
-    Ok(parts)
 }

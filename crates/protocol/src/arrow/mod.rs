@@ -11,7 +11,7 @@ mod schema;
 mod sizes;
 mod write;
 
-pub(crate) use frames::{END_MARKER, message_length, split_parts};
+pub(crate) use frames::{END_MARKER, message_length};
 pub(crate) use read::Reader;
 pub(crate) use sizes::decoded_size;
 pub(crate) use write::{reply_opening, write_batch, write_part};

@@ -34,18 +34,15 @@ fn replies_come_back_unchanged_however_they_are_chunked() {
 }
 
 #[test]
-fn an_arrow_reply_splits_into_the_parts_it_was_made_of() {
-    let parts = [rows(1, 30), rows(2, 1), rows(3, 500)];
-    let body = Bytes::from(reply_of(Format::Arrow, &parts));
-    let chunks: Vec<_> = body.chunks(333).map(|chunk| body.slice_ref(chunk)).collect();
-    let split = reply::arrow_parts(&chunks).unwrap();
-    assert_eq!(split.len(), parts.len());
-    for (part, rows) in split.into_iter().zip(parts) {
-        assert_eq!(part, reply::encode_part(Format::Arrow, &rows));
-        assert!(reply::decode_arrow_part(part.slice(..part.len() - 8)).is_err());
+fn an_arrow_part_is_measured_and_decoded_by_itself() {
+    for rows in [rows(1, 30), rows(2, 1), rows(3, 500)] {
+        let part = reply::encode_part(Format::Arrow, &rows);
+        let cut = part.slice(..part.len() - 8);
+        assert_eq!(reply::arrow_message_length(&part[..20]), Ok(None));
+        assert_eq!(reply::arrow_message_length(&cut), Ok(Some(part.len())));
+        assert!(reply::decode_arrow_part(cut).is_err());
         assert_eq!(reply::decode_arrow_part(part), Ok(rows));
     }
-    assert!(reply::arrow_parts(&chunks[..chunks.len() - 1]).is_err());
 }
 
 #[test]
