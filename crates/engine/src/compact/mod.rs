@@ -170,7 +170,7 @@ impl Compactor {
                 let key = PartitionKey { tree: tree.id, number: *number };
                 self.note_waiting(key, None);
                 if !tree.is_still_live().await? {
-                    self.retire_again(tree.name.clone(), key).await?;
+                    self.context.runtime.spawn(collect::collect_stragglers(self.context.clone(), key));
                 } else if !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     Nudger::new(self.membership.clone(), self.messenger.clone(), tree, Some(*number)).nudge();
