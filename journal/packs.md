@@ -60,11 +60,33 @@ long as gathering. The benchmark's lineages fork from a few hundred of the histo
 same few, and the second row had taken that read out of the cache that merged it. One object serves 1,000 reads a second.
 The bulk reads stayed, because a restarted packer and slower lineages need them, but their gain was not measured alone.
 
-What remains is structural. A slice of marks covers about a second of appends, but its stretches lie in the last 10 to 20
-seconds of blocks, so each block is decompressed a dozen times. The cure is a shuffle: decode each block once for a job of 15
-seconds, into compressed buckets by slice. It was not built.
+What remained was structural. A slice of marks covers about a second of appends, but its stretches lie in the last 10 to 20
+seconds of blocks, so each block was decompressed a dozen times. [errands.md](errands.md) has the cure.
+
+## The size of a reply
+
+A rare-kind reply is 4 bytes a node, and the guess was that ids are most of it. They are not. For a part of 25,000 rows:
+
+| column | ZSTD level 1: bytes a node, ns to decode | level 19: the same | ns to encode at level 19 |
+|---|---|---|---|
+| depth | 2.68, 2.5 | 1.02, 13.5 | 1,172 |
+| id | 1.18, 11 | 1.18, 10.5 | 3,003 |
+
+Consecutive `uint32`s repeat only three bytes, and fast levels look for four. A frame written by hand would reach 1.02 at no cost to the
+server, and make the reply 40% smaller. But the client would spend half as long again on decoding, which is already what limits
+it, so the depths stay as they are.
 
 ## What is not done
 
 A small pack that a larger one absorbs stays, because short branches and nearby leaves still use it. So a tree that is all
 trunk stores its events four times, 1.6 bytes for each byte of body.
+
+A branch's first stretch starts at the anchor above its fork, so it repeats up to eight of the trunk's blocks. Where the trunk has full
+blocks and thousands of thin branches leave it, that is most of what is stored: *old-forks* with 60M nodes and 300 changes of writer
+stores 1.2 bytes for each byte of body, against 0.54 with 300M and 1,000. A branch of 16 one-node batches can cost 250 KB. Three cures were
+worked through, and none built:
+
+- Cut a stretch after each full block. That saves a factor of three or four, and gives a trunk eight times the packs.
+- Leave such a stretch a hole. Queries through it then take about four more rounds.
+- Let a route name a *prefix* of the trunk's pack. That removes the copy, and is the one to build. It changes the format, and the packer must
+  find the trunk's pack from a node in its middle.

@@ -25,14 +25,7 @@ pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Resul
         tree,
         partition: partition.clone(),
         last_intake: Instant::now(),
-        packer: Arc::new(
-            Packer::new(Crew {
-                tree: tree.clone(),
-                membership: membership.clone(),
-                messenger: messenger.clone(),
-            })
-            .into(),
-        ),
+        packer: Arc::new(Packer::new(Crew::new(tree.clone(), membership.clone(), messenger.clone())).into()),
         to_packer: Nudger::new(membership.clone(), messenger.clone(), tree.clone(), Some(PACKS)),
     };
     let (mut jobs, mut collector) =

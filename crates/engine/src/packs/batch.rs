@@ -65,7 +65,7 @@ impl Batch {
         divide(tree, stretches, BATCH_SLICES)
     }
 
-    pub async fn gather(crew: &Crew, stretches: &[Arc<Stretch>]) -> Result<Batch> {
+    pub async fn gather(crew: &Arc<Crew>, stretches: &[Arc<Stretch>]) -> Result<Batch> {
         let (tree, context) = (crew.tree.clone(), &crew.tree.context);
         let bytes: usize = stretches.iter().filter_map(|stretch| weight(&tree, stretch)).sum();
         let mut memory = context.pack_budget.reserve(bytes as u64).await;

@@ -3,6 +3,7 @@
 //! So the packer receives only the nodes that it copies, and reading spreads with the partitions. An errand
 //! only reads committed blocks. Any node gives the same result, and the packer runs one itself if it must.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +11,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_protocol::{Error, Result, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::cut::{Cutting, cut};
 use super::stretches::{self, Stretch};
@@ -21,6 +24,8 @@ use crate::tree::Tree;
 
 /// Outlasts a stalled read. A node that has died is given up on sooner.
 const PATIENCE: Duration = Duration::from_secs(12);
+/// A node that fails an errand gets none for this long, so that a broken link costs one wait and not one a round.
+const SHUNNED_FOR: Duration = Duration::from_secs(20);
 /// Errands in flight, unless that leaves a partition fewer than three.
 const IN_FLIGHT: usize = 48;
 
@@ -33,16 +38,21 @@ pub enum Errand {
 }
 
 /// The compact nodes of one tree, as its packer sees them.
-#[derive(Clone)]
 pub struct Crew {
     pub tree: Arc<Tree>,
-    pub membership: Arc<Membership>,
-    pub messenger: Messenger,
+    membership: Arc<Membership>,
+    messenger: Messenger,
+    /// When each node last failed an errand.
+    failures: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl Crew {
+    pub fn new(tree: Arc<Tree>, membership: Arc<Membership>, messenger: Messenger) -> Arc<Self> {
+        Arc::new(Crew { tree, membership, messenger, failures: Mutex::default() })
+    }
+
     /// The results, in order, of errands that are sorted by their partition.
-    pub(super) async fn run<T>(&self, errands: Vec<(u16, Errand)>) -> Result<Vec<T>>
+    pub(super) async fn run<T>(self: &Arc<Self>, errands: Vec<(u16, Errand)>) -> Result<Vec<T>>
     where
         T: DeserializeOwned + Send + 'static,
     {
@@ -60,7 +70,9 @@ impl Crew {
     async fn send<T: DeserializeOwned>(&self, partition: u16, errand: Errand) -> Result<T> {
         let (tree, errand) = (&self.tree, encode(&errand));
         let keeper = || self.membership.roster().keeper(Role::Compact, tree, partition).map(String::from);
-        if let Some(url) = keeper().filter(|url| *url != self.membership.url) {
+        let is_shunned =
+            |url: &String| self.failures.lock().get(url).is_some_and(|at| at.elapsed() < SHUNNED_FOR);
+        if let Some(url) = keeper().filter(|url| *url != self.membership.url && !is_shunned(url)) {
             let request = Request::Errand {
                 tree: tree.name.clone(),
                 incarnation: tree.id,
@@ -68,10 +80,13 @@ impl Crew {
                 errand: errand.clone(),
             };
             let is_keeper = || keeper().as_ref() == Some(&url);
-            match self.messenger.ask_while(&url, &request, PATIENCE, is_keeper).await {
-                Ok(Reply::Errand(result)) => return decode(&result),
-                _ => tree.context.metrics.errands_taken_back.inc(),
-            };
+            if let Ok(Reply::Errand(result)) =
+                self.messenger.ask_while(&url, &request, PATIENCE, is_keeper).await
+            {
+                return decode(&result);
+            }
+            tree.context.metrics.errands_taken_back.inc();
+            self.failures.lock().insert(url, Instant::now());
         }
         decode(&run_errand(tree, partition, &errand).await?)
     }

@@ -33,7 +33,7 @@ const MEMORY_PER_MARK: u64 = 16 << 10;
 const PACE: u32 = 3;
 
 pub struct Packer {
-    crew: Crew,
+    crew: Arc<Crew>,
     memory: Mutex<Memory>,
     /// The memory is right only if this job was the last one published.
     last_job: Option<u64>,
@@ -90,7 +90,7 @@ pub async fn reset(tree: &Tree) -> Result<()> {
 }
 
 impl Packer {
-    pub fn new(crew: Crew) -> Self {
+    pub fn new(crew: Arc<Crew>) -> Self {
         Packer { crew, memory: Mutex::default(), last_job: None, rests_until: Instant::now() }
     }
 

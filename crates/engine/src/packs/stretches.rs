@@ -80,7 +80,7 @@ impl Stretch {
 }
 
 /// Each round takes every stretch up to where its path leaves a partition.
-pub async fn find(crew: &Crew, anchors: &[Link]) -> Result<Vec<Stretch>> {
+pub async fn find(crew: &Arc<Crew>, anchors: &[Link]) -> Result<Vec<Stretch>> {
     let begin = |&anchor| Stretch { anchor, above: None, next: Some(anchor), stays: Vec::new(), bytes: 0 };
     let mut stretches = anchors.iter().map(begin).collect_vec();
     loop {

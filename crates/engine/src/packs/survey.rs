@@ -32,14 +32,14 @@ const OLD_AFTER: u64 = 3;
 
 /// Takes one job's marks, shallowest first.
 pub struct Survey<'a> {
-    crew: &'a Crew,
+    crew: &'a Arc<Crew>,
     memory: &'a Mutex<Memory>,
     /// The anchors of the stretches that were returned, which may not have their routes yet.
     found: FxHashSet<NodeId>,
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(crew: &'a Crew, memory: &'a Mutex<Memory>) -> Self {
+    pub fn new(crew: &'a Arc<Crew>, memory: &'a Mutex<Memory>) -> Self {
         Survey { crew, memory, found: FxHashSet::default() }
     }
 

@@ -1,12 +1,14 @@
 //! Packs are derived data: late, missing or damaged, they cost time and never an answer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use rootline_engine::Settings;
 use rootline_protocol::NodeId;
-use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
-use rootline_sim::world::{Mishap, World};
+use rootline_sim::world::{Mishap, Request, World};
+use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
 
@@ -118,5 +120,72 @@ fn a_dead_packers_files_are_collected_and_its_work_is_done_again() {
         assert!(!exists(&world, &orphan.key));
         assert_no_garbage(&cluster, &[&tree]).await;
         assert!(!packs_of_cold_path(&tree, leaf).await.is_empty());
+    });
+}
+
+/// Lengthens a path that changes partition with every block, and returns the requests until it is packed.
+async fn zigzag(tree: &Tree, pens: &mut [Pen]) -> Vec<Request> {
+    let write = async {
+        for turn in 0..25 * pens.len() {
+            pens[turn % pens.len()].tip = pens[(turn + pens.len() - 1) % pens.len()].tip;
+            pens[turn % pens.len()].write(8).await;
+        }
+        fall_silent(&tree.cluster).await;
+    };
+    tree.world().store.requests_during(write).await
+}
+
+#[test]
+fn a_packer_leaves_blocks_to_their_own_compact_nodes_until_it_is_cut_off_from_them() {
+    story(|world| async move {
+        // No run is merged again, so only packing reads runs.
+        let settings = Settings { merge_fan_in: 1000, ..Settings::tiny() };
+        let cluster = Cluster::start(&world, settings, [1, 1, 3]).await;
+        wait(2.0).await;
+        let (tree, mut pens) = (Tree::create(&cluster, "main", 3).await, Vec::new());
+        for partition in 0..3 {
+            pens.push(pen_in(&tree, partition).await);
+        }
+        let readers = |requests: &[Request]| {
+            let reads = requests.iter().filter(|request| request.reads(Object::Data));
+            reads.map(|request| request.caller.to_string()).collect::<BTreeSet<_>>()
+        };
+        let requests = zigzag(&tree, &mut pens).await;
+        let packer = requests.iter().find(|request| request.writes(Object::Pack)).unwrap().caller.to_string();
+        assert_eq!(readers(&requests).len(), 3);
+
+        readers(&requests).iter().for_each(|other| world.network.cut(&packer, other));
+        world.network.mend(&packer, &packer);
+        let mend_once_it_has_packed = async {
+            let stop = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Pack));
+            let upload = stop.sprung().await;
+            stop.release();
+            readers(&requests).iter().for_each(|other| world.network.mend(&packer, other));
+            upload
+        };
+        let (_, upload) = futures::join!(zigzag(&tree, &mut pens), mend_once_it_has_packed);
+        assert!(upload.is_from(&packer));
+        assert!(!packs_of_cold_path(&tree, pens[2].leaf()).await.is_empty());
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn appends_go_on_however_long_packing_is_stuck() {
+    stories(0..2, |world| async move {
+        let settings = Settings { backlog_runs: 24, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Pack));
+        let mut pen = Pen::start(&tree, 200).await;
+        stuck.sprung().await;
+        for _ in 0..100 {
+            pen.attempt("ingest-0", 10).await.unwrap().expect("no append is refused");
+            wait(0.5).await;
+        }
+
+        stuck.release();
+        fall_silent(&cluster).await;
+        assert!(!packs_of_cold_path(&tree, pen.leaf()).await.is_empty());
+        assert_intact(&tree).await;
     });
 }
