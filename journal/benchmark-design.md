@@ -55,6 +55,44 @@ was under 5%.
 At first a querier could have one unchecked answer. It then waited for checks 1 to 5% of the time, so the limit
 became 1 GiB for all queriers together.
 
+That was still on the clock. Against the real engine checking took 7 to 9 of 32 cores, and in *islands*, where paths
+share nothing, the queriers waited for it 85% of the time. Fewer than 200 queries were in flight, so the p99 was too kind.
+
+| option | verdict |
+|---|---|
+| keep whole replies and check after the phase | not built: 11 GB a second |
+| check a sample | not built: it misses rare wrong answers |
+| **cut and hash as a reply arrives, keep each new piece once, compare on idle cores** | chosen |
+
+A querier now holds no more of a reply than one piece. Checking threads have Linux's idle policy, so a lock that one
+of them held could stall a querier for long. They therefore share no map with the queriers, and wake no task: a reply
+is a list of pointers to its pieces, and whoever waits for checks polls a counter. The Arrow schema and end marker are
+now compared too.
+
+## Many generators
+Generators met at a barrier after each epoch, by posting a note in the cluster and polling for the others'. That added
+a commit and a fresh read to the slowest transfer, 2,000 times. The load ran at 4.6 to 6.4M nodes/s on a cluster that took 23M.
+
+| option | verdict |
+|---|---|
+| interleave groups of lanes | in *search* a turn forks from about 34 random lanes, so closed groups would be another tree |
+| post each acknowledgement as a note | the same two waits, and far more notes |
+| **each generator serves its acknowledgements over TCP** | chosen; the price is that generators must reach each other |
+
+With four generators on one crowded machine, the `s3` profile and 2M nodes in 50 epochs, the load took 18.2 and 17.8 s
+with the barrier, and 9.8 and 11.9 s without. With the `instant` profile the machine's other work decided: 9.6 and 4.8 s
+against 8.5 and 10.0 s. A turn still waits for the slowest of its 34 parents, which is the tree's own chain.
+
+ZSTD is over half of a generator's CPU time with `--compress`, and making events about a seventh. Its faster settings
+did not pay, so it stays at level 1. For one node's bodies, 66.5 bytes:
+
+| codec | ns | bytes |
+|---|---|---|
+| ZSTD 1 | 169 | 16.7 |
+| ZSTD -1 | 130 | 29.2 |
+| ZSTD -5 | 93 | 35.4 |
+| LZ4 | 116 | 33.9 |
+
 ## Wrong guesses
 - Making a node was to cost 60 ns. It costs about 80, and encoding it as Arrow 60 to 250.
 - The planner adds generations until the newest node is deep enough. In *wide* the newest node hangs from a

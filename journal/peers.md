@@ -34,10 +34,12 @@ Rootline has two rounds where three were planned; see [What went wrong](#what-we
 | warm | have just started and answered one burst for 200 other nodes of the same depths. The peers too get leaves that they have not just answered |
 | repeated | have then answered these 200 leaves once already |
 
-With the generated tree in `WORK/data`, and numpy and pyarrow installed, one round is:
+Those figures came from bare `http.client` calls. The script now goes through the Python client, with and without its
+[cache of decoded batches](client-decoding.md), which is empty when a burst begins. It times only *warm* and *decoded*.
+With the generated tree in `WORK/data`, and numpy and the client installed, three alternating rounds are:
 
     cargo build --release
-    taskset -c 0-11 python journal/peers/compare.py WORK
+    taskset -c 0-11 python journal/peers/compare.py WORK 'COMMAND THAT TIMES THE PEERS'
 
 ## Peers
 

@@ -13,7 +13,7 @@ from typing import Any
 import urllib3
 
 IDLE_CONNECTIONS = 64
-READ_BUFFER_BYTES = 1 << 18
+READ_BUFFER_BYTES = 1 << 20
 
 
 class _Response(http.client.HTTPResponse):
