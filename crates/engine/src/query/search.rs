@@ -19,7 +19,8 @@ use crate::id;
 use crate::store::Trace;
 use crate::tree::{Tree, View};
 
-/// A page ends early, with a cursor, after this long, or this many candidates or bytes.
+/// A page ends early, with a cursor, this long after its first candidates are known, or after this many
+/// candidates or bytes. Were finding them counted, a slow index would leave each page one block.
 const PAGE_TIME: Duration = Duration::from_secs(2);
 const PAGE_CANDIDATES: usize = 16_384;
 const PAGE_BYTES: usize = 32 << 20;
@@ -68,11 +69,12 @@ pub async fn search(tree: Arc<Tree>, query: &SearchQuery, trace: &Trace) -> Resu
     let (selector, allowance) =
         (Selector::new(query.filter.clone(), true), Allowance::new(tree.context.clone()));
     allowance.expect(BLOCKS_IN_FLIGHT * tree.context.settings.block_bytes).await?;
-    let (mut examined, began) = (0, Instant::now());
+    let (mut examined, mut began) = (0, None);
     // One candidate more than the limit tells a last page from a full one.
     let mut batch = query.limit + 1;
     loop {
         let candidates = candidates(&tree, &terms, next_id, batch, trace).await?;
+        let began = *began.get_or_insert_with(Instant::now);
         let is_last_batch = candidates.len() < batch;
         let read = |id| matches_around(&tree, id, &selector, &allowance, trace.fork());
         let mut blocks = stream::iter(candidates).map(read).buffered(BLOCKS_IN_FLIGHT);

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootline_engine::Settings;
-use rootline_protocol::{Code, Format, NodeId, PathQuery};
+use rootline_protocol::{Code, EventFilter, Format, NodeId, PathQuery};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{fall_silent, read_back};
-use rootline_sim::world::{Mishap, Request};
+use rootline_sim::world::{Mishap, Request, StoreFaults};
 
 use crate::kit::*;
 
@@ -154,5 +154,20 @@ fn a_reply_past_the_memory_budget_is_refused_and_never_trimmed() {
         assert_eq!(cluster.call("query-0", whole).await.unwrap_err().code, Code::TooLarge);
         let narrowed = PathQuery { last: Some(50), ..PathQuery::default() };
         tree.narrowed_path("query-0", leaf, &narrowed, Format::Json).await.unwrap();
+    });
+}
+
+/// Reading the index rows takes longer here than a page may. Each page would read them again.
+#[test]
+fn a_search_with_a_slow_index_still_gets_far_with_each_page() {
+    story(|world| async move {
+        let settings = Settings { block_nodes: 2, page_rows: 2, most_cache_bytes: 0, ..Settings::tiny() };
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        cold_trunk(&tree).await;
+        *world.store.faults.lock() = StoreFaults { latency_ms: 150, ..StoreFaults::default() };
+        let began = world.now();
+        tree.search(&EventFilter::default(), 1000).await.unwrap();
+        let took = world.now() - began;
+        assert!(took < Duration::from_secs(60), "{took:?} on the simulated clock");
     });
 }
