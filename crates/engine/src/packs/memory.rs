@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rootline_protocol::NodeId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::plan::{Route, Step};
 use crate::format::file::Index;
@@ -22,6 +22,8 @@ const RECENT_SHARE: u64 = 4;
 #[derive(Default)]
 pub struct Memory {
     routes: [FxHashMap<NodeId, Arc<Step>>; 2],
+    /// The first nodes of large stretches.
+    large: [FxHashSet<NodeId>; 2],
     /// For each stream, its first recent id.
     recent: [FxHashMap<NodeId, NodeId>; 2],
     recent_bytes: u64,
@@ -34,6 +36,11 @@ impl Memory {
 
     pub fn remember(&mut self, anchor: NodeId, step: Arc<Step>) {
         self.routes[0].insert(anchor, step);
+    }
+
+    /// Notes a large stretch, and says whether another began at the same node.
+    pub fn has_large_sibling(&mut self, first_id: NodeId) -> bool {
+        !self.large[0].insert(first_id) || self.large[1].contains(&first_id)
     }
 
     pub fn is_recent(&self, id: NodeId) -> bool {
@@ -54,6 +61,7 @@ impl Memory {
         let has_many_routes = is_full(self.routes[0].len());
         if has_many_routes {
             self.routes[1] = std::mem::take(&mut self.routes[0]);
+            self.large[1] = std::mem::take(&mut self.large[0]);
         }
         let recent_bytes = u64::from(tree.partition_count()) * budget / RECENT_SHARE;
         if has_many_routes || is_full(self.recent[0].len()) || self.recent_bytes > recent_bytes {

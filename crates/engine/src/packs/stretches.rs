@@ -60,6 +60,33 @@ impl Stretch {
         self.bytes + Rows::ROW_BYTES * self.nodes() as usize
     }
 
+    pub fn first_id(&self) -> Option<NodeId> {
+        self.stays.last().map(|stay| stay.ids().start)
+    }
+
+    /// Its pieces from the anchor up. All but the first end at depths that are multiples of `nodes`, so
+    /// stretches that share their upper part have the same pieces there.
+    pub fn pieces(&self, nodes: u32) -> Vec<Stretch> {
+        let begin = |anchor| Stretch { anchor, stays: Vec::new(), ..*self };
+        let (mut pieces, mut piece, mut depth) = (Vec::new(), begin(self.anchor), self.anchor.depth);
+        for mut stay in self.stays.iter().cloned() {
+            while !stay.positions.is_empty() {
+                if depth % nodes == 0 && !piece.stays.is_empty() {
+                    let end = Link { depth, id: stay.ids().end - 1 };
+                    pieces.push(Stretch { above: Some(end), ..std::mem::replace(&mut piece, begin(end)) });
+                }
+                let taken = (stay.positions.len() as u32).min((depth + nodes - 1) % nodes + 1);
+                piece.stays.push(Stay { positions: stay.positions.end - taken..stay.positions.end, ..stay });
+                (stay.positions.end, depth) = (stay.positions.end - taken, depth.saturating_sub(taken));
+            }
+        }
+        pieces.push(piece);
+        pieces
+            .iter_mut()
+            .for_each(|piece| piece.bytes = self.bytes * piece.nodes() as usize / self.nodes() as usize);
+        pieces
+    }
+
     /// Adds the path's stay in the block that holds `link`, and returns the ancestry of its entry.
     fn climb(&mut self, link: Link, head: &Head) -> Result<Ancestry> {
         let (entry, ids) = head.topology.follow(link).ok_or_else(|| broken_links(link.id))?;

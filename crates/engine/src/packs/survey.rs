@@ -27,6 +27,9 @@ use crate::tree::Tree;
 /// Anchors that are not recent are looked up in tasks of this many, and so many tasks at once.
 const TASK_ANCHORS: usize = 32;
 const TASKS_IN_FLIGHT: usize = 32;
+/// A piece is about this share of a pack of tier 1, and a stretch is large if it has more than so many.
+const PIECE_SHARE: u64 = 24;
+const LARGE_PIECES: usize = 4;
 /// An anchor is old once this many times the packer's memory has been appended after it.
 const OLD_AFTER: u64 = 3;
 
@@ -54,10 +57,28 @@ impl<'a> Survey<'a> {
             self.found.extend(unpacked.iter().map(|anchor| anchor.id));
             let more = stretches::find(self.crew, &unpacked).await?;
             (anchors, needed) = (more.iter().filter_map(|stretch| stretch.above).collect(), true);
-            stretches.extend(more.into_iter().map(Arc::new));
+            stretches.extend(more.into_iter().flat_map(|stretch| self.unshared(stretch)).map(Arc::new));
         }
         stretches.sort_unstable_by_key(|stretch| stretch.anchor);
         Ok(stretches)
+    }
+
+    /// A branch's first stretch starts at the anchor above its fork. If that is far, each of a thousand thin
+    /// branches would copy the same trunk. So from the second on they are cut into pieces, which they share.
+    fn unshared(&mut self, stretch: Stretch) -> Vec<Stretch> {
+        let (settings, mut memory) = (&self.crew.tree.context.settings, self.memory.lock());
+        let piece_bytes = (settings.pack_tier_bytes[0] / PIECE_SHARE) as usize;
+        let is_large = stretch.memory_bytes() > LARGE_PIECES * piece_bytes
+            && stretch.bytes <= settings.largest_pack_bytes;
+        if !is_large || !stretch.first_id().is_some_and(|first_id| memory.has_large_sibling(first_id)) {
+            return vec![stretch];
+        }
+        let nodes = (piece_bytes * stretch.nodes() as usize / stretch.memory_bytes()).next_power_of_two();
+        let is_new = |piece: &Stretch| {
+            piece.anchor == stretch.anchor
+                || (memory.route(piece.anchor.id).is_none() && self.found.insert(piece.anchor.id))
+        };
+        stretch.pieces(nodes as u32).into_iter().take_while(is_new).collect()
     }
 
     async fn unpacked(&self, anchors: BTreeSet<Link>, needed: bool) -> Result<Vec<Link>> {
