@@ -76,17 +76,23 @@ Consecutive `uint32`s repeat only three bytes, and fast levels look for four. A 
 server, and make the reply 40% smaller. But the client would spend half as long again on decoding, which is already what limits
 it, so the depths stay as they are.
 
+## Thin branches on a thick trunk
+
+A branch's first stretch starts at the anchor above its fork, so it repeated up to eight of the trunk's blocks. *old-forks* with 60M nodes
+stored 1.21 bytes for each byte of body, against 0.54 with 300M. That was first taken for a fault of the new errands, but the released build gave the
+same 1.21, and the packer's log showed stretches of 400 KB. A branch of 16 one-node batches could cost 250 KB, with no bound on how many.
+
+| cure | |
+|---|---|
+| Cut every stretch after each full block | saves a factor of three or four, and gives a plain chain eight times the packs |
+| Leave such a stretch a hole | queries through it take about four more rounds |
+| Let a route name a prefix of the trunk's pack | no copy at all, but another format, and replies that cannot be cached whole |
+| **Cut a large stretch into pieces of 10 to 20 KB once a second one starts at the same node** | built. Pieces end at multiples of a power of two in depth, so branches share them; each is an ordinary pack |
+
+That tree now stores 0.46, its compaction takes 0.9 cores in place of 3.1, and a cold query reads 59 ranges. The packer forgets the pieces when its
+tree falls idle, so a branch after each pause still makes one copy.
+
 ## What is not done
 
 A small pack that a larger one absorbs stays, because short branches and nearby leaves still use it. So a tree that is all
 trunk stores its events four times, 1.6 bytes for each byte of body.
-
-A branch's first stretch starts at the anchor above its fork, so it repeats up to eight of the trunk's blocks. Where the trunk has full
-blocks and thousands of thin branches leave it, that is most of what is stored: *old-forks* with 60M nodes and 300 changes of writer
-stores 1.2 bytes for each byte of body, against 0.54 with 300M and 1,000. A branch of 16 one-node batches can cost 250 KB. Three cures were
-worked through, and none built:
-
-- Cut a stretch after each full block. That saves a factor of three or four, and gives a trunk eight times the packs.
-- Leave such a stretch a hole. Queries through it then take about four more rounds.
-- Let a route name a *prefix* of the trunk's pack. That removes the copy, and is the one to build. It changes the format, and the packer must
-  find the trunk's pack from a node in its middle.

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 
 use super::log::Entry;
@@ -20,7 +21,9 @@ const THINNING: usize = 3;
 
 /// About what a batch takes in memory, with the ancestries of its nodes.
 pub fn memory_bytes(batch: &Batch) -> u64 {
-    (batch.payloads.byte_len() + 128 * batch.len()) as u64
+    let is_outside = |parent: &&NodeId| !(batch.first_id..batch.end_id()).contains(parent);
+    let ancestries = batch.parents.iter().flatten().filter(is_outside).dedup().count();
+    (batch.payloads.byte_len() + 112 * batch.len() + size_of::<Ancestry>() * ancestries) as u64
 }
 
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.

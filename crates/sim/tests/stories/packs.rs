@@ -189,3 +189,30 @@ fn appends_go_on_however_long_packing_is_stuck() {
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn thin_branches_do_not_each_copy_the_trunk_above_their_forks() {
+    stories(0..2, |world| async move {
+        let (pack_tier_bytes, largest_pack_bytes) = ([64 << 10, 4 << 20], 1 << 20);
+        let (block_nodes, block_bytes) = (100, 1 << 20);
+        let settings =
+            Settings { block_nodes, block_bytes, pack_tier_bytes, largest_pack_bytes, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let tip = Pen::start(&tree, 1600).await.leaf();
+        for fork in tip - 40..tip {
+            let mut pen = Pen::open(&tree, "query-0").await;
+            pen.tip = Some(fork);
+            for _ in 0..18 {
+                pen.write(1).await;
+            }
+        }
+        fall_silent(&cluster).await;
+
+        let bytes = |sort| -> usize {
+            world.stored(sort).iter().map(|key| world.store.bucket.lock().get(key).unwrap().1.len()).sum()
+        };
+        let (packs, runs) = (bytes(Object::Pack), bytes(Object::Data));
+        assert!(packs > runs / 4 && packs < 2 * runs, "{packs} bytes of packs for {runs} of runs");
+        assert_intact(&tree).await;
+    });
+}
