@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{Port, Process, Role};
 
-const LEAST_IO_THREADS: usize = 4;
+const LEAST_QUERY_THREADS: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -97,23 +97,18 @@ impl Config {
             ("AWS_SECRET_ACCESS_KEY".into(), bucket.secret_key.clone()),
             ("AWS_REGION".into(), "us-east-1".into()),
         ]);
-        node.env.extend(
-            self.io_threads(role).map(|threads| ("TOKIO_WORKER_THREADS".into(), threads.to_string())),
-        );
+        if role == Role::Query {
+            node.env.insert("TOKIO_WORKER_THREADS".into(), self.query_threads().to_string());
+        }
         node.env.extend(self.node_env.clone());
         Ok(node)
     }
 
-    /// A node takes a thread for every core, as if it had the machine to itself. Here the ingest nodes share
-    /// half of the cores and the query nodes the other half, so that fewer threads are stopped in mid-request.
-    fn io_threads(&self, role: Role) -> Option<usize> {
-        let nodes = match role {
-            Role::Ingest => self.ingest,
-            Role::Query => self.query,
-            Role::Store | Role::Compact => return None,
-        };
-        let cores = std::thread::available_parallelism().ok()?.get();
-        Some((cores / 2 / nodes.max(1)).max(LEAST_IO_THREADS).min(cores))
+    /// A node takes a thread for every core, as if it had the machine to itself. Here the query nodes share
+    /// half of the cores, so that fewer of their threads are stopped in mid-reply.
+    fn query_threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        (cores / 2 / self.query.max(1)).max(LEAST_QUERY_THREADS).min(cores)
     }
 
     fn store(&self, port: u16) -> Result<Process> {
