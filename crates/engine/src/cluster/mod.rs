@@ -6,5 +6,5 @@ mod messages;
 mod placement;
 
 pub use membership::{Membership, nudge_once};
-pub use messages::{Command, Messenger, Reply, Request};
+pub use messages::{Command, Messenger, REROUTE_INTERVAL, Reply, Request};
 pub use placement::Roster;

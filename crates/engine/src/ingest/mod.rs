@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::{Command, Membership, Messenger, Reply, Request};
+use crate::cluster::{Command, Membership, Messenger, REROUTE_INTERVAL, Reply, Request};
 use crate::compact::Nudger;
 use crate::context::Context;
 use crate::format::names::PartitionKey;
@@ -32,8 +32,6 @@ use crate::store::{Flights, Trace};
 use crate::tree::Tree;
 pub use parents::ancestries_at_hand;
 
-/// How often a command that waits for an owner looks again at who that is.
-const REROUTE_INTERVAL: Duration = Duration::from_millis(100);
 /// One attempt at a command may span a takeover, a gap wait and a stalled commit.
 const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
 

@@ -119,7 +119,7 @@ impl Packer {
         };
         let stopped_after = match packed.await {
             Err(fault) if fault.is_damage() && !window.is_outdated(tree).await? => {
-                // Waiting would not mend it, and would stop the merges and then the appends.
+                // Waiting would not mend it, and would leave every later path unpacked too.
                 tracing::error!(tree = tree.name, %fault, "leaving some paths unpacked");
                 context.metrics.job_failures.inc();
                 self.memory = Mutex::default();
@@ -153,14 +153,19 @@ impl Packer {
     async fn gather_batches(&self, marks: &[Row], batches: mpsc::Sender<Batch>) -> Result<()> {
         let (tree, budget) = (&self.crew.tree, self.crew.tree.context.pack_budget.bytes());
         let mut survey = Survey::new(&self.crew, &self.memory);
-        for marks in marks.chunks(budget.div_ceil(MEMORY_PER_MARK) as usize) {
+        let (mut rounds, mut found) = (marks.chunks(budget.div_ceil(MEMORY_PER_MARK) as usize), Vec::new());
+        while let Some(marks) = rounds.next() {
             let began = Instant::now();
-            let stretches = survey.unpacked_stretches(marks).await?;
-            for stretches in Batch::divide(tree, &stretches) {
+            found.extend(survey.unpacked_stretches(marks).await?);
+            let mut due = Batch::divide(tree, &found);
+            // A small batch decodes nearly as many blocks as a full one, so a remainder joins the next round.
+            let remainder = if due.len() > 1 && rounds.len() > 0 { due.pop() } else { None };
+            for stretches in due {
                 let batch = Batch::gather(&self.crew, stretches).await?;
                 tracing::debug!(tree = tree.name, stretches = stretches.len(), took = ?began.elapsed(), "gathered a batch");
                 batches.send(batch).await.expect("the writer outlives this");
             }
+            found = remainder.unwrap_or_default().to_vec();
         }
         Ok(())
     }
