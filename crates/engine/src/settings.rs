@@ -113,7 +113,7 @@ impl Settings {
             anchor_spacing: 64,
             pack_tier_bytes: [MIB / 4, 2 * MIB],
             largest_pack_bytes: 8 << 20,
-            pack_job_marks: 200_000,
+            pack_job_marks: (bytes >> 14).max(200_000) as usize,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
             heartbeat_interval: Duration::from_millis(500),

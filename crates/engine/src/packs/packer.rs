@@ -136,7 +136,7 @@ impl Packer {
         }
         let (index_files, sum) = writer.finish().await?;
         self.last_job = Some(claim.job);
-        if stopped_after.is_none() {
+        if done.is_none() && stopped_after.is_none() {
             self.rests_until = began + PACE * began.elapsed().min(context.settings.merge_interval);
         }
         let now = context.runtime.unix_ms();
