@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use rootline_protocol::NodeId;
@@ -25,15 +25,12 @@ pub struct HeadCache {
     shards: Vec<Mutex<Shard>>,
     bytes: AtomicU64,
     capacity: u64,
-    next_victim: AtomicUsize,
+    /// One for all shards. They fill unevenly, so evicting from each in turn would empty some.
+    clock: Mutex<VecDeque<Key>>,
     pub loads: Flights<(FileKey, NodeId), Arc<Head>>,
 }
 
-#[derive(Default)]
-struct Shard {
-    heads: BTreeMap<Key, Entry>,
-    clock: VecDeque<Key>,
-}
+type Shard = BTreeMap<Key, Entry>;
 
 struct Entry {
     head: Arc<Head>,
@@ -43,12 +40,12 @@ struct Entry {
 impl HeadCache {
     pub fn new(capacity: u64) -> Self {
         let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
-        HeadCache { shards, bytes: 0.into(), capacity, next_victim: 0.into(), loads: Flights::default() }
+        HeadCache { shards, bytes: 0.into(), capacity, clock: Mutex::default(), loads: Flights::default() }
     }
 
     pub fn get(&self, tree: u64, id: NodeId) -> Option<Arc<Head>> {
         let mut shard = self.shard(tree, id).lock();
-        let (_, entry) = shard.heads.range_mut((tree, id::stream_start(id))..=(tree, id)).next_back()?;
+        let (_, entry) = shard.range_mut((tree, id::stream_start(id))..=(tree, id)).next_back()?;
         entry.head.ids().contains(&id).then(|| {
             entry.used = true;
             entry.head.clone()
@@ -59,34 +56,59 @@ impl HeadCache {
         let ids = head.ids();
         let mut shard = self.shard(tree, ids.start).lock();
         // A merge only joins blocks, so two that overlap are nested. The larger one stays.
-        let before = shard.heads.range((tree, id::stream_start(ids.start))..=(tree, ids.start)).next_back();
+        let before = shard.range((tree, id::stream_start(ids.start))..=(tree, ids.start)).next_back();
         if before.is_some_and(|(_, entry)| entry.head.ids().end >= ids.end) {
             return;
         }
-        for (_, inside) in shard.heads.extract_if((tree, ids.start)..(tree, ids.end), |_, _| true) {
+        for (_, inside) in shard.extract_if((tree, ids.start)..(tree, ids.end), |_, _| true) {
             self.bytes.fetch_sub(inside.head.memory_bytes() as u64, Relaxed);
         }
         self.bytes.fetch_add(head.memory_bytes() as u64 + ENTRY_BYTES, Relaxed);
-        shard.heads.insert((tree, ids.start), Entry { head, used: false });
-        shard.clock.push_back((tree, ids.start));
+        shard.insert((tree, ids.start), Entry { head, used: false });
         drop(shard);
+        self.clock.lock().push_back((tree, ids.start));
         while self.bytes.load(Relaxed) > self.capacity {
             self.advance_clock();
         }
     }
 
     fn advance_clock(&self) {
-        let mut shard = self.shards[self.next_victim.fetch_add(1, Relaxed) % SHARDS].lock();
-        let Some(key) = shard.clock.pop_front() else { return };
-        if shard.heads.get_mut(&key).is_some_and(|entry| std::mem::take(&mut entry.used)) {
-            shard.clock.push_back(key);
+        let Some(key) = self.clock.lock().pop_front() else { return };
+        let mut shard = self.shard(key.0, key.1).lock();
+        if shard.get_mut(&key).is_some_and(|entry| std::mem::take(&mut entry.used)) {
+            self.clock.lock().push_back(key);
         } else {
-            let freed = shard.heads.remove(&key).map_or(0, |entry| entry.head.memory_bytes());
+            let freed = shard.remove(&key).map_or(0, |entry| entry.head.memory_bytes());
             self.bytes.fetch_sub(freed as u64 + ENTRY_BYTES, Relaxed);
         }
     }
 
     fn shard(&self, tree: u64, id: NodeId) -> &Mutex<Shard> {
         &self.shards[id::mix(tree ^ id::stream_start(id)) as usize % SHARDS]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rootline_protocol::Payloads;
+
+    use super::*;
+    use crate::format::contents::Contents;
+    use crate::skiptree::Topology;
+
+    fn head(first_id: NodeId) -> Arc<Head> {
+        let mut topology = Topology::starting_at(first_id);
+        topology.push_entry(&Default::default());
+        let contents = Contents::of(&Payloads::default(), 0..0);
+        Arc::new(Head { topology, contents, sum: Default::default() })
+    }
+
+    #[test]
+    fn a_full_cache_keeps_the_newest_heads_of_every_stream() {
+        let newest = |round| (0..50).map(move |stream| id::first_of_stream(0, stream) + round);
+        let cache = HeadCache::new(1000 * (head(0).memory_bytes() as u64 + ENTRY_BYTES));
+        (0..=400).flat_map(newest).for_each(|id| cache.insert(7, head(id)));
+        assert!((390..=400).flat_map(newest).all(|id| cache.get(7, id).is_some()));
+        assert!(newest(370).all(|id| cache.get(7, id).is_none()));
     }
 }
