@@ -28,6 +28,9 @@ pub struct Context {
     pub log_merge_budget: Budget,
     pub run_merge_budget: Budget,
     pub pack_budget: Budget,
+    /// Held by a merge of gigabytes. A tree's partitions all come to one at once, and each needs its size
+    /// again in the store, and keeps its memory from the small merges for minutes.
+    pub long_merge: tokio::sync::Mutex<()>,
 }
 
 impl Context {
@@ -46,6 +49,7 @@ impl Context {
             log_merge_budget: Budget::new(shares.merges / 2),
             run_merge_budget: Budget::new(shares.merges / 2),
             pack_budget: Budget::new(shares.packer),
+            long_merge: tokio::sync::Mutex::default(),
             settings,
             runtime,
             metrics,

@@ -63,13 +63,16 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     let output_bytes = (UPLOADS_IN_FLIGHT + 2) as u64 * context.settings.file_bytes as u64;
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
     let needs = |input_bytes: u64, held: u64| 2 * held + output_bytes.min(2 * input_bytes);
+    let run_bytes: u64 = runs.iter().map(Run::bytes).sum();
+    let is_long = run_bytes > context.settings.largest_run_bytes / 2;
+    let _turn = if is_long { Some(context.long_merge.lock().await) } else { None };
     let _memory = if runs.is_empty() {
         let bytes = slots.iter().map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
         context.log_merge_budget.reserve(needs(bytes, bytes) + blocks * u64::from(BLOCK_OVERHEAD_BYTES)).await
     } else {
         let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum::<u64>() / 2;
-        context.run_merge_budget.reserve(needs(runs.iter().map(Run::bytes).sum(), held)).await
+        context.run_merge_budget.reserve(needs(run_bytes, held)).await
     };
 
     let mut writer = RunWriter::new(context.clone(), view.key, claim.job);
