@@ -22,6 +22,8 @@ pub struct Target {
     pub tree: String,
     /// For the ingest nodes. It also takes the benchmark's own questions, which must not warm a query node.
     pub ingest: Client,
+    /// For watching the tree's lags: the nodes that `--url` names, or a local cluster's ingest nodes.
+    pub watcher: Client,
     pub compress: bool,
     ingest_urls: Vec<String>,
     pub query_urls: Vec<String>,
@@ -53,6 +55,8 @@ impl Target {
             (None, [ingest, query, args.store_url.clone()])
         };
         let ingest = Client::with_options(&ingest_urls.join(","), options.clone())?;
+        let watched = if args.url.is_empty() { &ingest_urls } else { &args.url };
+        let watcher = Client::with_options(&watched.join(","), options.clone())?;
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(30));
         let stores = Stores { http: http.build()?, urls: store_urls };
         let tree = args.tree_name();
@@ -60,6 +64,7 @@ impl Target {
         Ok(Target {
             tree,
             ingest,
+            watcher,
             compress: args.compress,
             ingest_urls,
             query_urls,

@@ -75,7 +75,7 @@ impl Monitor<'_> {
     }
 
     async fn moment(&self, start: Instant) -> Result<Moment> {
-        let tree = self.target.ingest.describe_tree(&self.target.tree).await?;
+        let tree = self.target.watcher.describe_tree(&self.target.tree).await?;
         Ok(Moment {
             seconds: start.elapsed().as_secs_f64(),
             nodes: tree.nodes,
