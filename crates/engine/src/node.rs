@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::format::record::Record;
 use crate::ingest::{Ingest, ancestries_at_hand, lifecycle};
 use crate::packs::run_errand;
-use crate::query::{ancestor, describe, path, search};
+use crate::query::{ancestor, describe, keys, kinds, path, search};
 use crate::store::Trace;
 use crate::tree::{Catalog, Freshness, Tree, unknown_tree};
 use crate::{Environment, PathReply, Routed, Settings};
@@ -148,7 +148,7 @@ impl Node {
 
     pub async fn find_key(&self, tree: &str, key: &str) -> Result<Vec<NodeId>> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| search::find_key(tree, key, &trace)).await
+        self.query(tree, Freshness::All, &trace, |tree| keys::find_key(tree, key, &trace)).await
     }
 
     pub async fn search(&self, tree: &str, query: SearchQuery) -> Result<SearchPage> {
@@ -163,7 +163,7 @@ impl Node {
         kinds: &BTreeSet<String>,
     ) -> Result<BTreeMap<String, Vec<String>>> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| search::unknown_kinds(tree, kinds, &trace)).await
+        self.query(tree, Freshness::All, &trace, |tree| kinds::unknown_kinds(tree, kinds, &trace)).await
     }
 
     pub async fn describe_tree(&self, tree: &str) -> Result<TreeDescription> {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use rootline_protocol::{PartitionStatus, Result, Role, TreeDescription, TreeStatus};
 
-use super::search::total;
 use crate::cluster::Roster;
 use crate::format::names::PACKS;
+use crate::format::tally::Tally;
 use crate::packs::unpacked_since_ms;
 use crate::store::Trace;
 use crate::tree::{Tree, View};
@@ -47,6 +47,12 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
         packer: roster.tree_keeper(&tree.name).map(String::from),
         pack_lag_s: pack_lag_s(&tree, &views, &packs),
     })
+}
+
+pub fn total(views: &[Arc<View>]) -> Tally {
+    let mut total = Tally::default();
+    views.iter().for_each(|view| total.add(&view.tally()));
+    total
 }
 
 fn merge_lag_s(tree: &Tree, view: &View) -> f64 {

@@ -5,6 +5,8 @@
 mod allowance;
 pub mod ancestor;
 pub mod describe;
+pub mod keys;
+pub mod kinds;
 mod load;
 mod part;
 pub mod path;

@@ -1,23 +1,23 @@
-//! Finds nodes anywhere in a tree, by key or by their events, through the index rows.
+//! Finds nodes anywhere in a tree, by their events, through the index rows.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{Code, NodeId, Result, Rows, SearchPage, SearchQuery, limits};
+use rootline_protocol::{Code, NodeId, Result, Rows, SearchPage, SearchQuery};
 use tokio::time::Instant;
 
 use super::allowance::Allowance;
+use super::describe::total;
+use super::kinds::unknown_in;
 use super::select::Selector;
 use crate::fault::broken_links;
 use crate::format::rows::Term;
-use crate::format::tally::Tally;
 use crate::id;
 use crate::store::Trace;
-use crate::tree::{Tree, View};
+use crate::tree::Tree;
 
 /// A page ends early, with a cursor, this long after its first candidates are known, or after this many
 /// candidates or bytes. Were finding them counted, a slow index would leave each page one block.
@@ -26,26 +26,6 @@ const PAGE_CANDIDATES: usize = 16_384;
 const PAGE_BYTES: usize = 32 << 20;
 const PARTITIONS_IN_FLIGHT: usize = 8;
 const BLOCKS_IN_FLIGHT: usize = 128;
-const SUGGESTIONS: usize = 3;
-
-pub async fn find_key(tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<NodeId>> {
-    let range = &Term::key(tree.id, key).rows_from(0);
-    let in_partition = |number| {
-        let (partition, trace) = (tree.partition(number), trace.fork());
-        async move {
-            // The first scan only warms the cache while the proof is under way.
-            let beside = trace.fork();
-            let (proof, _) = tokio::join!(partition.prove(&trace), partition.rows(range, 1, &beside));
-            proof?;
-            partition.rows(range, limits::KEY_MATCHES + 1, &trace).await
-        }
-    };
-    let rows = try_join_all((0..tree.partition_count()).map(in_partition)).await?.concat();
-    if rows.len() > limits::KEY_MATCHES {
-        return Err(Code::TooLarge.error(format!("over {} nodes have this key", limits::KEY_MATCHES)));
-    }
-    Ok(rows.into_iter().map(|[_, _, id]| id).collect())
-}
 
 /// Nodes come in the order of their ids, and the cursor is the first id that the page does not cover.
 pub async fn search(tree: Arc<Tree>, query: &SearchQuery, trace: &Trace) -> Result<SearchPage> {
@@ -96,33 +76,6 @@ pub async fn search(tree: Arc<Tree>, query: &SearchQuery, trace: &Trace) -> Resu
         }
         batch = (8 * batch).min(PAGE_CANDIDATES);
     }
-}
-
-/// Each kind that the tree has never seen, with the nearest ones that it has.
-pub async fn unknown_kinds(
-    tree: Arc<Tree>,
-    kinds: &BTreeSet<String>,
-    trace: &Trace,
-) -> Result<BTreeMap<String, Vec<String>>> {
-    Ok(unknown_in(&total(&tree.prove_all(trace).await?), kinds))
-}
-
-pub fn total(views: &[Arc<View>]) -> Tally {
-    let mut total = Tally::default();
-    views.iter().for_each(|view| total.add(&view.tally()));
-    total
-}
-
-fn unknown_in(tally: &Tally, kinds: &BTreeSet<String>) -> BTreeMap<String, Vec<String>> {
-    let nearest = |kind: &str| {
-        let distance =
-            |known: &&String| strsim::damerau_levenshtein(&kind.to_lowercase(), &known.to_lowercase());
-        let ranked = tally.kinds.keys().sorted_by_cached_key(distance).take(SUGGESTIONS).collect_vec();
-        let best = ranked.first().map_or(0, distance);
-        ranked.into_iter().filter(|known| distance(known) <= best + 1).cloned().collect()
-    };
-    let unknown = kinds.iter().filter(|&kind| !tally.kinds_truncated && !tally.kinds.contains_key(kind));
-    unknown.map(|kind| (kind.clone(), nearest(kind))).collect()
 }
 
 /// The first `limit` ids from `first_id` on whose blocks have one of the terms.
