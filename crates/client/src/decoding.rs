@@ -17,7 +17,6 @@ const KEY_BYTES: usize = 4096;
 /// About what a batch of a trunk takes in the cache.
 const USUAL_BYTES: usize = 1 << 20;
 const ENTRY_BYTES: usize = 256;
-const ROW_BYTES: usize = 16;
 
 /// A batch is kept once it comes a second time. Until then its entry is `None`.
 pub(crate) struct BatchCache {
@@ -35,8 +34,7 @@ struct BySize;
 
 impl Weighter<u64, Option<Arc<Kept>>> for BySize {
     fn weight(&self, _: &u64, kept: &Option<Arc<Kept>>) -> u64 {
-        let size =
-            |kept: &Kept| kept.message.len() + kept.rows.payloads.byte_len() + ROW_BYTES * kept.rows.len();
+        let size = |kept: &Kept| kept.message.len() + kept.rows.memory_bytes();
         (ENTRY_BYTES + kept.as_deref().map_or(0, size)) as u64
     }
 }
