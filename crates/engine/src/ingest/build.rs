@@ -19,11 +19,16 @@ use crate::tree::Tree;
 /// About how much smaller a topology that is full of entries gets when it is stored thin.
 const THINNING: usize = 3;
 
-/// About what a batch takes in memory, with the ancestries of its nodes.
+/// The work of building a batch, as [`crate::runtime::Runtime::compute`] counts it.
+pub fn work_bytes(batch: &Batch) -> usize {
+    batch.payloads.byte_len() + 128 * batch.len()
+}
+
+/// About what a batch takes in memory, with the ancestries of its parents. Callers reserve twice this.
 pub fn memory_bytes(batch: &Batch) -> u64 {
     let is_outside = |parent: &&NodeId| !(batch.first_id..batch.end_id()).contains(parent);
     let ancestries = batch.parents.iter().flatten().filter(is_outside).dedup().count();
-    (batch.payloads.byte_len() + 112 * batch.len() + size_of::<Ancestry>() * ancestries) as u64
+    (work_bytes(batch) + size_of::<Ancestry>() / 2 * ancestries) as u64
 }
 
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.

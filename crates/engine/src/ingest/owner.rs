@@ -12,7 +12,7 @@ use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::build::{build, memory_bytes};
+use super::build::{build, memory_bytes, work_bytes};
 use super::log::{Entry, Log};
 use super::parents::{Parents, outside_parents};
 use super::stream::{Stream, Turn};
@@ -151,7 +151,7 @@ impl Owner {
 
         let (tree, new) = (self.tree.clone(), batch.clone());
         let work = move || build(&tree, &new, saved.end, &ancestries);
-        let size = memory_bytes(batch) as usize;
+        let size = work_bytes(batch);
         let draft = context.runtime.compute(size, work).await?;
 
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.

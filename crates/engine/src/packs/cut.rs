@@ -22,12 +22,22 @@ pub struct Cutting {
 
 /// For each slice, the nodes of its cuttings as one body. The cuttings are sorted by block.
 pub async fn cut(partition: &Arc<Partition>, cuttings: Vec<Cutting>, slices: usize) -> Result<Vec<Bytes>> {
-    // Merges only join blocks, so in the newest manifest each of those that were climbed lies in one block.
-    partition.reload_manifest(&Trace::default()).await?;
     let blocks = cuttings.iter().map(|cutting| cutting.stay.block).dedup().collect_vec();
-    let (bodies, _memory) = partition.bodies(&blocks).await?;
+    let mut read = partition.bodies(&blocks).await?;
+    if !cuttings.iter().all(|cutting| is_in_one(&read.0, &cutting.stay)) {
+        // The node that climbed saw a merge that this one has not. Merges only join blocks.
+        drop(read);
+        partition.reload_manifest(&Trace::default()).await?;
+        read = partition.bodies(&blocks).await?;
+    }
+    let (bodies, _memory) = read;
     let bytes = bodies.iter().map(|body| 3 * body.frame.len()).sum();
     partition.context.runtime.compute(bytes, move || cut_bodies(&bodies, &cuttings, slices)).await
+}
+
+fn is_in_one(bodies: &[Body], stay: &Stay) -> bool {
+    let before = &bodies[..bodies.partition_point(|body| body.ids.start <= stay.block)];
+    before.last().is_some_and(|body| stay.ids().end <= body.ids.end)
 }
 
 fn cut_bodies(bodies: &[Body], mut cuttings: &[Cutting], slices: usize) -> Result<Vec<Bytes>> {

@@ -128,13 +128,11 @@ impl Packer {
             packed => packed?,
         };
 
-        files.flush().await?;
-
         let mut writer = RunWriter::new(context.clone(), tree.key(PACKS), claim.job);
-        for row in files.rows.into_iter().sorted_unstable() {
+        for row in std::mem::take(&mut files.rows).into_iter().sorted_unstable() {
             writer.push_row(row).await?;
         }
-        let (index_files, sum) = writer.finish().await?;
+        let ((index_files, sum), ()) = futures::try_join!(writer.finish(), files.flush())?;
         self.last_job = Some(claim.job);
         if done.is_none() && stopped_after.is_none() {
             self.rests_until = began + PACE * began.elapsed().min(context.settings.merge_interval);

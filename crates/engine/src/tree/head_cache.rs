@@ -16,6 +16,9 @@ use crate::store::Flights;
 const SHARDS: usize = 32;
 /// What the map, the queue and the allocator spend on an entry.
 const ENTRY_BYTES: u64 = 160;
+/// A head is spared for another round after this many uses. The batch or two that continue a block use it
+/// and never come back, and sparing it would halve the time that new heads have.
+const USES_TO_STAY: u8 = 3;
 
 /// A tree's incarnation and a block's first id.
 type Key = (u64, NodeId);
@@ -34,7 +37,7 @@ type Shard = BTreeMap<Key, Entry>;
 
 struct Entry {
     head: Arc<Head>,
-    used: bool,
+    uses: u8,
 }
 
 impl HeadCache {
@@ -47,7 +50,7 @@ impl HeadCache {
         let mut shard = self.shard(tree, id).lock();
         let (_, entry) = shard.range_mut((tree, id::stream_start(id))..=(tree, id)).next_back()?;
         entry.head.ids().contains(&id).then(|| {
-            entry.used = true;
+            entry.uses = entry.uses.saturating_add(1);
             entry.head.clone()
         })
     }
@@ -64,7 +67,7 @@ impl HeadCache {
             self.bytes.fetch_sub(inside.head.memory_bytes() as u64, Relaxed);
         }
         self.bytes.fetch_add(head.memory_bytes() as u64 + ENTRY_BYTES, Relaxed);
-        shard.insert((tree, ids.start), Entry { head, used: false });
+        shard.insert((tree, ids.start), Entry { head, uses: 0 });
         drop(shard);
         self.clock.lock().push_back((tree, ids.start));
         while self.bytes.load(Relaxed) > self.capacity {
@@ -75,7 +78,7 @@ impl HeadCache {
     fn advance_clock(&self) {
         let Some(key) = self.clock.lock().pop_front() else { return };
         let mut shard = self.shard(key.0, key.1).lock();
-        if shard.get_mut(&key).is_some_and(|entry| std::mem::take(&mut entry.used)) {
+        if shard.get_mut(&key).is_some_and(|entry| std::mem::take(&mut entry.uses) >= USES_TO_STAY) {
             self.clock.lock().push_back(key);
         } else {
             let freed = shard.remove(&key).map_or(0, |entry| entry.head.memory_bytes());
