@@ -1,6 +1,7 @@
 //! The clients. They judge nothing: whatever they are told goes into the history, for the checker.
 
 mod board;
+mod brancher;
 mod lifecycle;
 mod readback;
 mod reader;
@@ -27,6 +28,9 @@ pub struct Load {
     /// Readers on the main tree
     #[arg(long, default_value_t = 8)]
     readers: usize,
+    /// More writers on the main tree, which grow many thin branches from trunks of large batches
+    #[arg(long, default_value_t = 0)]
+    branchers: usize,
     /// A client's average pause between calls; 0 is as fast as the cluster answers
     #[arg(long, default_value_t = 100, value_name = "MS")]
     pause_ms: u64,
@@ -56,6 +60,7 @@ impl Workload {
         clients.extend(['a', 'b'].map(|label| tokio::spawn(main.fork().drop_and_recreate(label))));
         clients.extend((0..load.writers).map(|_| tokio::spawn(main.fork().write())));
         clients.extend((0..load.readers).map(|_| tokio::spawn(main.fork().read())));
+        clients.extend((0..load.branchers).map(|_| tokio::spawn(main.fork().branch())));
         Ok(Self { main, clients })
     }
 
