@@ -84,7 +84,8 @@ impl Parents {
         let mut found = self.look_up_as_held(tree, ids, pending).await?;
         let bases = found.values().filter_map(Ancestry::base).collect_vec();
         if !bases.is_empty() {
-            let bases = Box::pin(self.look_up_as_held(tree, bases, &[])).await?;
+            // A base is whole in its newest block. One that is cached from before a merge may be thin itself.
+            let bases = Box::pin(self.look_up(tree, bases, &[])).await?;
             for (&id, ancestry) in found.iter_mut().filter(|(_, ancestry)| ancestry.is_thin) {
                 let base = ancestry.base().and_then(|base| bases.get(&base));
                 ancestry.complete(base.ok_or_else(|| broken_links(id))?, tree.levels());

@@ -82,12 +82,13 @@ impl Ancestry {
         }
     }
 
-    /// If this one is thin, the node whose ancestry completes it: the trail's start. That is never thin.
+    /// If this one is thin, the node whose ancestry completes it: the trail's start. That is thin only
+    /// in a block that a merge has replaced.
     pub fn base(&self) -> Option<NodeId> {
         self.trail.first().filter(|_| self.is_thin).map(|start| start.id)
     }
 
-    /// Makes a thin ancestry whole, given that of its [`Self::base`].
+    /// Makes a thin ancestry whole, given the whole one of its [`Self::base`].
     pub fn complete(&mut self, base: &Ancestry, levels: Levels) {
         let near = std::mem::replace(&mut self.tower, base.tower.clone());
         for link in near.into_iter().merge(self.trail.clone()) {

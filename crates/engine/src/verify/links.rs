@@ -29,7 +29,9 @@ async fn completed(tree: &Tree, mut ancestry: Option<Ancestry>) -> Outcome<Optio
     if let Some(thin) = &mut ancestry
         && let Some(base) = thin.base()
     {
-        let Some(base) = stored(tree, base).await?.filter(|base| !base.is_thin) else { return Ok(None) };
+        // A base that is cached from before a merge may be thin itself.
+        let base = stored(tree, base).await?.filter(|base| base.depth < thin.depth);
+        let Some(base) = Box::pin(completed(tree, base)).await? else { return Ok(None) };
         thin.complete(&base, tree.levels());
     }
     Ok(ancestry)
