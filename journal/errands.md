@@ -49,6 +49,10 @@ The wrong guess was the first row. The dozen decodings had been blamed for the l
 showed again that writing was the larger part. A node of trunk is now compressed four times: for the shuffle, and for three tiers. That is about
 3 µs, of which ZSTD is half. Making tier 1 a plain concatenation of tier 0 would save about a fifth, and cost bytes and a format.
 
+Simulation seed 1436 failed once errands were in. With two marks to a job and 150 ms to a request, the packer had not caught up 90 s after the faults
+ended: it was making progress, but errands had added rounds to every job. Two are gone again: a cut rereads the manifest only if a stay does not fit its
+block, and the index is written beside the last packs. Any change moves a seed's timing, so that it passes now does not prove this cure.
+
 A lagging packer no longer stops appends. Runs that wait for it are merged once a partition has 64, apart from the packed ones.
 
 ## What is left

@@ -132,3 +132,9 @@ depth of 40,000 it stores 1.80. The most of 15 queries there was 6 rounds and 10
 
 Links carry their depth, which is a third of their bytes. Without it a descent cannot tell which links lie in the range
 that it wants, and would read the blocks of the whole tower for every query although packs cover them.
+
+## A base that was thin
+
+"A trail's start is never thin" was wrong, and 25,000 simulation seeds did not show it. An independent fault run with dense branches did: every answer
+was right, but `verify` called a file damaged. A merge can put a thin node under an entry with a full trail, and a trail then starts at that node. An ingest node
+that still held the older block completed from its thin tower, and the far links were lost for all descendants. A base is now completed like any other ancestry.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootline_engine::Settings;
 use rootline_protocol::{NodeId, Role};
-use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{fall_silent, inputs, random_settings, read_back};
 use rootline_sim::world::Mishap;
+use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
 
@@ -176,4 +176,46 @@ fn lookups_take_a_logarithmic_number_of_rounds() {
         let bound = 2 * power + 6;
         assert!(rounds[4] <= bound && rounds[8] <= 2 * bound, "2^{power} nodes took {rounds:?} rounds");
     }
+}
+
+#[test]
+fn an_ancestry_is_completed_from_a_head_that_was_cached_before_a_merge() {
+    stories(0..8, |world| async move {
+        let settings = Settings { block_topology_bytes: 4096, ..Settings::tiny() };
+        let cluster = Cluster::start(&world, settings, [2, 1, 1]).await;
+        wait(2.0).await;
+        let tree = Tree::create(&cluster, "main", 2).await;
+        let (mut trunk, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        // Links into other streams make entries large enough to be stored thin.
+        for _ in 0..32 {
+            let mut pen = pen_in(&tree, 1).await;
+            pen.tip = other.tip;
+            other.tip = Some(pen.write(8).await);
+            other.owner = pen.owner;
+        }
+        trunk.tip = other.tip;
+        cluster.kill("compact-0");
+
+        // The fork's trail is short, but a merge puts it under an entry whose trail is full.
+        trunk.write(12).await;
+        for _ in 0..9 {
+            trunk.write(1).await;
+        }
+        let (fork, owner) = (trunk.leaf(), trunk.owner.clone());
+        tree.path(&other.owner, fork).await.unwrap();
+        cluster.restart("compact-0").await;
+        fall_silent(&cluster).await;
+
+        // So a trail starts at the fork, which the other node still holds thin.
+        cluster.restart(&owner).await;
+        let mut branch = pen_in(&tree, 0).await;
+        branch.tip = Some(fork);
+        other.tip = Some(branch.write(1).await);
+        cluster.restart(&owner).await;
+        // The tower that it completes is stored whole once the trail is full.
+        for _ in 0..8 {
+            other.write(1).await;
+        }
+        assert_intact(&tree).await;
+    });
 }
