@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use object_store::{Error as StoreError, ObjectStoreExt, PutMode};
 use rootline_protocol::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
@@ -54,10 +55,8 @@ impl Striped {
         // Read in the reverse of the order of writing, so that whatever is seen implies what came before.
         let complete = self.read(0, COMPLETE).await?.is_some();
         let count = self.stores.len();
-        let mut markers = vec![None; count];
-        for index in (0..count).rev() {
-            markers[index] = self.read(index, STRIPE).await?;
-        }
+        let mut markers = try_join_all((1..count).map(|index| self.read(index, STRIPE))).await?;
+        markers.insert(0, self.read(0, STRIPE).await?);
         for (index, &marker) in markers.iter().enumerate() {
             let problem = match (marker, markers[0]) {
                 (None, _) if complete => "is empty, but the first store belongs to a finished set".to_owned(),
@@ -83,9 +82,8 @@ impl Striped {
         }
         let proposal = Marker { set: rand::random(), index: 0, count: self.stores.len() };
         let first = self.create(0, STRIPE, proposal).await?;
-        for index in 1..self.stores.len() {
-            self.create(index, STRIPE, Marker { index, ..first }).await?;
-        }
+        let create = |index| self.create(index, STRIPE, Marker { index, ..first });
+        try_join_all((1..self.stores.len()).map(create)).await?;
         // Whoever won each race may have been given other stores.
         self.check().await?;
         self.create(0, COMPLETE, first).await.map(drop)
