@@ -8,6 +8,7 @@ use futures::future::{RemoteHandle, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{NodeId, Result, Rows};
+use tokio::sync::Semaphore;
 
 use super::plan::Step;
 use super::read;
@@ -24,6 +25,8 @@ use crate::tree::Tree;
 /// are waiting for the packs that they absorb.
 const TASK_BYTES: usize = 512 << 10;
 const TASKS_IN_FLIGHT: usize = 1024;
+/// A large packer makes dozens of files at once. Sending them all would make its other requests time out.
+const UPLOADS_IN_FLIGHT: usize = 8;
 
 pub struct Plan {
     pub anchor: Link,
@@ -47,6 +50,7 @@ pub struct Files {
     /// For the pack index.
     pub rows: Vec<Row>,
     uploads: Vec<RemoteHandle<Result<()>>>,
+    upload_turns: Arc<Semaphore>,
     /// The files of those uploads by name, for the next packs to absorb from.
     uploading: Arc<Uploading>,
 }
@@ -62,6 +66,7 @@ impl Files {
             bytes: 0,
             rows: Vec::new(),
             uploads: Vec::new(),
+            upload_turns: Arc::new(Semaphore::new(UPLOADS_IN_FLIGHT)),
             uploading: Arc::default(),
         }
     }
@@ -122,8 +127,12 @@ impl Files {
         self.bytes += file.bytes.len() as u64;
         context.metrics.packed_bytes.inc_by(file.bytes.len() as u64);
         let bytes = Bytes::from(file.bytes);
-        let held = (file.name, bytes.clone());
-        (held, self.tree.context.runtime.spawn_child(async move { context.store.upload(&path, bytes).await }))
+        let (held, turns) = ((file.name, bytes.clone()), self.upload_turns.clone());
+        let upload = async move {
+            let _turn = turns.acquire().await;
+            context.store.upload(&path, bytes).await
+        };
+        (held, self.tree.context.runtime.spawn_child(upload))
     }
 }
 
