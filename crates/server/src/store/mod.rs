@@ -59,8 +59,8 @@ impl StoreArgs {
         let distinct: BTreeSet<_> = self.endpoints.iter().collect();
         ensure!(distinct.len() == self.endpoints.len(), "the same --endpoint is given twice");
         match self.endpoints.as_slice() {
-            [] => Ok(vec![self.store.connect(None)?]),
-            urls => urls.iter().map(|url| self.store.connect(Some(url))).collect(),
+            [] => Ok(vec![self.store.connect(None, 1)?]),
+            urls => urls.iter().map(|url| self.store.connect(Some(url), urls.len())).collect(),
         }
     }
 }

@@ -19,6 +19,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Short, so that we close an idle connection before the store does and no request meets a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Idle connections that are kept, for all stores together and at least for each. Bursts come to one
+/// store after another, and keeping every burst's would use up the process's files.
+const IDLE_CONNECTIONS: usize = 4096;
+const IDLE_CONNECTIONS_EACH: usize = 32;
 /// An S3 key has at most 1,024 bytes, and the longest of our own, a heartbeat's, about 650.
 const PREFIX_BYTES: usize = 256;
 
@@ -42,7 +46,12 @@ impl FromStr for Bucket {
 }
 
 impl Bucket {
-    pub(super) fn connect(&self, endpoint: Option<&Url>) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    /// A client for one of so many `stores`.
+    pub(super) fn connect(
+        &self,
+        endpoint: Option<&Url>,
+        stores: usize,
+    ) -> anyhow::Result<Arc<dyn ObjectStore>> {
         // Without static credentials the library would ask the cloud's metadata address.
         let required = |name| variable(name).with_context(|| format!("set {name} to reach the object store"));
         let mut builder = AmazonS3Builder::new()
@@ -55,7 +64,7 @@ impl Bucket {
             // Signing would hash every byte, and stored objects carry their own checksums.
             .with_unsigned_payload(true)
             .with_disable_bulk_delete(true)
-            .with_http_connector(Connector::to(endpoint)?);
+            .with_http_connector(Connector::to(endpoint, stores)?);
         if let Some(token) = variable("AWS_SESSION_TOKEN") {
             builder = builder.with_token(token);
         }
@@ -71,12 +80,11 @@ fn variable(name: &str) -> Option<String> {
 }
 
 /// Our own HTTP client, because [`ClientOptions`] cannot turn off the environment's proxy.
-/// Its pool of idle connections has no cap: the engine caps the requests in flight.
 #[derive(Debug)]
 struct Connector(reqwest::Client);
 
 impl Connector {
-    fn to(endpoint: Option<&Url>) -> reqwest::Result<Self> {
+    fn to(endpoint: Option<&Url>, stores: usize) -> reqwest::Result<Self> {
         let mut builder = reqwest::Client::builder()
             .http1_only()
             .no_gzip()
@@ -85,6 +93,7 @@ impl Connector {
             .no_deflate()
             .timeout(REQUEST_TIMEOUT)
             .connect_timeout(CONNECT_TIMEOUT)
+            .pool_max_idle_per_host(IDLE_CONNECTIONS_EACH.max(IDLE_CONNECTIONS / stores))
             .pool_idle_timeout(IDLE_TIMEOUT);
         if endpoint.is_some_and(is_loopback) {
             builder = builder.no_proxy();
