@@ -24,7 +24,8 @@ Only the last was built.
 
 ## What was built
 
-1. A merge of the log leaves its heads in that node's cache. They were decoded anyway.
+1. A merge of the log leaves its heads in that node's cache. They were decoded anyway. At first it did so before it was published, and an independent
+   fault run logged a job that gave up on a sound tree: it had climbed a joined block that no manifest had yet.
 2. **Climb.** The packer sends each stretch to the partition of its next node, and gets it back where it leaves that partition.
    Eight rounds find 78,000 stretches of *islands* in 0.9 s.
 3. **Cut.** A batch of stretches is divided into nine slices. Each block is read and decoded once, and its wanted nodes go into one

@@ -105,7 +105,12 @@ impl Jobs {
         }
         let manifest = context.store.swap(&self.partition.key.manifest(), change).await?;
 
-        self.finished.clear();
+        for (_, output) in self.finished.drain(..) {
+            if let Output::Merged(merged) = output {
+                let heads = merged.published_heads(&manifest);
+                heads.into_iter().for_each(|head| context.heads.insert(self.partition.key.tree, head));
+            }
+        }
         for claim in manifest.claims.iter().filter(|claim| !self.claims.contains(claim)).cloned() {
             let job = match intake
                 .take_if(|intake| intake.slots == claim.slots && claim.slots.start == manifest.floor)

@@ -15,7 +15,7 @@ use super::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD}
 use crate::Settings;
 use crate::context::Context;
 use crate::fault::{Outcome, broken_links};
-use crate::format::block::Block;
+use crate::format::block::{Block, Head};
 use crate::format::file::Item;
 use crate::format::manifest::{Claim, Manifest, Run};
 use crate::format::tally::{Sum, Tally};
@@ -35,9 +35,16 @@ pub struct Merged {
 struct LogSummary {
     tally: Tally,
     streams: u32,
+    heads: Vec<Arc<Head>>,
 }
 
 impl Merged {
+    /// The heads of new blocks, which the packer is about to ask for. Until the run is in the `manifest`, no
+    /// reader has blocks that are joined like these.
+    pub fn published_heads(self, manifest: &Manifest) -> Vec<Arc<Head>> {
+        self.log.filter(|_| manifest.runs.contains(&self.run)).unwrap_or_default().heads
+    }
+
     pub fn publish(&self, manifest: &mut Manifest) {
         manifest.replace_runs(self.run.clone());
         if let Some(log) = &self.log {
@@ -76,7 +83,8 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     };
 
     let mut writer = RunWriter::new(context.clone(), view.key, claim.job);
-    merge_items(&context, &inputs, &mut writer, runs.is_empty().then_some(view.key.tree)).await?;
+    let mut log = LogSummary::default();
+    merge_items(&context, &inputs, &mut writer, runs.is_empty().then_some(&mut log.heads)).await?;
     let mut rows =
         Sorted::new(inputs.iter().map(|files| scan::rows(&context, files.clone())), |row| *row).await?;
     while let Some(row) = rows.next().await? {
@@ -92,7 +100,6 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     }
     context.metrics.merges.inc();
 
-    let mut log = LogSummary::default();
     for slot in &slots {
         log.tally.add(&slot.header.tally);
         log.streams = log.streams.max(slot.header.streams);
@@ -102,12 +109,11 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     Ok(Merged { run, log: runs.is_empty().then_some(log) })
 }
 
-/// Caches the heads of a tree whose blocks are `new`, because its packer is about to ask for them.
 async fn merge_items(
     context: &Arc<Context>,
     inputs: &[Vec<Source>],
     writer: &mut RunWriter,
-    new: Option<u64>,
+    mut heads: Option<&mut Vec<Arc<Head>>>,
 ) -> Result<()> {
     let mut items =
         Sorted::new(inputs.iter().map(|files| scan::items(context, files.clone())), Item::first_id).await?;
@@ -135,8 +141,8 @@ async fn merge_items(
         unit.extend(group);
         while units.len() > if ended { 0 } else { UNITS_IN_FLIGHT } {
             for item in units.next().await.expect("there are units")? {
-                if let (Some(tree), Item::Block(block)) = (new, &item) {
-                    context.heads.insert(tree, block.head.clone());
+                if let (Some(heads), Item::Block(block)) = (&mut heads, &item) {
+                    heads.push(block.head.clone());
                 }
                 writer.push_item(item).await?;
             }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_engine::Settings;
 use rootline_protocol::NodeId;
@@ -213,6 +215,39 @@ fn thin_branches_do_not_each_copy_the_trunk_above_their_forks() {
         };
         let (packs, runs) = (bytes(Object::Pack), bytes(Object::Data));
         assert!(packs > runs / 4 && packs < 2 * runs, "{packs} bytes of packs for {runs} of runs");
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_path_is_packed_through_a_log_whose_merge_is_not_published() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::tiny(), [1, 1, 1]).await;
+        wait(2.0).await;
+        let tree = Tree::create(&cluster, "main", 2).await;
+        let (mut first, mut second) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        fall_silent(&cluster).await;
+        cluster.kill("compact-0");
+        for _ in 0..12 {
+            first.write(1).await;
+        }
+        second.tip = first.tip;
+        second.write(200).await;
+
+        // The first log's merge joins its blocks, and then cannot be published.
+        let has_merged = AtomicBool::new(false);
+        let held = hold(&world, "compact-0", move |request| {
+            let is_first = request.key.as_ref().contains("/0/");
+            has_merged.fetch_or(is_first && request.writes(Object::Data), Relaxed)
+                && is_first
+                && request.writes(Object::Manifest)
+        });
+        cluster.restart("compact-0").await;
+        held.sprung().await;
+        wait(5.0).await;
+        assert!(!world.stored(Object::Pack).is_empty());
+
+        held.release();
         assert_intact(&tree).await;
     });
 }
