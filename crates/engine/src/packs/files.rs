@@ -26,7 +26,7 @@ use crate::tree::Tree;
 const TASK_BYTES: usize = 512 << 10;
 const TASKS_IN_FLIGHT: usize = 1024;
 /// A large packer makes dozens of files at once. Sending them all would make its other requests time out.
-const UPLOADS_IN_FLIGHT: usize = 8;
+const UPLOADS_IN_FLIGHT: usize = 12;
 
 pub struct Plan {
     pub anchor: Link,

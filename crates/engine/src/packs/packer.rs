@@ -28,6 +28,8 @@ use crate::tree::{Tree, View};
 
 /// Stretches are found for one mark for each of these bytes of the packer's memory at a time.
 const MEMORY_PER_MARK: u64 = 16 << 10;
+/// But for no more than this, so that a large packer's job has several batches, which overlap.
+const ROUND_MARKS: u64 = 100_000;
 /// Each job decodes again most blocks of the job before. So the next starts only after this many times the
 /// job's duration, or the merge interval if that is less.
 const PACE: u32 = 3;
@@ -151,7 +153,8 @@ impl Packer {
     async fn gather_batches(&self, marks: &[Row], batches: mpsc::Sender<Batch>) -> Result<()> {
         let (tree, budget) = (&self.crew.tree, self.crew.tree.context.pack_budget.bytes());
         let mut survey = Survey::new(&self.crew, &self.memory);
-        let (mut rounds, mut found) = (marks.chunks(budget.div_ceil(MEMORY_PER_MARK) as usize), Vec::new());
+        let round_marks = budget.div_ceil(MEMORY_PER_MARK).min(ROUND_MARKS);
+        let (mut rounds, mut found) = (marks.chunks(round_marks as usize), Vec::new());
         while let Some(marks) = rounds.next() {
             let began = Instant::now();
             found.extend(survey.unpacked_stretches(marks).await?);
