@@ -96,7 +96,11 @@ impl Partition {
     pub fn renew_manifest_now(self: &Arc<Self>, trace: &Trace) {
         if !std::mem::replace(&mut self.state.lock().renewing, true) {
             let (partition, trace) = (self.clone(), trace.shared());
-            self.context.runtime.spawn(async move { partition.load_manifest(&trace).await });
+            self.context.runtime.spawn(async move {
+                let _tried_again_at_the_next_use = partition.load_manifest(&trace).await;
+                // Not left to the read: this may have joined one that was already past its end.
+                partition.state.lock().renewing = false;
+            });
         }
     }
 
@@ -140,7 +144,7 @@ impl Partition {
 
     pub fn install_manifest(&self, manifest: Manifest) {
         let mut state = self.state.lock();
-        (state.manifest_read, state.renewing) = (Some(Instant::now()), false);
+        state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
             let tail =
                 state.view.tail.iter().filter(|slot| slot.header.number >= manifest.floor).cloned().collect();
@@ -182,9 +186,7 @@ impl Partition {
     }
 
     async fn read_manifest(self: Arc<Self>, trace: Trace) -> Outcome<()> {
-        let loaded = self.context.store.load(&self.key.manifest(), &trace).await;
-        self.state.lock().renewing = false;
-        self.install_manifest(loaded?);
+        self.install_manifest(self.context.store.load(&self.key.manifest(), &trace).await?);
         Ok(())
     }
 
