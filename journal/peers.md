@@ -1,7 +1,17 @@
 # Rootline beside ClickHouse and LMDB
 
 The target: in a burst of 200 path queries, a p99 that is 5 times better than the better peer's for faults, and 2.5 times
-for all events. Measured at commit `d94dfbb`. Every timed answer was right.
+for all events. It was measured twice, and every timed answer was right. [docs/performance.md](../docs/performance.md) has the second
+comparison, at `a8ed9ad`, through the Python client and with three whole rounds. That one ran on 12 cores of a machine whose other 20 were
+busy, which slowed both sides: LMDB took 5.9 to 8.4 s for all events, against 3.5 to 4.6 s in the first. Held against the peers' best bursts of the
+*first* comparison, its 200 connections would be 4.7 to 6.8 times better for faults, and 2.4 to 2.6 for all events.
+
+| p99 in the second comparison, s | faults, 12 connections | faults, 200 | all events, 12 |
+|---|---|---|---|
+| ClickHouse | 3.47, 4.63, 4.28 | 5.63, 6.17, 5.37 | 18.9, 18.4, 18.0 |
+| LMDB | 4.39, 6.22, 4.54 | 5.01, 6.06, 5.27 | 5.94, 8.44, 6.31 |
+
+The rest of this page is the first comparison, at `d94dfbb`, which led to the [clients' cache](client-decoding.md).
 
 | p99, warm, decoded to Arrow tables | faults | all events |
 |---|---|---|
