@@ -24,7 +24,8 @@ pub struct Context {
     pub reply_budget: Budget,
     pub huge_node_budget: Budget,
     pub append_budget: Budget,
-    /// Two budgets, so that long merges of runs never hold up the log's.
+    /// Two budgets, so that long merges of runs never hold up the log's. Those mostly wait for the store, so how
+    /// many fit at once bounds the rate of appends.
     pub log_merge_budget: Budget,
     pub run_merge_budget: Budget,
     pub pack_budget: Budget,
@@ -46,8 +47,8 @@ impl Context {
             reply_budget: Budget::new(shares.replies),
             huge_node_budget: Budget::new(shares.replies / 4),
             append_budget: Budget::new(shares.appends),
-            log_merge_budget: Budget::new(shares.merges / 2),
-            run_merge_budget: Budget::new(shares.merges / 2),
+            log_merge_budget: Budget::new(shares.merges / 3 * 2),
+            run_merge_budget: Budget::new(shares.merges / 3),
             pack_budget: Budget::new(shares.packer),
             long_merge: tokio::sync::Mutex::default(),
             settings,

@@ -69,16 +69,18 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
 
     let output_bytes = (UPLOADS_IN_FLIGHT + 2) as u64 * context.settings.file_bytes as u64;
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
-    let needs = |input_bytes: u64, held: u64| 2 * held + output_bytes.min(2 * input_bytes);
+    let needs = |input_bytes: u64, held: u64| held + output_bytes.min(2 * input_bytes);
     let run_bytes: u64 = runs.iter().map(Run::bytes).sum();
     let is_long = run_bytes > context.settings.largest_run_bytes / 2;
     let _turn = if is_long { Some(context.long_merge.lock().await) } else { None };
     let _memory = if runs.is_empty() {
-        let bytes = slots.iter().map(|slot| slot.bytes).sum();
+        let bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
-        context.log_merge_budget.reserve(needs(bytes, bytes) + blocks * u64::from(BLOCK_OVERHEAD_BYTES)).await
+        // Every slot is read whole, and its heads are also held decoded.
+        let held = bytes / 4 * 5 + blocks * u64::from(BLOCK_OVERHEAD_BYTES);
+        context.log_merge_budget.reserve(needs(bytes, held)).await
     } else {
-        let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum::<u64>() / 2;
+        let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
         context.run_merge_budget.reserve(needs(run_bytes, held)).await
     };
 
