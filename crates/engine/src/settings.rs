@@ -151,7 +151,7 @@ impl Settings {
     pub(crate) fn shares(&self, role: Role) -> Shares {
         let percents: [u64; 7] = match role {
             Role::Ingest => [28, 6, 6, 15, 23, 0, 0],
-            Role::Query => [15, 12, 33, 25, 5, 0, 0],
+            Role::Query => [15, 12, 31, 24, 5, 0, 0],
             Role::Compact => [11, 5, 4, 5, 1, 24, 30],
         };
         let [heads, indexes, data, replies, appends, merges, packer] =
