@@ -62,9 +62,18 @@ reads, and sealing one of the oldest streams 4.
 Memory did not stay within 256 MiB:
 
 - The ingest node held 340 MiB at 6,000 new streams a second, and 467 MiB at 13,000. It follows the rate and not the total.
-  An owner remembers each stream for 30 s, outside any budget, which is the likely cause. This is not fixed.
+  An owner remembers each stream for 30 s, outside any budget, which is the likely cause.
 - The compact node reached 430 MiB. A merge gathered its work by stored bytes, but a block of one small node takes about ten
-  times those in memory. It now counts that too. That cause was found by reading, and the run was not repeated.
+  times those in memory. It now counts that too. That cause was found by reading.
+
+The same run was repeated twice, with 1.11 million streams each time:
+
+| peak MiB | streams a second | ingest | compact |
+|---|---|---|---|
+| with that change, and a crowded owner forgetting streams after 1 s | 4,300 | 272 | 470 |
+| with the packer no longer holding runs, and scans counting each block's overhead | 8,500 | 300 | 215 |
+
+So the merge had not been the main cause. The ingest node is still 17% over. Its 3,000 connections take about 75 MiB outside any share, which is the likely cause.
 
 ## Many files
 

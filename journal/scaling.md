@@ -1,6 +1,7 @@
 # Scaling out
 
-The figures that stand are in [docs/scale.md](../docs/scale.md). This is what got in the way, in the order it was met.
+The figures that stand are in [docs/scale.md](../docs/scale.md). This is what got in the way, in the order it was met: first on the
+way to 5 billion nodes, and from [Slow pairs](#slow-pairs-of-machines) on, to 30 billion.
 The machines were small virtual ones. Their traffic went through tunnels that used their own cores, and one connection
 moved 26 to 290 MB/s. The same loop took 0.21 to 0.66 s on different machines.
 
@@ -29,8 +30,8 @@ of lag. Had that change come first, the packer would have allowed the larger loa
 Left: a packer with 4 cores and 4 GiB fell behind at 1.5M nodes/s on a tree with 48 partitions, and 428,000 of its 1.27M reads failed while the
 stores throttled. The guess is many small reads of one object. It was not traced.
 
-Not tried: letting each partition's compact node cut the wanted nodes out of its blocks, so that the packer receives only heads
-and about a tenth of the events. That is the next step for a tree that needs more than one node can read.
+Later each partition's compact node came to cut the wanted nodes out of its blocks ([packs.md](packs.md)). What limits the packer
+since then is [below](#the-packer-at-20m-nodess).
 
 ## Ingest
 
@@ -73,3 +74,90 @@ second with 47 nodes on 16 stores. One bucket needs no stripes, so there it is t
 
 Every query node follows the log of every partition that its fresh leaves touch, which is query nodes × partitions. Store reads in the
 same phase went from 2,000 a second with 2 nodes of each role to 19,000 with 16.
+
+## Slow pairs of machines
+
+The first series had given 49 queries a second for one query node, with a p99 of 20 s, and 66% of linear for 16. Nothing had been profiled.
+This time every machine logged its CPU, traffic, resent packets and counters every 2 s.
+
+Three clusters of one query node and one generator gave 74, 93 and 304 queries a second. The slow nodes were 80% idle, and hot
+leaves, which need no read, were as slow as the others. Between some pairs of machines the tunnel moves only 115 to 140 MB/s, and its packets have
+60 KB, so 125 connections overran it: 40% of the bytes were resent, and the p99 was TCP's backoff.
+
+| 125 queriers for each query node | queries a second, for each | worst generator's p99 |
+|---|---|---|
+| one generator for each node, alone with it | 74 to 304 | 21 s |
+| the same, with CUBIC, resend timers of 10 ms to 1 s and 128 KiB send buffers | 74 to 293 | 5.2 s |
+| 3 nodes and 3 generators, all to all | 351 | 0.92 s |
+| 8 and 8 | 341 | 1.09 s |
+| 1 node and 10 generators | 524, 589 | 0.50 s |
+| 16 and 27 | 498 | 1.02 s |
+
+So the limit had been the generators, which take in about 550 MB/s each. A query node sends up to 1.2 GB/s, and its own process then uses one core.
+Nothing in the product was changed for queries. Two changes were thought through and dropped:
+
+- **Asking the node with the fewest queries in flight.** Queriers that never pause already have equally many at each node, so none would move.
+- **Sending only a few replies at a time.** A node cannot tell a full link from a slow client, and slow clients would hold the turns.
+
+Following all 32 logs costs a query node 1,600 reads and 30 MB a second at 1.5M nodes/s, which is 4% of its traffic. It was left.
+
+## Ingest, again
+
+| seen | cause | change |
+|---|---|---|
+| one node took 1.4M nodes/s and was 59% idle; its 2-core store was 12% idle | the store: a fresh page costs five times a reused one | two stores for each node, on larger machines |
+| a node wrote 97 MB/s for 64 MB/s of nodes | 40% of slots are raced against a copy, also when they have megabytes and the link is full | a slot over 1 MiB is copied only past the 95th percentile. With both changes: 33 bytes written a node for 50, and 3.0M nodes/s |
+| four nodes took 64% of linear, all a third idle | a partition writes one slot at a time, which is about 1M nodes/s, and a tree gets two for each node | none: with `--partitions` at eight a node, 83%. The default stays, because partitions cost requests |
+| one node read 86 MB/s from the store, and set the pace | it was the one that was asked for the lags. Describing a tree read and cached the heads of every log | heads are read only while lookups seek nodes in that log: 8 MB/s. The benchmark can also ask a query node |
+
+What remains is the slowest machine. Alone, 16 machines took 2.4 to 4.0M nodes/s each. Together they all take 2.0M: the slowest has 2% of its
+CPU idle, and the fastest 45%. Streams are spread evenly when they are opened, and in `search` every writer soon needs a parent from every node.
+Not tried: moving partitions by load. Choosing a stream's partition by load would not help here, where all streams open before there is any.
+
+## A cache that drains
+
+Eight minutes into a run at 1.5M nodes/s, each ingest node went from 30 store reads a second to 900, and stayed there. Acknowledgements ended with a p99
+of 11 s. The head cache had been full for four minutes. It evicted from each of its 32 shards in turn, but streams fill them unevenly, so the shards with
+few streams ran empty and then dropped each new head at once. There is now one order of eviction for all. No run of under five minutes could have shown it.
+
+## An owner that refuses for good
+
+In the next such run the packer's machine was too slow, the log's merge fell 47 s behind, and appends got 429, as they should. But one owner went on
+refusing when all lags were zero. Asking that node to describe the tree cured it at once, which showed that its manifest was stale.
+
+Each refusal asks for the manifest again, unless a mark says that this is under way, and the read cleared the mark. On another thread a renewal could set the
+mark and join a read that was already past that line. The renewal now clears its own mark. The simulation has one thread and cannot show this, so there is no test for it.
+
+## The packer at 20M nodes/s
+
+| seen | cause | change |
+|---|---|---|
+| at 11M nodes/s the lag grew while the packer was 69% idle | a job ended at 200,000 marks, and the short last job of a window earned a rest | the marks grow with memory, and a packer that is behind does not rest. A load of 2 billion then ran at 19M nodes/s with 14 to 29 s of lag |
+| in the large load, jobs failed with "no reply", and each failure lost a job's work | it sent up to 64 files of 8 MB at once, and copies of them, on a machine that was also a store | 12 at a time |
+| then it ran out of its 20,000 files | bursts of reads went to one store after another, and each of 208 kept its idle connections | they are capped |
+| 6 to 10 s of gathering, then 15 s of writing | with 24 GiB a job was one batch, so nothing overlapped | rounds of 100,000 marks. It brought little: 12,000 stretches a second before, and 10,000 to 13,000 after, further behind |
+
+The load was stopped for three minutes for the second and third. It also stood still for over a minute when a slow compact node, which still had the
+old build and packed a second tree, could finish no merge. The rest ran at 21M nodes/s, and the packer did not keep up: it ended 712 s behind and needed 13 more minutes.
+It wrote 55 to 115 MB of packs a second during the load, and 135 afterwards. Far behind, its runs have been merged, and its jobs become uneven and mostly wait for
+gathering. Slowing the load to keep it out of that state was not tried.
+
+The first guess for the trial's lag was CPU, since that packer had four slow cores. Eight fast ones did no better until the rests were gone.
+
+## Many stores
+
+- A node read the stores' markers one after another, which took 40 s for a new set of 208. It now reads them together, and starts in about a second.
+- A tree's partitions all reach the largest tier of merges together. By arithmetic that would have needed 600 GB more than the disks had to spare, so
+  a node now runs one merge of over 4 GiB at a time. The load was never run without that.
+
+## Cost against size
+
+At 31.7 billion nodes a lone cold query takes as long as at 100M, with half as many reads again. Under 200 queriers the gap is wider, because ten query nodes
+have soon cached most of a small tree's indexes and packs. The first run, after 8 s of warm-up, had a p99 of 0.72 s, and 46 failed reads a second on each node, probably throttled.
+A second run with 60 s of warm-up had 0.41 s and none. Both are in the docs. Which objects were hot was not traced.
+
+## A fault run that could not pass
+
+The first recorder in the large load was given the addresses of the machines that were then destroyed. Its check that every node serves again failed on those two, as it
+must, and so it never read everything back. Its 19 other checks held. The faults were repeated on other machines, with the same seed and the survivors' addresses.
+In that run no recorded call went straight to a machine that was destroyed.
