@@ -102,3 +102,9 @@ waits for another thread because of them.
 Loading `scatter` through one stream on 10 cores (`--nodes 8M --writer-changes 20`) went from 1.33, 1.43 and 1.64M nodes/s
 to 3.02, 2.69 and 3.61M. The later build also had faster decoding of ancestries. With 300 writer changes and 5M nodes the
 load reached only 0.8M.
+
+## Scatter: the cache spared the wrong heads
+
+Appends alone in `scatter` still had a p99 of 1.8 s, and 2.6% of parents came from the store although each was under 3 s old. Heads there are 14 KB, so the
+cache holds about 8 s of them. The clock spared every head that had been used once, and in `scatter` such a head is never used again. That halved the time
+that a new head had. With three uses needed to be spared, no parent came from the store, and the p99 was 222 ms (one run each, on 26 shared cores).

@@ -56,10 +56,17 @@ block, and the index is written beside the last packs. Any change moves a seed's
 
 A lagging packer no longer stops appends. Runs that wait for it are merged once a partition has 64, apart from the packed ones.
 
+## What it broke
+
+Memory for the errands was taken from the merges' share, and tiny blocks were weighed more heavily. At 6M nodes/s that left room for one merge of a log at a time on
+a node, and the cluster took 4.5M with a third of its cores idle. Nothing shorter than a long run at that rate had shown it. The released build had the
+same limit once it was behind: flat out it took 5.8M, against 5.3M. The log's merges now have two thirds of a larger share.
+
 ## What is left
 
 - Encoding is on one node. Whole groups of slices could be sent out too, since stretches in different trees of a batch's forest do not depend on each
   other. A worker that fails may have left files, so the job would have to die with it.
 - Lineages that advance one node in several seconds, as in live *scatter*, have stretches that span minutes. A batch holds seconds. In the benchmark
-  all of them reach their anchors together, so packing comes in waves. With random timing each block would instead be decoded by about 25 batches;
+  all of them reach their anchors together, so packing comes in waves. The guess was that at full size the packer would catch up between them. It does not: 4M
+  stretches at about 15,000 a second take longer than the 175 s to the next wave, and lag was 285 s after 311 s. With random timing each block would instead be decoded by about 25 batches;
   that needs a shuffle through the store.
