@@ -36,6 +36,8 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// Longer than clients keep theirs. A full node closes idle connections sooner.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
+const BIND_RETRIES: u32 = 40;
+const BIND_PAUSE: Duration = Duration::from_millis(50);
 
 /// Where a request came from.
 #[derive(Clone, Copy)]
@@ -44,6 +46,13 @@ pub struct ClientAddress(pub IpAddr);
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
+    // A node that was just killed looks gone a moment before its last thread lets go of the address.
+    for _ in 0..BIND_RETRIES {
+        match socket.bind(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => std::thread::sleep(BIND_PAUSE),
+            bound => return bound.and_then(|()| socket.listen(BACKLOG)),
+        }
+    }
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -186,5 +195,22 @@ async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
                 sleep(ACCEPT_PAUSE).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_is_taken_once_its_last_holder_lets_go_and_refused_if_it_never_does() {
+        let holder = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = holder.local_addr().unwrap();
+        assert_eq!(listen(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        std::thread::spawn(move || {
+            std::thread::sleep(BIND_PAUSE);
+            drop(holder);
+        });
+        assert_eq!(listen(address).unwrap().local_addr().unwrap(), address);
     }
 }
