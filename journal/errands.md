@@ -66,7 +66,8 @@ same limit once it was behind: flat out it took 5.8M, against 5.3M. The log's me
 
 - Live *search* at 6M nodes/s is not steady. Marks are taken 57,000 at a time, but half are repeats, so a job is three half-empty batches, and each reads nearly all
   the job's blocks: 5 s of gathering for 1.3 s of writing. Filling a batch from several rounds should halve that. It needs a bound on stays, which *scatter* has 64 of
-  in a stretch, and was not tried.
+  in a stretch. One try, which let a round wait if it had under 8 stays a mark, left the batches as small as before and the lag at 84 s after 180 s, against 95 s.
+  The bound was probably too low to take effect. It was dropped.
 - Encoding is on one node. Whole groups of slices could be sent out too, since stretches in different trees of a batch's forest do not depend on each
   other. A worker that fails may have left files, so the job would have to die with it.
 - Lineages that advance one node in several seconds, as in live *scatter*, have stretches that span minutes. A batch holds seconds. In the benchmark
