@@ -1,43 +1,45 @@
 //! Rootline's engine. The store, the network, the clock and the randomness are all passed in as an
 //! [`Environment`], so the same code runs in production and in a deterministic simulation.
 //!
-//! From the bottom up:
+//! Each folder uses only those before it, which `tests/layers.rs` checks against this table.
 //!
 //! | folder | job |
 //! |---|---|
+//! | `base` | ids, errors, settings, the runtime, budgets and counters |
 //! | `skiptree` | the index: levels, towers, trails, and the plan of a descent. No I/O |
 //! | `format` | the bytes of every stored object. No I/O |
 //! | `store` | the object store with retries, hedging, caching and counting |
-//! | `tree` | the catalog, each partition's view, and lookups by id or row |
 //! | `cluster` | who is alive, who does what, and messages between nodes |
-//! | `ingest` | streams, the parent check, group commit and takeover |
-//! | `compact` | merging and collection |
-//! | `packs` | copies of paths in path order: building and reading them |
+//! | `lsm` | a partition's log and runs, and lookups by id or row |
+//! | `catalog` | trees, their lives, and fences |
+//! | `jobs` | background work: requests for it, claims and collection |
+//! | `levels` | the skiptree's stored levels: building and reading them |
+//! | `ingest` | streams, the parent check and group commit |
+//! | `compact` | merging |
 //! | `query` | paths, search, keys, common ancestors and descriptions |
+//! | `verify` | checking a whole tree |
+//! | `node` | one of each, behind the engine's public face |
 
-mod chunks;
+#![allow(dead_code, reason = "the levels' builder is about to use what packs used")]
+
+mod base;
+mod catalog;
 mod cluster;
 mod compact;
-mod context;
-mod fault;
 mod format;
-mod id;
 mod ingest;
-mod metrics;
+mod jobs;
+mod levels;
+mod lsm;
 mod node;
-mod packs;
 mod query;
-mod runtime;
-mod settings;
 mod skiptree;
 mod store;
-mod tree;
 mod verify;
 
+pub use base::{Environment, Host, Peers, Settings};
 pub use format::inspect::inspect;
 pub use ingest::Routed;
 pub use node::Node;
 pub use query::PathReply;
-pub use runtime::{Environment, Host, Peers};
-pub use settings::Settings;
 pub use verify::{Verification, verify};

@@ -11,28 +11,32 @@ use rootline_protocol::{
 use rootline_protocol::{SearchPage, SearchQuery, TreeDescription, TreeStatus, limits, validate_tree_name};
 use tokio::time::{sleep, timeout};
 
+use crate::base::{Budget, Trace};
+use crate::base::{Environment, Settings};
+use crate::catalog::{Catalog, Freshness, Tree, lifecycle};
 use crate::cluster::{Command, Membership, Messenger, Reply, Request};
-use crate::compact::{Compactor, Nudger};
-use crate::context::Context;
+use crate::compact::Compactor;
 use crate::format::record::Record;
-use crate::ingest::{Ingest, ancestries_at_hand, lifecycle};
-use crate::packs::run_errand;
-use crate::query::{ancestor, describe, keys, kinds, path, search};
-use crate::store::Trace;
-use crate::tree::{Catalog, Freshness, Tree, unknown_tree};
-use crate::{Environment, PathReply, Routed, Settings};
+use crate::ingest::Routed;
+use crate::ingest::{Ingest, ancestries_at_hand};
+use crate::jobs::Nudger;
+use crate::lsm::Storage;
+use crate::query::PathReply;
+use crate::query::{Queries, ancestor, describe, keys, kinds, path, search};
 
 /// A cheap handle. Every call is safe to cancel, and ends by itself.
 #[derive(Clone)]
 pub struct Node(Arc<Parts>);
 
 struct Parts {
-    context: Arc<Context>,
+    role: Role,
+    storage: Arc<Storage>,
     catalog: Arc<Catalog>,
     membership: Arc<Membership>,
     messenger: Messenger,
     ingest: Arc<Ingest>,
     compactor: Arc<Compactor>,
+    queries: Arc<Queries>,
 }
 
 impl Node {
@@ -43,24 +47,33 @@ impl Node {
         environment: Environment,
         settings: Settings,
     ) -> Result<Node> {
-        let context = Context::new(role, &environment, settings);
-        context.store.probe_conditional_writes().await?;
-        let membership = Membership::join(context.clone(), url).await?;
-        let (catalog, messenger) = (Catalog::new(context.clone()), Messenger(environment.peers));
+        let shares = settings.shares(role);
+        let storage = Storage::new(&environment, settings, role);
+        storage.store.probe_conditional_writes().await?;
+        let membership = Membership::join(storage.store.clone(), role, url, &storage.settings).await?;
+        let (catalog, messenger) = (Catalog::new(storage.clone()), Messenger(environment.peers));
         let node = Node(Arc::new(Parts {
-            ingest: Ingest::new(context.clone(), membership.clone(), messenger.clone()),
+            ingest: Ingest::new(
+                storage.clone(),
+                membership.clone(),
+                messenger.clone(),
+                Budget::new(shares.appends),
+            ),
+            queries: Queries::new(&storage, &shares),
+            role,
             compactor: Compactor::new(
-                context.clone(),
+                storage.clone(),
                 catalog.clone(),
                 membership.clone(),
                 messenger.clone(),
+                shares.merges,
             ),
-            context,
+            storage,
             catalog,
             membership,
             messenger,
         }));
-        node.0.context.runtime.spawn(node.clone().keep_house());
+        node.0.storage.runtime.spawn(node.clone().keep_house());
         Ok(node)
     }
 
@@ -69,13 +82,18 @@ impl Node {
         if let Err(error) = self.0.membership.leave().await {
             tracing::warn!(%error, "cannot delete this node's heartbeat; the others will see it stop");
         }
-        if self.0.context.role == Role::Ingest {
-            sleep(3 * self.0.context.settings.heartbeat_interval).await;
+        if self.0.role == Role::Ingest {
+            sleep(3 * self.0.storage.settings.heartbeat_interval).await;
         }
     }
 
+    /// Ends when the node has found that it must not go on, and gives the cause.
+    pub async fn stopped(&self) -> Error {
+        self.0.storage.runtime.stopped().await
+    }
+
     pub fn register_metrics(&self, registry: &mut Registry) {
-        self.0.context.metrics.register(registry);
+        self.0.storage.metrics.register(registry);
     }
 
     pub fn cluster_status(&self) -> ClusterStatus {
@@ -87,8 +105,8 @@ impl Node {
         validate_tree_name(tree)?;
         let for_ingest_nodes =
             (2 * self.0.membership.roster().count(Role::Ingest)).min(limits::PARTITIONS.into());
-        let default = self.0.context.settings.partitions.max(for_ingest_nodes as u16);
-        lifecycle::create(&self.0.context, tree, partitions, default).await?;
+        let default = self.0.storage.settings.partitions.max(for_ingest_nodes as u16);
+        lifecycle::create(&self.0.storage, tree, partitions, default).await?;
         let (descriptor, created) = self.0.catalog.read(tree, &Trace::default()).await?;
         // This call may have finished a drop of which no compact node has heard.
         if let Some(created) = created.filter(|_| !descriptor.retired.is_empty()) {
@@ -101,14 +119,21 @@ impl Node {
         self.0.catalog.live_names().await
     }
 
-    pub async fn drop_tree(&self, tree: &str) -> Result<()> {
+    /// The number that tells this tree from all others that have had its name, or have it elsewhere.
+    pub async fn incarnation(&self, tree: &str) -> Result<u64> {
         validate_tree_name(tree)?;
-        let Parts { context, catalog, membership, messenger, .. } = &*self.0;
-        let dropping = lifecycle::begin_drop(context, tree).await?;
+        Ok(self.0.catalog.reopen(tree, &Trace::default()).await?.id)
+    }
+
+    /// With `only`, a tree of another incarnation is left alone, and counts as unknown.
+    pub async fn drop_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
+        validate_tree_name(tree)?;
+        let Parts { storage, catalog, membership, messenger, .. } = &*self.0;
+        let dropping = lifecycle::begin_drop(storage, tree, only).await?;
         // The compact node collects the files, and finishes the drop should this call not.
-        Nudger::new(membership.clone(), messenger.clone(), Tree::new(context.clone(), tree, &dropping), None)
+        Nudger::new(membership.clone(), messenger.clone(), Tree::new(storage.clone(), tree, &dropping), None)
             .nudge();
-        lifecycle::finish_drop(context, tree, &dropping).await?;
+        lifecycle::finish_drop(storage, tree, &dropping).await?;
         catalog.read(tree, &Trace::default()).await.map(drop)
     }
 
@@ -120,7 +145,11 @@ impl Node {
     pub async fn append(&self, tree: &str, batch: Batch) -> Result<Routed<()>> {
         debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");
         let command = Command::Append(Arc::new(batch));
-        self.command(tree, |_| command.clone()).await.map(|routed| Routed { value: (), owner: routed.owner })
+        self.command(tree, |_| command.clone()).await.map(|routed| Routed {
+            value: (),
+            owner: routed.owner,
+            tree: routed.tree,
+        })
     }
 
     /// Ends a stream for good, and returns the id after its last saved node.
@@ -136,14 +165,18 @@ impl Node {
         format: Format,
     ) -> Result<PathReply> {
         let trace = Trace::default();
-        self.query(tree, Freshness::Refusals, &trace, |tree| path::path(tree, leaf, &query, format, &trace))
-            .await
+        self.query(tree, Freshness::Refusals, &trace, |tree| {
+            path::path(&self.0.queries, tree, leaf, &query, format, &trace)
+        })
+        .await
     }
 
     pub async fn common_ancestor(&self, tree: &str, ids: &[NodeId]) -> Result<Option<CommonAncestor>> {
         let trace = Trace::default();
-        self.query(tree, Freshness::Refusals, &trace, |tree| ancestor::common_ancestor(tree, ids, &trace))
-            .await
+        self.query(tree, Freshness::Refusals, &trace, |tree| {
+            ancestor::common_ancestor(&self.0.queries, tree, ids, &trace)
+        })
+        .await
     }
 
     pub async fn find_key(&self, tree: &str, key: &str) -> Result<Vec<NodeId>> {
@@ -153,7 +186,8 @@ impl Node {
 
     pub async fn search(&self, tree: &str, query: SearchQuery) -> Result<SearchPage> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| search::search(tree, &query, &trace)).await
+        self.query(tree, Freshness::All, &trace, |tree| search::search(&self.0.queries, tree, &query, &trace))
+            .await
     }
 
     /// Each of `kinds` that the tree has never seen, with the nearest ones that it has.
@@ -199,14 +233,7 @@ impl Node {
                     .map(Reply::Id)
             }
             Request::Ancestries { tree, ids } => {
-                Ok(Reply::Ancestries(ancestries_at_hand(&self.0.context, tree, &ids)))
-            }
-            Request::Errand { tree, incarnation, partition, errand } => {
-                let tree = self.0.catalog.open(&tree, &Trace::default()).await?;
-                if tree.id != incarnation {
-                    return Err(unknown_tree(&tree.name));
-                }
-                run_errand(&tree, partition, &errand).await.map(Reply::Errand)
+                Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, &ids)))
             }
             Request::Nudge { tree, incarnation, partition } => {
                 self.0.compactor.accept_nudge(tree, incarnation, partition).await.map(|()| Reply::Done)
@@ -230,18 +257,18 @@ impl Node {
         F: Future<Output = Result<T>>,
     {
         let answer = timeout(
-            self.0.context.settings.query_deadline,
+            self.0.storage.settings.query_deadline,
             self.0.catalog.with_tree(tree, freshness, trace, run),
         );
         answer.await.map_err(|_| Error::overloaded("the query is taking too long"))?
     }
 
     async fn keep_house(self) {
-        let Parts { context, catalog, membership, ingest, compactor, .. } = &*self.0;
+        let Parts { storage, catalog, membership, ingest, compactor, .. } = &*self.0;
         let mut swept_for = None;
         loop {
             let roster = membership.roster();
-            if context.role == Role::Compact
+            if self.0.role == Role::Compact
                 && !swept_for.is_some_and(|swept_for| Arc::ptr_eq(&swept_for, &roster))
             {
                 compactor.sweep();
@@ -250,7 +277,7 @@ impl Node {
             catalog.forget_idle();
             ingest.forget_idle();
             compactor.report_lag();
-            sleep(context.settings.heartbeat_interval).await;
+            sleep(storage.settings.heartbeat_interval).await;
         }
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
@@ -15,11 +14,11 @@ use rootline_protocol::{Code, MemberStatus, Result, Role};
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 
-use super::{Messenger, Request, Roster};
-use crate::context::Context;
+use super::Roster;
+use crate::base::Settings;
 use crate::format::names::MEMBERS;
 use crate::format::record::{Beat, Record};
-use crate::tree::Tree;
+use crate::store::Store;
 
 const ROLES: [(Role, &str); 3] =
     [(Role::Ingest, "ingest"), (Role::Query, "query"), (Role::Compact, "compact")];
@@ -34,7 +33,8 @@ const URL_BYTES: usize = 300;
 const KEY_PART_BYTES: usize = 250;
 
 pub struct Membership {
-    context: Arc<Context>,
+    settings: Settings,
+    store: Store,
     pub url: String,
     heartbeat: Path,
     leaving: AtomicBool,
@@ -52,15 +52,16 @@ struct Watched {
 }
 
 impl Membership {
-    pub async fn join(context: Arc<Context>, url: String) -> Result<Arc<Self>> {
+    pub async fn join(store: Store, role: Role, url: String, settings: &Settings) -> Result<Arc<Self>> {
         if url.len() > URL_BYTES {
             return Err(Code::BadRequest.error(format!("this node's URL has over {URL_BYTES} bytes")));
         }
         // A restart is a new member at the same URL, so that the others notice it.
-        let heartbeat = heartbeat_path(context.role, &url, context.runtime.random());
-        context.store.upload(&heartbeat, Beat(0).encode()).await?;
+        let heartbeat = heartbeat_path(role, &url, store.runtime().random());
+        store.upload(&heartbeat, Beat(0).encode()).await?;
         let membership = Arc::new(Membership {
-            context,
+            settings: settings.clone(),
+            store,
             url,
             heartbeat,
             leaving: false.into(),
@@ -68,12 +69,12 @@ impl Membership {
             watched: Mutex::default(),
             roster: Mutex::default(),
         });
-        membership.context.runtime.spawn(membership.clone().keep_beating());
+        membership.store.runtime().spawn(membership.clone().keep_beating());
         if let Err(error) = membership.look().await {
             membership.leaving.store(true, Ordering::SeqCst);
             return Err(error);
         }
-        membership.context.runtime.spawn(membership.clone().keep_looking());
+        membership.store.runtime().spawn(membership.clone().keep_looking());
         Ok(membership)
     }
 
@@ -85,25 +86,21 @@ impl Membership {
     pub async fn leave(&self) -> Result<()> {
         self.leaving.store(true, Ordering::SeqCst);
         let _landed = self.beating.write().await;
-        self.context.store.delete(std::slice::from_ref(&self.heartbeat)).await
+        self.store.delete(std::slice::from_ref(&self.heartbeat)).await
     }
 
     async fn keep_beating(self: Arc<Self>) {
         for count in 1.. {
-            sleep(self.context.settings.heartbeat_interval).await;
+            sleep(self.settings.heartbeat_interval).await;
             if self.leaving.load(Ordering::SeqCst) {
                 return;
             }
             // One stalled write must not hold up the next.
             let membership = self.clone();
-            self.context.runtime.spawn(async move {
+            self.store.runtime().spawn(async move {
                 let _in_flight = membership.beating.read().await;
                 if !membership.leaving.load(Ordering::SeqCst) {
-                    membership
-                        .context
-                        .store
-                        .upload_once(membership.heartbeat.clone(), Beat(count).encode())
-                        .await;
+                    membership.store.upload_once(membership.heartbeat.clone(), Beat(count).encode()).await;
                 }
             });
         }
@@ -111,7 +108,7 @@ impl Membership {
 
     async fn keep_looking(self: Arc<Self>) {
         loop {
-            sleep(self.context.settings.heartbeat_interval).await;
+            sleep(self.settings.heartbeat_interval).await;
             if let Err(error) = self.look().await {
                 tracing::warn!(%error, "cannot list the cluster's members");
             }
@@ -119,18 +116,18 @@ impl Membership {
     }
 
     async fn look(&self) -> Result<()> {
-        let listed = self.context.store.list(&MEMBERS.into()).await?;
+        let listed = self.store.list(&MEMBERS.into()).await?;
         let buried = self.observe(listed);
         if !buried.is_empty() {
-            let store = self.context.store.clone();
-            self.context.runtime.spawn(async move { store.delete(&buried).await });
+            let store = self.store.clone();
+            self.store.runtime().spawn(async move { store.delete(&buried).await });
         }
         Ok(())
     }
 
     /// Updates the roster from a listing, and returns the heartbeats that are long dead.
     fn observe(&self, listed: Vec<ObjectMeta>) -> Vec<Path> {
-        let dead_after = self.context.settings.dead_after;
+        let dead_after = self.settings.dead_after;
         let newest = listed.iter().map(|object| object.last_modified).max();
         let mut watched = self.watched.lock();
         let mut before = std::mem::take(&mut *watched);
@@ -164,24 +161,13 @@ impl Membership {
         if roster.heartbeats != alive {
             let members = alive.iter().filter_map(member_at).sorted().dedup().collect_vec();
             tracing::info!(members = members.len(), "the cluster's members changed");
-            self.context.metrics.live_members.set(members.len() as i64);
+            self.store.metrics().live_members.set(members.len() as i64);
             *roster = Arc::new(Roster::new(members, alive));
         }
         let buried =
             watched.iter().filter(|(_, member)| !member.alive && member.changed.elapsed() > BURIED_AFTER);
         buried.map(|(path, _)| path.clone()).collect()
     }
-}
-
-/// Tells the compact nodes of work in a partition, from outside the cluster. Only its keeper takes it.
-pub async fn nudge_once(tree: &Tree, partition: u16, messenger: &Messenger) -> Result<()> {
-    let listed = tree.context.store.list(&MEMBERS.into()).await?;
-    let request =
-        Request::Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(partition) };
-    let members = listed.iter().filter_map(|object| member_at(&object.location));
-    let urls = members.filter(|member| member.role == Role::Compact).map(|member| member.url).collect_vec();
-    join_all(urls.iter().map(|url| messenger.ask(url, &request, tree.context.settings.dead_after))).await;
-    Ok(())
 }
 
 /// The name holds all that the others need, so a listing is enough.

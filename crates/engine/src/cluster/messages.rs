@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rootline_protocol::{Batch, Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::Peers;
+use crate::base::Peers;
 use crate::format::record::Record;
 
 /// How often work that waits for a partition's node looks again at who that is.
@@ -21,8 +21,6 @@ pub enum Request {
     Ancestries { tree: u64, ids: Vec<NodeId> },
     /// To a compact node: there is work in this partition, or (`None`) for the tree as a whole.
     Nudge { tree: String, incarnation: u64, partition: Option<u16> },
-    /// From a tree's packer to a partition's compact node.
-    Errand { tree: String, incarnation: u64, partition: u16, errand: Bytes },
 }
 
 /// A change to one partition's log.
@@ -40,7 +38,6 @@ pub enum Reply {
     /// Encoded, one for each id asked for; empty where it is not at hand.
     Ancestries(Vec<Bytes>),
     Failed(Error),
-    Errand(Bytes),
 }
 
 impl Record for Request {

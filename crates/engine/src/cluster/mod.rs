@@ -5,6 +5,6 @@ mod membership;
 mod messages;
 mod placement;
 
-pub use membership::{Membership, nudge_once};
+pub use membership::Membership;
 pub use messages::{Command, Messenger, REROUTE_INTERVAL, Reply, Request};
 pub use placement::Roster;

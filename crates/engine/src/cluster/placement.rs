@@ -6,9 +6,7 @@ use rootline_protocol::{MemberStatus, Role};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::names::PACKS;
-use crate::id::mix;
-use crate::tree::Tree;
+use crate::base::id::mix;
 
 /// Placements that a roster remembers before it starts afresh.
 const REMEMBERED: usize = 4096;
@@ -34,20 +32,13 @@ impl Roster {
         self.members.iter().filter(|member| member.role == role).count()
     }
 
-    /// The node of `role` that looks after a partition.
-    pub fn keeper(&self, role: Role, tree: &Tree, partition: u16) -> Option<&str> {
-        match partition {
-            PACKS => self.tree_keeper(&tree.name),
-            _ => self.member_for(role, tree.id, partition, tree.partition_count()),
-        }
-    }
-
     /// The compact node for work that concerns a whole tree.
     pub fn tree_keeper(&self, name: &str) -> Option<&str> {
         self.member_for(Role::Compact, xxh3_64(name.as_bytes()), 0, 1)
     }
 
-    fn member_for(&self, role: Role, seed: u64, part: u16, parts: u16) -> Option<&str> {
+    /// The node of `role` for one of so many `parts` of the thing that `seed` stands for.
+    pub fn member_for(&self, role: Role, seed: u64, part: u16, parts: u16) -> Option<&str> {
         let mut placements = self.placements.lock();
         if placements.len() > REMEMBERED {
             placements.clear();

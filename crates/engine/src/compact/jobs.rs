@@ -11,46 +11,38 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, RemoteHandle};
+use futures::future::RemoteHandle;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rootline_protocol::Result;
 use tokio::time::{sleep, timeout};
 
-use super::merge::{Merged, merge};
+use super::merge::{Budgets, Merged, merge};
 use super::policy;
 use crate::format::manifest::{Claim, Manifest};
-use crate::format::names::PACKS;
-use crate::packs::Packed;
-use crate::tree::{Partition, View};
+use crate::lsm::{Partition, View};
 
 /// After a failed job, so that a damaged input is not reread in a tight loop.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 
-pub enum Output {
-    Merged(Merged),
-    Packed(Packed),
-}
-
-/// The job that takes in what is new, and so moves the floor: a merge of the log, or a pack job.
-pub struct Intake {
-    pub slots: Range<u64>,
-    pub start: Box<Start>,
-}
-
-type Start = dyn FnOnce(Claim, &Manifest) -> BoxFuture<'static, Result<Output>> + Send;
-
 pub struct Jobs {
     partition: Arc<Partition>,
-    running: FuturesUnordered<RemoteHandle<(Claim, Result<Output>)>>,
+    budgets: Arc<Budgets>,
+    running: FuturesUnordered<RemoteHandle<(Claim, Result<Merged>)>>,
     /// Of the jobs that are running or finished but not published.
     claims: Vec<Claim>,
-    finished: Vec<(Claim, Output)>,
+    finished: Vec<(Claim, Merged)>,
 }
 
 impl Jobs {
-    pub fn new(partition: Arc<Partition>) -> Self {
-        Jobs { partition, running: FuturesUnordered::new(), claims: Vec::new(), finished: Vec::new() }
+    pub fn new(partition: Arc<Partition>, budgets: Arc<Budgets>) -> Self {
+        Jobs {
+            partition,
+            budgets,
+            running: FuturesUnordered::new(),
+            claims: Vec::new(),
+            finished: Vec::new(),
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -65,34 +57,26 @@ impl Jobs {
     pub async fn update_manifest(
         &mut self,
         view: &Arc<View>,
-        mut intake: Option<Intake>,
-        packed_until: u64,
+        log_merge: Option<Range<u64>>,
+        held_from: u64,
     ) -> Result<()> {
-        let (context, is_pack_index) = (&self.partition.context, self.partition.key.number == PACKS);
-        let (intake_slots, mut tokens) = (intake.as_ref().map(|intake| intake.slots.clone()), Vec::new());
+        let (storage, mut tokens) = (&self.partition.storage, Vec::new());
         let (claims, finished) = (&self.claims, &self.finished);
         let mut change = |manifest: &mut Manifest| {
-            let is_foreign = |claim: &mut Claim| !claims.contains(claim) && !tokens.contains(&claim.token);
-            for revoked in manifest.claims.extract_if(.., is_foreign) {
-                if is_pack_index && revoked.slots.start == manifest.floor {
-                    manifest.packing.dead_jobs.push(revoked.job..revoked.job + 1);
-                }
-            }
-            for (claim, output) in finished {
-                match output {
-                    _ if !manifest.release(claim) => {}
-                    Output::Merged(merged) => merged.publish(manifest),
-                    Output::Packed(packed) => packed.publish(claim, manifest),
+            manifest.claims.retain(|claim| claims.contains(claim) || tokens.contains(&claim.token));
+            for (claim, merged) in finished {
+                if manifest.release(claim) {
+                    merged.publish(manifest);
                 }
             }
             let is_open = |slots: &Range<u64>| {
                 slots.start == manifest.floor && !manifest.closed && !manifest.is_claimed(slots)
             };
-            let mut intake = intake_slots.clone().filter(is_open);
+            let mut log_merge = log_merge.clone().filter(is_open);
             while let Some(slots) =
-                intake.take().or_else(|| policy::run_merge(manifest, packed_until, &context.settings))
+                log_merge.take().or_else(|| policy::run_merge(manifest, held_from, &storage.settings))
             {
-                tokens.push(context.runtime.random());
+                tokens.push(storage.runtime.random());
                 manifest.claim(slots, tokens[tokens.len() - 1]);
             }
             Ok(())
@@ -103,27 +87,13 @@ impl Jobs {
             self.finished.clear();
             return Ok(());
         }
-        let manifest = context.store.swap(&self.partition.key.manifest(), change).await?;
+        let manifest = storage.store.swap(&self.partition.key.manifest(), change).await?;
 
-        for (_, output) in self.finished.drain(..) {
-            if let Output::Merged(merged) = output {
-                let heads = merged.published_heads(&manifest);
-                heads.into_iter().for_each(|head| context.heads.insert(self.partition.key.tree, head));
-            }
-        }
+        self.finished.clear();
         for claim in manifest.claims.iter().filter(|claim| !self.claims.contains(claim)).cloned() {
-            let job = match intake
-                .take_if(|intake| intake.slots == claim.slots && claim.slots.start == manifest.floor)
-            {
-                Some(intake) => (intake.start)(claim.clone(), &manifest),
-                None => {
-                    let runs = manifest.runs_in(&claim.slots).cloned().collect();
-                    merge(context.clone(), view.clone(), runs, claim.clone())
-                        .map(|merged| merged.map(Output::Merged))
-                        .boxed()
-                }
-            };
-            self.running.push(context.runtime.spawn_child(job.map(|output| (claim, output))));
+            let runs = manifest.runs_in(&claim.slots).cloned().collect();
+            let job = merge(storage.clone(), self.budgets.clone(), view.clone(), runs, claim.clone());
+            self.running.push(storage.runtime.spawn_child(job.map(|output| (claim, output))));
         }
         self.claims.clone_from(&manifest.claims);
         self.partition.install_manifest(manifest);
@@ -141,7 +111,7 @@ impl Jobs {
                 Ok(output) => self.finished.push((claim, output)),
                 Err(error) => {
                     tracing::warn!(partition = %self.partition.key.folder(), %error, "a compaction job failed");
-                    self.partition.context.metrics.job_failures.inc();
+                    self.partition.storage.metrics.job_failures.inc();
                     self.claims.retain(|held| *held != claim);
                     sleep(FAILURE_DELAY).await;
                 }

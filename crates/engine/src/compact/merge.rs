@@ -10,20 +10,41 @@ use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt};
 use rootline_protocol::{Code, Result};
 
-use super::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
-use super::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
-use crate::Settings;
-use crate::context::Context;
-use crate::fault::{Outcome, broken_links};
-use crate::format::block::{Block, Head};
+use crate::base::fault::{Outcome, broken_links};
+use crate::base::{Budget, Settings};
+use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::manifest::{Claim, Manifest, Run};
 use crate::format::tally::{Sum, Tally};
-use crate::tree::{Source, View};
+use crate::lsm::Storage;
+use crate::lsm::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
+use crate::lsm::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
+use crate::lsm::{Source, View};
 
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
 const UNIT_BYTES: usize = 512 << 10;
 const UNITS_IN_FLIGHT: usize = 4;
+
+/// The memory for a node's merges.
+pub struct Budgets {
+    /// Two budgets, so that long merges of runs never hold up the log's. Those mostly wait for the store, so how
+    /// many fit at once bounds the rate of appends.
+    logs: Budget,
+    runs: Budget,
+    /// Held by a merge of gigabytes. A tree's partitions all come to one at once, and each needs its size
+    /// again in the store, and keeps its memory from the small merges for minutes.
+    long_merge: tokio::sync::Mutex<()>,
+}
+
+impl Budgets {
+    pub fn new(bytes: u64) -> Self {
+        Budgets {
+            logs: Budget::new(bytes / 3 * 2),
+            runs: Budget::new(bytes / 3),
+            long_merge: Default::default(),
+        }
+    }
+}
 
 pub struct Merged {
     run: Run,
@@ -35,16 +56,9 @@ pub struct Merged {
 struct LogSummary {
     tally: Tally,
     streams: u32,
-    heads: Vec<Arc<Head>>,
 }
 
 impl Merged {
-    /// The heads of new blocks, which the packer is about to ask for. Until the run is in the `manifest`, no
-    /// reader has blocks that are joined like these.
-    pub fn published_heads(self, manifest: &Manifest) -> Vec<Arc<Head>> {
-        self.log.filter(|_| manifest.runs.contains(&self.run)).unwrap_or_default().heads
-    }
-
     pub fn publish(&self, manifest: &mut Manifest) {
         manifest.replace_runs(self.run.clone());
         if let Some(log) = &self.log {
@@ -56,7 +70,13 @@ impl Merged {
 }
 
 /// Merges `runs`, or if there are none the claimed slots of `view`'s log.
-pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim: Claim) -> Result<Merged> {
+pub async fn merge(
+    storage: Arc<Storage>,
+    budgets: Arc<Budgets>,
+    view: Arc<View>,
+    runs: Vec<Run>,
+    claim: Claim,
+) -> Result<Merged> {
     let slots: Vec<_> = view
         .tail
         .iter()
@@ -67,28 +87,28 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
         slots.iter().map(|slot| (vec![view.slot_source(slot)], slot.index.sum, [slot.header.written_ms; 2]));
     let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();
 
-    let output_bytes = (UPLOADS_IN_FLIGHT + 2) as u64 * context.settings.file_bytes as u64;
+    let output_bytes = (UPLOADS_IN_FLIGHT + 2) as u64 * storage.settings.file_bytes as u64;
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
     let needs = |input_bytes: u64, held: u64| held + output_bytes.min(2 * input_bytes);
     let run_bytes: u64 = runs.iter().map(Run::bytes).sum();
-    let is_long = run_bytes > context.settings.largest_run_bytes / 2;
-    let _turn = if is_long { Some(context.long_merge.lock().await) } else { None };
+    let is_long = run_bytes > storage.settings.largest_run_bytes / 2;
+    let _turn = if is_long { Some(budgets.long_merge.lock().await) } else { None };
     let _memory = if runs.is_empty() {
         let bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
         // Every slot is read whole, and its heads are also held decoded.
         let held = bytes / 4 * 5 + blocks * u64::from(BLOCK_OVERHEAD_BYTES);
-        context.log_merge_budget.reserve(needs(bytes, held)).await
+        budgets.logs.reserve(needs(bytes, held)).await
     } else {
         let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
-        context.run_merge_budget.reserve(needs(run_bytes, held)).await
+        budgets.runs.reserve(needs(run_bytes, held)).await
     };
 
-    let mut writer = RunWriter::new(context.clone(), view.key, claim.job);
+    let mut writer = RunWriter::new(storage.clone(), view.key, claim.job);
     let mut log = LogSummary::default();
-    merge_items(&context, &inputs, &mut writer, runs.is_empty().then_some(&mut log.heads)).await?;
+    merge_items(&storage, &inputs, &mut writer).await?;
     let mut rows =
-        Sorted::new(inputs.iter().map(|files| scan::rows(&context, files.clone())), |row| *row).await?;
+        Sorted::new(inputs.iter().map(|files| scan::rows(&storage, files.clone())), |row| *row).await?;
     while let Some(row) = rows.next().await? {
         writer.push_row(row).await?;
     }
@@ -100,7 +120,7 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
             view.key.folder()
         )));
     }
-    context.metrics.merges.inc();
+    storage.metrics.merges.inc();
 
     for slot in &slots {
         log.tally.add(&slot.header.tally);
@@ -111,41 +131,33 @@ pub async fn merge(context: Arc<Context>, view: Arc<View>, runs: Vec<Run>, claim
     Ok(Merged { run, log: runs.is_empty().then_some(log) })
 }
 
-async fn merge_items(
-    context: &Arc<Context>,
-    inputs: &[Vec<Source>],
-    writer: &mut RunWriter,
-    mut heads: Option<&mut Vec<Arc<Head>>>,
-) -> Result<()> {
+async fn merge_items(storage: &Arc<Storage>, inputs: &[Vec<Source>], writer: &mut RunWriter) -> Result<()> {
     let mut items =
-        Sorted::new(inputs.iter().map(|files| scan::items(context, files.clone())), Item::first_id).await?;
+        Sorted::new(inputs.iter().map(|files| scan::items(storage, files.clone())), Item::first_id).await?;
     let mut units = FuturesOrdered::new();
     let (mut unit, mut unit_bytes) = (Vec::<Group>::new(), 0);
     loop {
         let item = items.next().await?;
         let ended = item.is_none();
         let group = item.and_then(|item| match unit.last_mut() {
-            Some(last) => last.absorb(item, &context.settings),
+            Some(last) => last.absorb(item, &storage.settings),
             None => Some(Group::of(item)),
         });
         if group.is_some() {
             unit_bytes += unit.last().map_or(0, Group::memory_bytes);
         }
         if ended || (group.is_some() && unit_bytes >= UNIT_BYTES) {
-            let (runtime, groups) = (context.runtime.clone(), std::mem::take(&mut unit));
+            let (runtime, groups) = (storage.runtime.clone(), std::mem::take(&mut unit));
             let to_decode = groups.iter().map(Group::bytes_to_decode).sum();
             let join = move || groups.into_iter().map(Group::join).collect::<Result<Vec<_>>>();
             units.push_back(
-                context.runtime.spawn_child(async move { runtime.compute(to_decode, join).await }),
+                storage.runtime.spawn_child(async move { runtime.compute(to_decode, join).await }),
             );
             unit_bytes = 0;
         }
         unit.extend(group);
         while units.len() > if ended { 0 } else { UNITS_IN_FLIGHT } {
             for item in units.next().await.expect("there are units")? {
-                if let (Some(heads), Item::Block(block)) = (&mut heads, &item) {
-                    heads.push(block.head.clone());
-                }
                 writer.push_item(item).await?;
             }
         }

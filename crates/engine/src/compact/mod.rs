@@ -1,49 +1,43 @@
 //! Compaction: merging each partition's log and runs, and collecting what they replace.
 //!
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
-//! It hears of work from the partition's owner (`nudger`), and sweeps all trees when members change, in
-//! case a node died before it could tell or finish. `keeper` looks after one partition: `policy` picks
-//! its merges, `jobs` claims and publishes them, `merge` does them, and `collect` deletes garbage.
+//! It hears of work from the partition's owner, and sweeps all trees when members change, in case a node died
+//! before it could tell or finish. `keeper` looks after one partition: `policy` picks its merges, `jobs`
+//! claims and publishes them, and `merge` does them.
 
-mod collect;
 mod jobs;
 mod keeper;
 mod merge;
-mod nudger;
 mod policy;
-mod run_writer;
-pub mod scan;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-pub use nudger::Nudger;
+use merge::Budgets;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result, Role};
-pub use run_writer::RunWriter;
 use tokio::time::sleep;
 
+use crate::base::Trace;
+use crate::catalog::{Catalog, Tree, lifecycle};
 use crate::cluster::{Membership, Messenger};
-use crate::context::Context;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
-use crate::format::names::{self, PACKS, PartitionKey};
-use crate::ingest::lifecycle;
-use crate::store::Trace;
-use crate::tree::{Catalog, Tree};
+use crate::format::names::{self, PartitionKey};
+use crate::jobs::{Chores, Nudger, collect};
+use crate::lsm::Storage;
 
 /// The pause between two trees of a sweep, which leaves the store to live work.
 const SWEEP_PACE: Duration = Duration::from_millis(50);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Compactor {
-    context: Arc<Context>,
+    storage: Arc<Storage>,
     catalog: Arc<Catalog>,
     membership: Arc<Membership>,
     messenger: Messenger,
-    /// The chores that are running, and whether each must run again.
-    chores: Mutex<BTreeMap<Chore, bool>>,
+    chores: Chores<Chore>,
+    budgets: Arc<Budgets>,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
     waiting_since_ms: Mutex<BTreeMap<PartitionKey, u64>>,
 }
@@ -63,17 +57,19 @@ enum Chore {
 
 impl Compactor {
     pub fn new(
-        context: Arc<Context>,
+        storage: Arc<Storage>,
         catalog: Arc<Catalog>,
         membership: Arc<Membership>,
         messenger: Messenger,
+        merge_bytes: u64,
     ) -> Arc<Self> {
         Arc::new(Compactor {
-            context,
+            chores: Chores::new(storage.runtime.clone()),
+            budgets: Arc::new(Budgets::new(merge_bytes)),
+            storage,
             catalog,
             membership,
             messenger,
-            chores: Mutex::default(),
             waiting_since_ms: Mutex::default(),
         })
     }
@@ -112,17 +108,9 @@ impl Compactor {
     }
 
     pub fn report_lag(&self) {
-        let (metrics, waiting) = (&self.context.metrics, self.waiting_since_ms.lock());
-        for (gauge, of_packs) in
-            [(&metrics.merge_lag_milliseconds, false), (&metrics.pack_lag_milliseconds, true)]
-        {
-            let oldest = waiting
-                .iter()
-                .filter(|(key, _)| (key.number == PACKS) == of_packs)
-                .map(|(_, &since)| since)
-                .min();
-            gauge.set(oldest.map_or(0, |since| self.context.runtime.age(since).as_millis() as i64));
-        }
+        let oldest = self.waiting_since_ms.lock().values().copied().min();
+        let lag = oldest.map_or(0, |since| self.storage.runtime.age(since).as_millis() as i64);
+        self.storage.metrics.merge_lag_milliseconds.set(lag);
     }
 
     fn note_waiting(&self, key: PartitionKey, since_ms: Option<u64>) {
@@ -133,32 +121,12 @@ impl Compactor {
         };
     }
 
-    /// Makes sure that the chore runs to its end at least once from now on.
     fn request(self: &Arc<Self>, chore: Chore) {
-        if self.chores.lock().insert(chore.clone(), true).is_some() {
-            return;
-        }
         let compactor = self.clone();
-        self.context.runtime.spawn(async move {
-            while compactor.take_request(&chore) {
-                while let Err(error) = compactor.run(&chore).await {
-                    if error.code == Code::UnknownTree {
-                        break;
-                    }
-                    tracing::warn!(?chore, %error, "compaction will try again");
-                    sleep(compactor.context.runtime.jitter(RETRY_DELAY)).await;
-                }
-            }
+        self.chores.request(chore, move |chore| {
+            let compactor = compactor.clone();
+            async move { compactor.run(&chore).await }
         });
-    }
-
-    fn take_request(&self, chore: &Chore) -> bool {
-        let mut chores = self.chores.lock();
-        let requested = chores.insert(chore.clone(), false) == Some(true);
-        if !requested {
-            chores.remove(chore);
-        }
-        requested
     }
 
     async fn run(self: &Arc<Self>, chore: &Chore) -> Result<()> {
@@ -170,7 +138,7 @@ impl Compactor {
                 let key = PartitionKey { tree: tree.id, number: *number };
                 self.note_waiting(key, None);
                 if !tree.is_still_live().await? {
-                    self.context.runtime.spawn(collect::collect_stragglers(self.context.clone(), key));
+                    self.storage.runtime.spawn(collect::collect_stragglers(self.storage.clone(), key));
                 } else if !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     Nudger::new(self.membership.clone(), self.messenger.clone(), tree, Some(*number)).nudge();
@@ -186,7 +154,7 @@ impl Compactor {
         let newest = self.catalog.open(&tree.name, &Trace::default()).await?;
         let roster = self.membership.roster();
         Ok(newest.id == tree.id
-            && roster.keeper(Role::Compact, &newest, number) == Some(&self.membership.url))
+            && newest.keeper(&roster, Role::Compact, number) == Some(&self.membership.url))
     }
 
     async fn sweep_trees(self: &Arc<Self>) -> Result<()> {
@@ -203,8 +171,7 @@ impl Compactor {
             }
             if let Some(tree) = tree {
                 let kept = (0..tree.partition_count())
-                    .chain([PACKS])
-                    .filter(|&number| roster.keeper(Role::Compact, &tree, number) == me);
+                    .filter(|&number| tree.keeper(&roster, Role::Compact, number) == me);
                 kept.for_each(|number| self.nudge(name.clone(), Some(number)));
             }
             sleep(SWEEP_PACE).await;
@@ -214,7 +181,7 @@ impl Compactor {
 
     /// Records that a dropped partition needs collecting again, so that a crash of this node does not lose that.
     async fn retire_again(self: &Arc<Self>, name: String, key: PartitionKey) -> Result<()> {
-        let partitions = if key.number == PACKS { 0 } else { key.number + 1 };
+        let partitions = key.number + 1;
         let record = |descriptor: &mut Descriptor| {
             // A drop that is still closing the logs retires the incarnation itself.
             let is_retired = descriptor.current.id != key.tree || descriptor.state == State::Absent;
@@ -225,23 +192,22 @@ impl Compactor {
             }
             Ok(())
         };
-        self.context.store.swap(&names::descriptor(&name), record).await?;
+        self.storage.store.swap(&names::descriptor(&name), record).await?;
         // The owner's other attempts may still be landing, so wait for those first.
         let compactor = self.clone();
-        self.context.runtime.spawn(async move {
-            let _retried_by_the_chore = collect::collect_stragglers(compactor.context.clone(), key).await;
+        self.storage.runtime.spawn(async move {
+            let _retried_by_the_chore = collect::collect_stragglers(compactor.storage.clone(), key).await;
             compactor.nudge(name, None);
         });
         Ok(())
     }
 
     async fn retire(&self, name: &str) -> Result<()> {
-        let (store, path) = (&self.context.store, names::descriptor(name));
-        lifecycle::finish_drop(&self.context, name, &store.load(&path, &Trace::default()).await?).await?;
+        let (store, path) = (&self.storage.store, names::descriptor(name));
+        lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
         for old in store.load::<Descriptor>(&path, &Trace::default()).await?.retired {
-            let partitions =
-                (0..old.partitions).chain([PACKS]).map(|number| PartitionKey { tree: old.id, number });
-            try_join_all(partitions.map(|key| collect::collect_dropped(&self.context, key))).await?;
+            let partitions = (0..old.partitions).map(|number| PartitionKey { tree: old.id, number });
+            try_join_all(partitions.map(|key| collect::collect_dropped(&self.storage, key))).await?;
             let forget = |descriptor: &mut Descriptor| {
                 descriptor.retired.retain(|retired| *retired != old);
                 Ok(())

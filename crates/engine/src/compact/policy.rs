@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Settings;
+use crate::base::Settings;
 use crate::format::manifest::{Manifest, Run};
-use crate::tree::{Slot, View};
+use crate::lsm::{Slot, View};
 
 /// Bounds a merge's memory: each input has reads in flight.
 const MOST_RUNS_IN_A_MERGE: usize = 24;
@@ -36,9 +36,9 @@ pub fn log_merge(view: &View, waited: Duration, settings: &Settings) -> Option<R
 /// Runs are tiered by size. Only neighbours merge, so each run stays one window of time, and a stream's
 /// ids rise from run to run. Smaller runs that lie between those of a tier are taken along.
 ///
-/// Runs that end after slot `packed_until` wait for the packer, which takes small ones in the order of time.
-/// They wait no longer once they would soon stop the appends, and even then are kept apart from the packed ones.
-pub fn run_merge(manifest: &Manifest, packed_until: u64, settings: &Settings) -> Option<Range<u64>> {
+/// Runs that end after slot `held_from` wait for the levels, which take small ones in the order of time.
+/// They wait no longer once they would soon stop the appends, and even then are kept apart from the earlier ones.
+pub fn run_merge(manifest: &Manifest, held_from: u64, settings: &Settings) -> Option<Range<u64>> {
     let tier = |run: &Run| match run.bytes() / settings.smallest_tier_bytes {
         0 => 0,
         multiple => 1 + multiple.ilog(settings.merge_fan_in as u64),
@@ -46,7 +46,7 @@ pub fn run_merge(manifest: &Manifest, packed_until: u64, settings: &Settings) ->
     let is_crowded = manifest.runs.len() >= settings.backlog_runs / 3 * 2;
     let is_free = |run: &Run| {
         run.bytes() < settings.largest_run_bytes
-            && (run.slots.end <= packed_until || is_crowded && run.slots.start > packed_until)
+            && (run.slots.end <= held_from || is_crowded && run.slots.start > held_from)
             && !manifest.is_claimed(&run.slots)
     };
     let highest = manifest.runs.iter().map(tier).max()?;
@@ -78,7 +78,7 @@ mod tests {
         let mut manifest = Manifest::default();
         let (mut appended, mut rewritten) = (0, 0);
         for slot in 0..5000 {
-            let bytes = 1 + crate::id::mix(slot) % (1 << (10 + slot / 7 % 15));
+            let bytes = 1 + crate::base::id::mix(slot) % (1 << (10 + slot / 7 % 15));
             appended += bytes;
             manifest.runs.push(run(slot..slot + 1, bytes));
             while let Some(slots) = run_merge(&manifest, u64::MAX, &settings) {

@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::{Contents, decode_body, encode_body};
 use super::tally::Sum;
-use super::wire::{Reader, frame, unframe};
-use crate::id::mix;
+use crate::base::id::mix;
+use crate::base::wire::{Reader, frame, unframe};
 use crate::skiptree::Topology;
 
 #[derive(Debug)]

@@ -9,7 +9,7 @@ use std::ops::Range;
 use rootline_protocol::Payloads;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
-use super::wire::{Reader, Writer, compress, decompress, frame, unframe};
+use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 
 /// The digest takes kinds, rarest first, up to this share of all event bytes...
 const DIGEST_SHARE: usize = 8;

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use super::block::Block;
 use super::rows::{Row, encode_page, sum_row};
 use super::tally::{Sum, Tally};
-use super::wire::{frame, unframe};
 use super::{LATEST, after_header};
-use crate::id::{self, mix};
+use crate::base::id::{self, mix};
+use crate::base::wire::{frame, unframe};
 
 pub const MAGIC: [u8; 4] = *b"RLDF";
 pub const PRELUDE_BYTES: u32 = 22;
@@ -50,26 +50,26 @@ impl Prelude {
 
 /// A range of a file's bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Span {
+pub struct Extent {
     pub start: u32,
     pub len: u32,
 }
 
-impl Span {
-    pub fn first(len: u32) -> Span {
-        Span { start: 0, len }
+impl Extent {
+    pub fn first(len: u32) -> Extent {
+        Extent { start: 0, len }
     }
 
     pub fn end(self) -> u32 {
         self.start.saturating_add(self.len)
     }
 
-    /// From the start of this span to the end of a later one.
-    pub fn through(self, last: Span) -> Span {
-        Span { start: self.start, len: last.end().saturating_sub(self.start) }
+    /// From the start of this extent to the end of a later one.
+    pub fn through(self, last: Extent) -> Extent {
+        Extent { start: self.start, len: last.end().saturating_sub(self.start) }
     }
 
-    /// This span's part of `bytes`, which were read from `offset` on.
+    /// This extent's part of `bytes`, which were read from `offset` on.
     pub fn within(self, bytes: &Bytes, offset: u32) -> Option<Bytes> {
         let start = self.start.checked_sub(offset)? as usize;
         let end = start + self.len as usize;
@@ -82,8 +82,8 @@ impl Span {
 pub struct BlockEntry {
     pub first_id: NodeId,
     pub nodes: u32,
-    pub head: Span,
-    pub body: Span,
+    pub head: Extent,
+    pub body: Extent,
 }
 
 impl BlockEntry {
@@ -100,7 +100,7 @@ impl BlockEntry {
 pub struct PageEntry {
     pub first: Row,
     pub last: Row,
-    pub span: Span,
+    pub extent: Extent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,7 +131,7 @@ pub struct Index {
 }
 
 impl Index {
-    /// From the start of a file. Stored spans count from the end of the index; these count from zero.
+    /// From the start of a file. Stored extents count from the end of the index; these count from zero.
     pub fn decode(file: &[u8]) -> Option<Index> {
         let end = Prelude::decode(file)?.index_end;
         let mut index: Index =
@@ -156,7 +156,7 @@ impl Index {
             block.head.start = block.head.start.saturating_add(heads);
             block.body.start = block.body.start.saturating_add(bodies);
         }
-        self.pages.iter_mut().for_each(|page| page.span.start = page.span.start.saturating_add(pages));
+        self.pages.iter_mut().for_each(|page| page.extent.start = page.extent.start.saturating_add(pages));
     }
 }
 
@@ -203,11 +203,11 @@ struct Section {
 }
 
 impl Section {
-    fn push(&mut self, part: Bytes) -> Span {
-        let span = Span { start: self.len, len: part.len() as u32 };
-        self.len += span.len;
+    fn push(&mut self, part: Bytes) -> Extent {
+        let extent = Extent { start: self.len, len: part.len() as u32 };
+        self.len += extent.len;
         self.parts.push(part);
-        span
+        extent
     }
 }
 
@@ -240,8 +240,8 @@ impl FileWriter {
     pub fn push_page(&mut self, rows: &[Row]) {
         let (Some(&first), Some(&last)) = (rows.first(), rows.last()) else { return };
         self.index.sum += rows.iter().map(sum_row).sum();
-        let span = self.pages.push(encode_page(rows).into());
-        self.index.pages.push(PageEntry { first, last, span });
+        let extent = self.pages.push(encode_page(rows).into());
+        self.index.pages.push(PageEntry { first, last, extent });
     }
 
     pub fn finish(self, slot: Option<SlotHeader>, nonce: u64) -> File {

@@ -8,7 +8,6 @@ use super::block::Block;
 use super::descriptor::Descriptor;
 use super::file::{BlockEntry, Index, Prelude};
 use super::manifest::Manifest;
-use super::pack::{Pack, PackFile};
 use super::record::{Beat, Record};
 use super::rows::decode_page;
 
@@ -17,8 +16,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
     let described = (Descriptor::decode(&object).map(|descriptor| format!("{descriptor:#?}\n")))
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
-        .or_else(|| describe_file(&object))
-        .or_else(|| describe_packs(&object));
+        .or_else(|| describe_file(&object));
     described.ok_or_else(|| {
         Code::Corrupt.error("this is not a Rootline object of this version, or its start is damaged")
     })
@@ -33,27 +31,11 @@ fn describe_file(file: &Bytes) -> Option<String> {
         lines.push(format!("ids {:?}: {description}", entry.ids()));
     }
     for page in &index.pages {
-        let rows = page.span.within(file, 0).and_then(|bytes| decode_page(&bytes));
+        let rows = page.extent.within(file, 0).and_then(|bytes| decode_page(&bytes));
         let description = rows.map_or("DAMAGED".to_owned(), |rows| format!("{} rows", rows.len()));
         lines.push(format!("page {:x?} to {:x?}: {description}", page.first, page.last));
     }
     Some(lines.join("\n") + "\n")
-}
-
-fn describe_packs(file: &Bytes) -> Option<String> {
-    let describe = |(pack, body): (Pack, Bytes)| {
-        let Pack { address, size, last_id, route, .. } = &pack;
-        format!(
-            "pack at {}: tier {}, depths {:?} down to node {last_id}, head {} bytes, body {} bytes, {} packs on its route\n",
-            address.head.start,
-            size.tier,
-            pack.depths(),
-            address.head.len,
-            body.len(),
-            route.len()
-        )
-    };
-    Some(PackFile::read(0, file)?.into_iter().map(describe).collect())
 }
 
 fn describe_block(file: &Bytes, entry: &BlockEntry) -> Option<String> {

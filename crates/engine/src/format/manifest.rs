@@ -25,37 +25,6 @@ pub struct Manifest {
     pub tally: Tally,
     pub next_job: u64,
     pub claims: Vec<Claim>,
-    /// Used by the pack index only, in which each finished pack job counts as one slot.
-    pub packing: Packing,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Packing {
-    /// For each partition, the first slot whose marks are not all packed.
-    pub cursors: Vec<u64>,
-    pub unfinished: Option<Unfinished>,
-    /// The packs were thrown away, and merges do not wait for the packer until it has caught up.
-    pub rebuilding: bool,
-    pub last_job: Option<u64>,
-    /// The pack files of these jobs are garbage. All other pack files are live or claimed.
-    pub dead_jobs: Vec<Range<u64>>,
-    pub files: u64,
-    pub bytes: u64,
-}
-
-/// Runs that had more marks than one job takes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Unfinished {
-    /// For each partition, the slot where they end.
-    pub ends: Vec<u64>,
-    /// The last mark that is done.
-    pub done: Row,
-}
-
-impl Packing {
-    pub fn cursor(&self, partition: u16) -> u64 {
-        self.cursors.get(usize::from(partition)).copied().unwrap_or(0)
-    }
 }
 
 impl Manifest {

@@ -7,11 +7,10 @@ pub mod file;
 pub mod inspect;
 pub mod manifest;
 pub mod names;
-pub mod pack;
 pub mod record;
 pub mod rows;
+pub mod span;
 pub mod tally;
-pub mod wire;
 
 /// The format that this program writes.
 pub const LATEST: u16 = 2;

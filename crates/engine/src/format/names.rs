@@ -2,14 +2,11 @@
 
 use object_store::path::Path;
 
-use crate::id::mix;
+use crate::base::id::mix;
 
 /// Stores limit requests by directory.
 const DATA_DIRECTORIES: u64 = 32;
 const FILE_NUMBER_BITS: u32 = 20;
-
-/// The partition number of a tree's pack index.
-pub const PACKS: u16 = u16::MAX;
 
 pub const CATALOG: &str = "catalog";
 pub const MEMBERS: &str = "members";
@@ -37,8 +34,6 @@ pub enum FileName {
     Slot(u64),
     /// The number of the job that wrote it, then its number within the job.
     Data(u64),
-    /// Numbered like data.
-    Pack(u64),
 }
 
 pub fn data_file(job: u64, number: usize) -> u64 {
@@ -51,15 +46,7 @@ pub fn job_of(data_file: u64) -> u64 {
 
 impl PartitionKey {
     pub fn folder(self) -> Path {
-        match self.number {
-            PACKS => format!("trees/{:016x}/pack-index", self.tree).into(),
-            number => format!("trees/{:016x}/{number}", self.tree).into(),
-        }
-    }
-
-    /// Apart from the pack index, because it is large and seldom needs listing.
-    pub fn pack_folder(self) -> Path {
-        format!("trees/{:016x}/packs", self.tree).into()
+        format!("trees/{:016x}/{}", self.tree, self.number).into()
     }
 
     pub fn manifest(self) -> Path {
@@ -74,16 +61,10 @@ impl PartitionKey {
         FileKey { partition: self, name: FileName::Data(file) }
     }
 
-    pub fn pack(self, file: u64) -> FileKey {
-        FileKey { partition: self, name: FileName::Pack(file) }
-    }
-
     /// The file that a listed path stands for.
     pub fn file_at(self, path: &Path) -> Option<FileKey> {
         let number = u64::from_str_radix(path.filename()?, 16).ok()?;
-        [self.slot(number), self.data(number), self.pack(number)]
-            .into_iter()
-            .find(|file| file.path() == *path)
+        [self.slot(number), self.data(number)].into_iter().find(|file| file.path() == *path)
     }
 }
 
@@ -94,7 +75,6 @@ impl FileKey {
         match self.name {
             FileName::Slot(number) => format!("{folder}/log/{number:016x}"),
             FileName::Data(file) => format!("{folder}/data/{}", spread(file)),
-            FileName::Pack(file) => format!("{}/{}", self.partition.pack_folder(), spread(file)),
         }
         .into()
     }

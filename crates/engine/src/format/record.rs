@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::wire::{frame, unframe};
 use super::{VERSION, after_header};
+use crate::base::wire::{frame, unframe};
 
 pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | a kind, or "any event" | the last node of an appended block that has such an event |
 //! | a key | a node with that key |
-//! | "mark", and a depth | an anchor at that depth that is worth a pack |
+//! | "mark", and a depth | an anchor at that depth that is on a trunk |
 //!
 //! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text.
 
@@ -16,8 +16,8 @@ use rootline_protocol::NodeId;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::tally::Sum;
-use super::wire::{compress, decompress, frame, unframe};
-use crate::id::mix;
+use crate::base::id::mix;
+use crate::base::wire::{compress, decompress, frame, unframe};
 use crate::skiptree::Link;
 
 pub type Row = [u64; 3];

@@ -10,16 +10,16 @@ use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 
 use super::log::Entry;
 use super::parents::{Ancestries, ancestry_in};
+use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::rows::{Term, mark};
 use crate::skiptree::{Ancestry, Topology};
-use crate::tree::Tree;
 
 /// About how much smaller a topology that is full of entries gets when it is stored thin.
 const THINNING: usize = 3;
 
-/// The work of building a batch, as [`crate::runtime::Runtime::compute`] counts it.
+/// The work of building a batch, as [`crate::base::runtime::Runtime::compute`] counts it.
 pub fn work_bytes(batch: &Batch) -> usize {
     batch.payloads.byte_len() + 128 * batch.len()
 }
@@ -33,7 +33,7 @@ pub fn memory_bytes(batch: &Batch) -> u64 {
 
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.
 pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestries) -> Result<Draft> {
-    let (settings, levels) = (&tree.context.settings, tree.levels());
+    let (settings, levels) = (&tree.storage.settings, tree.levels());
     let mut draft = Draft::default();
     let mut topology = Topology::starting_at(first_id);
     let mut depths: Vec<u32> = Vec::with_capacity(batch.len());

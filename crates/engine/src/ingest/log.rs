@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::sleep;
 
-use crate::compact::Nudger;
-use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
+use crate::base::Reservation;
+use crate::base::id;
+use crate::format::file::{FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
-use crate::id;
-use crate::store::Reservation;
-use crate::tree::{Partition, Slot};
+use crate::jobs::Nudger;
+use crate::lsm::Partition;
 
 /// What is committed whole or not at all.
 #[derive(Default)]
@@ -104,9 +104,9 @@ impl Log {
         bytes: usize,
         entry: impl Future<Output = Entry> + Send + 'static,
     ) -> Commit {
-        let (context, entry) = (&self.partition.context, entry.boxed());
+        let (storage, entry) = (&self.partition.storage, entry.boxed());
         let mut state = self.state.lock();
-        if state.waiting.back().is_none_or(|group| group.bytes >= context.settings.slot_bytes) {
+        if state.waiting.back().is_none_or(|group| group.bytes >= storage.settings.slot_bytes) {
             let (succeeded, outcome) = oneshot::channel();
             state.waiting.push_back(Group {
                 entries: Vec::new(),
@@ -122,7 +122,7 @@ impl Log {
         if state.failed {
             state.waiting.clear();
         } else if !std::mem::replace(&mut state.writing, true) {
-            context.runtime.spawn(self.clone().write_waiting());
+            storage.runtime.spawn(self.clone().write_waiting());
         }
         commit
     }
@@ -134,7 +134,7 @@ impl Log {
 
     async fn write_waiting(self: Arc<Self>) {
         while let Some((group, number, streams)) = self.next_group() {
-            let pace = sleep(self.partition.context.settings.slot_interval);
+            let pace = sleep(self.partition.storage.settings.slot_interval);
             if let Err(error) = self.write(group.entries, group.bytes, number, streams).await {
                 tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
                 // The slot may have landed all the same.
@@ -164,7 +164,7 @@ impl Log {
         number: u64,
         streams: u32,
     ) -> Result<()> {
-        let context = &self.partition.context;
+        let storage = &self.partition.storage;
         let (mut items, mut rows, mut tally, mut memory) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
         for entry in entries {
@@ -180,10 +180,10 @@ impl Log {
             number,
             kind: SlotKind::Commit,
             streams,
-            written_ms: context.runtime.unix_ms(),
+            written_ms: storage.runtime.unix_ms(),
             tally,
         };
-        let (nonce, page_rows) = (context.runtime.random(), context.settings.page_rows);
+        let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
         let assemble = move || {
             let mut writer = FileWriter::default();
             items.sort_unstable_by_key(Item::first_id);
@@ -193,24 +193,13 @@ impl Log {
             writer.finish(Some(header), nonce)
         };
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
-        let file = context.runtime.compute(bytes / 16, assemble).await;
-        if !write_slot(&self.partition, file).await? {
+        let file = storage.runtime.compute(bytes / 16, assemble).await;
+        if !self.partition.write_slot(file).await? {
             return Err(Error::unavailable("another node has taken it over"));
         }
-        heads.into_iter().for_each(|head| context.heads.insert(self.partition.key.tree, head));
-        context.metrics.appended_nodes.inc_by(nodes);
-        context.metrics.log_slots.inc();
+        heads.into_iter().for_each(|head| storage.cache_head(self.partition.key.tree, head));
+        storage.metrics.appended_nodes.inc_by(nodes);
+        storage.metrics.log_slots.inc();
         Ok(())
     }
-}
-
-/// Offers a file to the slot that its header names, and says whether the slot took it.
-pub async fn write_slot(partition: &Partition, mut file: File) -> Result<bool> {
-    let header = file.index.slot.take().expect("a slot has a header");
-    let won = partition.context.store.create_slot(&partition.key.slot(header.number).path(), &file).await?;
-    if won {
-        partition
-            .install_slot(Slot { header, index: Arc::new(file.index), bytes: file.bytes.len() as u64 }, true);
-    }
-    Ok(won)
 }

@@ -1,16 +1,13 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
 //! `Ingest` routes a command. At the `owner` the batches of a `stream` take turns, `parents` looks up their
-//! parents, `build` turns them into blocks, and the `log` commits them in groups. `takeover` makes a node
-//! the owner, and `lifecycle` creates and drops trees.
+//! parents, `build` turns them into blocks, and the `log` commits them in groups.
 
 mod build;
-pub mod lifecycle;
 mod log;
 mod owner;
 mod parents;
 mod stream;
-mod takeover;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,42 +20,52 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::base::id;
+use crate::base::{Budget, Flights, Trace};
+use crate::catalog::Tree;
 use crate::cluster::{Command, Membership, Messenger, REROUTE_INTERVAL, Reply, Request};
-use crate::compact::Nudger;
-use crate::context::Context;
 use crate::format::names::PartitionKey;
-use crate::id;
-use crate::store::{Flights, Trace};
-use crate::tree::Tree;
+use crate::jobs::Nudger;
+use crate::lsm::Storage;
 pub use parents::ancestries_at_hand;
 
-/// One attempt at a command may span a takeover, a gap wait and a stalled commit.
+/// One attempt at a command may extent a takeover, a gap wait and a stalled commit.
 const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
 
 /// An answer, and the node that should get the stream's next append.
 pub struct Routed<T> {
     pub value: T,
     pub owner: String,
+    /// The incarnation of the tree that answered.
+    pub tree: u64,
 }
 
 pub struct Ingest {
-    context: Arc<Context>,
+    storage: Arc<Storage>,
     membership: Arc<Membership>,
     messenger: Messenger,
     parents: Arc<Parents>,
+    /// The memory of the appends in flight.
+    budget: Budget,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
     next_partition: AtomicU16,
 }
 
 impl Ingest {
-    pub fn new(context: Arc<Context>, membership: Arc<Membership>, messenger: Messenger) -> Arc<Self> {
+    pub fn new(
+        storage: Arc<Storage>,
+        membership: Arc<Membership>,
+        messenger: Messenger,
+        budget: Budget,
+    ) -> Arc<Self> {
         Arc::new(Ingest {
+            budget,
             parents: Parents::new(membership.clone(), messenger.clone()),
             owners: Mutex::default(),
             takeovers: Flights::default(),
-            next_partition: AtomicU16::new(context.runtime.random() as u16),
-            context,
+            next_partition: AtomicU16::new(storage.runtime.random() as u16),
+            storage,
             membership,
             messenger,
         })
@@ -77,20 +84,22 @@ impl Ingest {
         loop {
             let result = match self.keeper(&tree, partition) {
                 None => Err(Error::unavailable("no ingest node is running")),
-                Some(owner) if owner == self.membership.url => {
-                    self.execute(tree.clone(), command.clone()).await.map(|value| Routed { value, owner })
-                }
-                Some(owner) => self
-                    .forward(&tree, partition, &owner, &command)
+                Some(owner) if owner == self.membership.url => self
+                    .execute(tree.clone(), command.clone())
                     .await
-                    .map(|value| Routed { value, owner }),
+                    .map(|value| Routed { value, owner, tree: tree.id }),
+                Some(owner) => self.forward(&tree, partition, &owner, &command).await.map(|value| Routed {
+                    value,
+                    owner,
+                    tree: tree.id,
+                }),
             };
             match result {
                 Err(error)
                     if error.code == Code::Unavailable
-                        && began.elapsed() < self.context.settings.route_deadline =>
+                        && began.elapsed() < self.storage.settings.route_deadline =>
                 {
-                    sleep(self.context.runtime.jitter(REROUTE_INTERVAL)).await;
+                    sleep(self.storage.runtime.jitter(REROUTE_INTERVAL)).await;
                 }
                 result => return result,
             }
@@ -107,7 +116,9 @@ impl Ingest {
             let owner = self.owner(tree, partition).await?;
             match command {
                 Command::Open { .. } => owner.open_stream().await,
-                Command::Append(batch) => owner.append(&batch, &self.parents).await.map(|()| batch.end_id()),
+                Command::Append(batch) => {
+                    owner.append(&batch, &self.parents, &self.budget).await.map(|()| batch.end_id())
+                }
                 Command::Seal { first_id } => owner.seal(first_id).await,
             }
         };
@@ -124,16 +135,16 @@ impl Ingest {
     }
 
     fn keeper(&self, tree: &Tree, partition: u16) -> Option<String> {
-        self.membership.roster().keeper(Role::Ingest, tree, partition).map(String::from)
+        tree.keeper(&self.membership.roster(), Role::Ingest, partition).map(String::from)
     }
 
     fn keeps(&self, tree: &Tree, partition: u16) -> bool {
-        self.membership.roster().keeper(Role::Ingest, tree, partition) == Some(&self.membership.url)
+        tree.keeper(&self.membership.roster(), Role::Ingest, partition) == Some(&self.membership.url)
     }
 
     async fn forward(&self, tree: &Tree, partition: u16, owner: &str, command: &Command) -> Result<NodeId> {
         let bytes = if let Command::Append(batch) = command { 2 * build::memory_bytes(batch) } else { 0 };
-        let _copy = self.context.append_budget.try_reserve(bytes).ok_or_else(owner::too_many_appends)?;
+        let _copy = self.budget.try_reserve(bytes).ok_or_else(owner::too_many_appends)?;
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
         let is_keeper = || self.keeper(tree, partition).as_deref() == Some(owner);
         match self.messenger.ask_while(owner, &request, COMMAND_DEADLINE, is_keeper).await? {
@@ -158,7 +169,7 @@ impl Ingest {
             ingest.owners.lock().insert(key, owner.clone());
             Ok(owner)
         };
-        Ok(self.takeovers.run(&self.context.runtime, key, &Trace::default(), take_over).await?)
+        Ok(self.takeovers.run(&self.storage.runtime, key, &Trace::default(), take_over).await?)
     }
 
     fn working_owner(&self, key: PartitionKey) -> Option<Arc<Owner>> {

@@ -16,13 +16,13 @@ use super::build::{build, memory_bytes, work_bytes};
 use super::log::{Entry, Log};
 use super::parents::{Parents, outside_parents};
 use super::stream::{Stream, Turn};
-use super::takeover::fence;
-use crate::compact::Nudger;
-use crate::fault::broken_links;
+use crate::base::fault::broken_links;
+use crate::base::id;
+use crate::base::{Budget, Trace};
+use crate::catalog::{Tree, fence, unknown_tree};
 use crate::format::file::{Item, SlotKind};
-use crate::id;
-use crate::store::Trace;
-use crate::tree::{Partition, Tree, unknown_tree};
+use crate::jobs::Nudger;
+use crate::lsm::Partition;
 
 /// A partition that knows more streams than one for each of these bytes of memory forgets them much sooner.
 const MEMORY_PER_STREAM: u64 = 64 << 10;
@@ -54,7 +54,7 @@ impl Owner {
         if view.is_closed() {
             return Err(unknown_tree(&tree.name));
         }
-        tree.context.metrics.takeovers.inc();
+        tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, slot, "took a partition over");
         let log = Log::after_fence(partition.clone(), slot, view.streams().max(tree.first_stream), nudger);
         Ok(Owner { tree, partition, log, streams: Mutex::default(), last_used: Mutex::new(Instant::now()) })
@@ -70,10 +70,10 @@ impl Owner {
 
     /// Returns whether the owner itself is worth keeping.
     pub fn forget_idle_streams(&self) -> bool {
-        let idle_after = self.tree.context.settings.idle_after;
+        let idle_after = self.tree.storage.settings.idle_after;
         let is_settled = |stream: &Arc<Stream>| Arc::strong_count(stream) == 1 && stream.is_settled();
         let mut streams = self.streams.lock();
-        let is_crowded = streams.len() as u64 * MEMORY_PER_STREAM > self.tree.context.settings.memory_bytes;
+        let is_crowded = streams.len() as u64 * MEMORY_PER_STREAM > self.tree.storage.settings.memory_bytes;
         let kept_for = idle_after / if is_crowded { 120 } else { 4 };
         streams.retain(|_, (stream, used)| used.elapsed() < kept_for || !is_settled(stream));
         drop(streams);
@@ -102,8 +102,8 @@ impl Owner {
         stream.finish(turn, commit, Vec::new()).await
     }
 
-    pub async fn append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>) -> Result<()> {
-        let (context, trace) = (&self.tree.context, Trace::default());
+    pub async fn append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, budget: &Budget) -> Result<()> {
+        let (storage, trace) = (&self.tree.storage, Trace::default());
         let stream = self.stream(batch.first_id).await?;
         if u64::from(id::sequence(batch.first_id)) + batch.len() as u64 > limits::STREAM_IDS {
             return Err(
@@ -111,8 +111,7 @@ impl Owner {
             );
         }
         self.check_backlog().await?;
-        let reserve =
-            || context.append_budget.try_reserve(2 * memory_bytes(batch)).ok_or_else(too_many_appends);
+        let reserve = || budget.try_reserve(2 * memory_bytes(batch)).ok_or_else(too_many_appends);
         let memory = reserve()?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
@@ -152,13 +151,13 @@ impl Owner {
         let (tree, new) = (self.tree.clone(), batch.clone());
         let work = move || build(&tree, &new, saved.end, &ancestries);
         let size = work_bytes(batch);
-        let draft = context.runtime.compute(size, work).await?;
+        let draft = storage.runtime.compute(size, work).await?;
 
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
         let (blocks, bytes) = (draft.blocks.clone(), draft.stored_bytes(batch));
         let (tree, new) = (self.tree.id, batch.clone());
         let encode = move || Entry { memory: Some(memory), ..draft.encode(tree, &new) };
-        let commit = self.log.push(bytes, context.runtime.start_computing(size, encode));
+        let commit = self.log.push(bytes, storage.runtime.start_computing(size, encode));
         stream.finish(turn, commit, blocks).await.map(drop)
     }
 
@@ -207,15 +206,15 @@ impl Owner {
     }
 
     async fn check_backlog(&self) -> Result<()> {
-        let (view, context) = (self.partition.view(&Trace::default()).await?, &self.tree.context);
-        let settings = &context.settings;
+        let (view, storage) = (self.partition.view(&Trace::default()).await?, &self.tree.storage);
+        let settings = &storage.settings;
         if view.tail.len() < settings.backlog_slots
             && view.tail_bytes() < settings.backlog_bytes
             && view.manifest.runs.len() < settings.backlog_runs
         {
             return Ok(());
         }
-        context.metrics.backlog_refusals.inc();
+        storage.metrics.backlog_refusals.inc();
         // No commit will do this while appends are refused.
         self.log.nudger.nudge();
         // Compaction may have caught up already.

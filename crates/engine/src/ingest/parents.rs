@@ -16,14 +16,14 @@ use parking_lot::Mutex;
 use rootline_protocol::{Batch, NodeId, Result, Role};
 use rustc_hash::FxHashMap;
 
+use crate::base::Trace;
+use crate::base::fault::broken_links;
+use crate::base::id;
+use crate::catalog::Tree;
 use crate::cluster::{Membership, Messenger, Reply, Request};
-use crate::context::Context;
-use crate::fault::broken_links;
 use crate::format::block::Head;
-use crate::id;
+use crate::lsm::Storage;
 use crate::skiptree::{Ancestry, Levels, Topology};
-use crate::store::Trace;
-use crate::tree::Tree;
 
 /// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
 /// makes this node busier too.
@@ -58,10 +58,10 @@ pub fn ancestry_in(blocks: &[Arc<Topology>], id: NodeId, levels: Levels) -> Opti
 }
 
 /// Answers [`Request::Ancestries`].
-pub fn ancestries_at_hand(context: &Context, tree: u64, ids: &[NodeId]) -> Vec<Bytes> {
+pub fn ancestries_at_hand(storage: &Storage, tree: u64, ids: &[NodeId]) -> Vec<Bytes> {
     let encode = |&id: &NodeId| {
         let mut bytes = Vec::new();
-        context.heads.get(tree, id)?.topology.ancestry(id, Levels { salt: tree })?.encode(id, &mut bytes);
+        storage.cached_head(tree, id)?.topology.ancestry(id, Levels { salt: tree })?.encode(id, &mut bytes);
         Some(bytes.into())
     };
     ids.iter().map(|id| encode(id).unwrap_or_default()).collect()
@@ -103,11 +103,11 @@ impl Parents {
         ids.sort_unstable();
         ids.dedup();
         let mut found = Ancestries::with_capacity_and_hasher(ids.len(), Default::default());
-        let (metrics, wanted, mut last) = (&tree.context.metrics, ids.len(), None::<Arc<Head>>);
+        let (metrics, wanted, mut last) = (&tree.storage.metrics, ids.len(), None::<Arc<Head>>);
         ids.retain(|&id| {
             let ancestry = ancestry_in(pending, id, tree.levels()).or_else(|| {
                 let head = last.take().filter(|head| head.ids().contains(&id));
-                last = head.or_else(|| tree.context.heads.get(tree.id, id));
+                last = head.or_else(|| tree.storage.cached_head(tree.id, id));
                 last.as_ref()?.topology.ancestry(id, tree.levels())
             });
             ancestry.map(|ancestry| found.insert(id, ancestry)).is_none()
@@ -136,8 +136,8 @@ impl Parents {
         let roster = self.membership.roster();
         let mut by_owner = BTreeMap::<&str, Vec<NodeId>>::new();
         for ids in ids.chunk_by(|a, b| id::partition(*a) == id::partition(*b)) {
-            if let Some(owner) = roster
-                .keeper(Role::Ingest, tree, id::partition(ids[0]))
+            if let Some(owner) = tree
+                .keeper(&roster, Role::Ingest, id::partition(ids[0]))
                 .filter(|&url| url != self.membership.url)
             {
                 by_owner.entry(owner).or_default().extend(ids);
@@ -166,7 +166,7 @@ impl Parents {
         let (key, (answer, answered)) = ((owner.to_owned(), tree.id), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
-            tree.context.runtime.spawn(self.clone().send_waiting(key.clone()));
+            tree.storage.runtime.spawn(self.clone().send_waiting(key.clone()));
         }
         waiting.entry(key).or_default().push(Question { ids, answer });
         answered

@@ -10,10 +10,10 @@ use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
 use super::log::Commit;
-use crate::id;
+use crate::base::Trace;
+use crate::base::id;
+use crate::lsm::Partition;
 use crate::skiptree::Topology;
-use crate::store::Trace;
-use crate::tree::Partition;
 
 #[derive(Default)]
 pub struct Stream {
@@ -80,7 +80,7 @@ impl Stream {
         partition: &Arc<Partition>,
         first_id: NodeId,
     ) -> Result<Result<Turn<'_>, NodeId>> {
-        let deadline = Instant::now() + partition.context.settings.gap_wait;
+        let deadline = Instant::now() + partition.storage.settings.gap_wait;
         loop {
             let turn = self.turn(partition, first_id).await?;
             let next_id = turn.next_id;

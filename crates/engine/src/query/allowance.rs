@@ -7,9 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 
-use crate::context::Context;
+use super::Queries;
+use crate::base::Reservation;
 use crate::format::block::Head;
-use crate::store::Reservation;
 
 /// Memory is reserved in steps of this. The first is free, so small queries never queue behind large ones;
 /// the server's cap on concurrent queries bounds that.
@@ -18,7 +18,7 @@ const STEP_BYTES: u64 = 256 << 10;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Allowance {
-    context: Arc<Context>,
+    queries: Arc<Queries>,
     state: Mutex<State>,
 }
 
@@ -30,13 +30,13 @@ struct State {
 }
 
 impl Allowance {
-    pub fn new(context: Arc<Context>) -> Self {
-        Allowance { context, state: Mutex::default() }
+    pub fn new(queries: Arc<Queries>) -> Self {
+        Allowance { queries, state: Mutex::default() }
     }
 
     /// Takes memory for something that is held until the reply has been sent.
     pub async fn take(&self, bytes: usize) -> Result<()> {
-        let budget = self.context.reply_budget.bytes();
+        let budget = self.queries.reply_budget.bytes();
         let used = {
             let mut state = self.state.lock();
             state.used += bytes as u64;
@@ -53,7 +53,7 @@ impl Allowance {
 
     /// Makes room for this much beyond what is taken. Being a guess, it never makes a reply too large.
     pub async fn expect(&self, bytes: usize) -> Result<()> {
-        let budget = &self.context.reply_budget;
+        let budget = &self.queries.reply_budget;
         let more = {
             let mut state = self.state.lock();
             let wanted = (state.used + bytes as u64).saturating_sub(STEP_BYTES).next_multiple_of(STEP_BYTES);
@@ -76,10 +76,10 @@ impl Allowance {
         head: &Head,
         kinds: Option<&BTreeSet<String>>,
     ) -> Option<Reservation> {
-        if head.contents.bytes <= self.context.settings.block_bytes || head.contents.digest_has(kinds) {
+        if head.contents.bytes <= self.queries.settings.block_bytes || head.contents.digest_has(kinds) {
             return None;
         }
         // Nothing waits for more of this budget while it holds some, so the wait is only for other reads.
-        Some(self.context.huge_node_budget.reserve(2 * head.contents.bytes as u64).await)
+        Some(self.queries.huge_node_budget.reserve(2 * head.contents.bytes as u64).await)
     }
 }

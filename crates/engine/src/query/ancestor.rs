@@ -6,17 +6,19 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, CommonAncestor, NodeId, Result, limits};
 
+use super::Queries;
 use super::allowance::Allowance;
 use super::piece::id_at;
 use super::resolve::{Found, Path, find};
-use crate::fault::broken_links;
+use crate::base::Trace;
+use crate::base::fault::broken_links;
+use crate::catalog::Tree;
 use crate::skiptree::Link;
-use crate::store::Trace;
-use crate::tree::Tree;
 
 const PATHS_IN_FLIGHT: usize = 64;
 
 pub async fn common_ancestor(
+    queries: &Arc<Queries>,
     tree: Arc<Tree>,
     ids: &[NodeId],
     trace: &Trace,
@@ -40,7 +42,7 @@ pub async fn common_ancestor(
     let resolve_one = |leaf: Found| {
         let trace = trace.fork();
         async move {
-            Path { tree, leaf: &leaf, allowance: &Allowance::new(tree.context.clone()) }
+            Path { queries, tree, leaf: &leaf, allowance: &Allowance::new(queries.clone()) }
                 .resolve(start..end, &trace)
                 .await
         }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use rootline_protocol::{Code, NodeId, Result, limits};
 
+use crate::base::Trace;
+use crate::catalog::Tree;
 use crate::format::rows::Term;
-use crate::store::Trace;
-use crate::tree::Tree;
 
 pub async fn find_key(tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<NodeId>> {
     let range = &Term::key(tree.id, key).rows_from(0);

@@ -7,9 +7,9 @@ use itertools::Itertools;
 use rootline_protocol::Result;
 
 use super::describe::total;
+use crate::base::Trace;
+use crate::catalog::Tree;
 use crate::format::tally::Tally;
-use crate::store::Trace;
-use crate::tree::Tree;
 
 const SUGGESTIONS: usize = 3;
 

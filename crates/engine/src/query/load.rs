@@ -7,17 +7,16 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Format, Result, Rows};
 
-use super::part::{PackPart, Part};
+use super::part::{Part, SpanPart};
 use super::piece::{Nodes, Piece};
 use super::resolve::Path;
 use super::select::Selector;
-use crate::fault::{Outcome, broken_links};
-use crate::format::pack::Pack;
-use crate::id;
-use crate::packs::read;
+use crate::base::Trace;
+use crate::base::fault::{Outcome, broken_links};
+use crate::base::id;
+use crate::levels::{self, Span};
+use crate::lsm::BlockPayloads;
 use crate::skiptree::IdRuns;
-use crate::store::Trace;
-use crate::tree::BlockPayloads;
 
 /// Rows from blocks are gathered in parts of about this size, which are encoded in parallel.
 const PART_BYTES: usize = 2 << 20;
@@ -37,7 +36,7 @@ impl<'a> Loader<'a> {
             self.path.allowance.expect(self.estimate(&pieces)).await?;
             let load = |piece| self.load_piece(piece, trace.fork());
             let mut loads =
-                stream::iter(pieces).map(load).buffered(self.path.tree.context.settings.lookups_in_flight);
+                stream::iter(pieces).map(load).buffered(self.path.tree.storage.settings.lookups_in_flight);
             let mut parts = Vec::new();
             while let Some(more) = loads.try_next().await? {
                 for part in more {
@@ -56,16 +55,16 @@ impl<'a> Loader<'a> {
         .boxed()
     }
 
-    /// The memory for what is not ready to send: rows, the bodies of packs, and the parts being encoded.
+    /// The memory for what is not ready to send: rows, the bodies of spans, and the parts being encoded.
     fn estimate(&self, pieces: &[Piece]) -> usize {
         let (mut held, mut largest) = (0, 0);
         for piece in pieces {
             match &piece.nodes {
                 Nodes::Stay { node_bytes, .. } => held += self.stay_bytes(&piece.depths, *node_bytes),
-                Nodes::Pack(pack) => {
-                    let part = self.part_of(pack.clone());
-                    if part.ready(self.path.tree).is_none() {
-                        held += if part.needs_body() { pack.body().len as usize } else { 0 };
+                Nodes::Span(span) => {
+                    let part = self.part_of(span.clone());
+                    if part.ready(self.path.queries).is_none() {
+                        held += if part.needs_body() { span.body.len as usize } else { 0 };
                         largest = largest.max(part.encoding_bytes());
                     }
                 }
@@ -80,8 +79,8 @@ impl<'a> Loader<'a> {
             * (Rows::ROW_BYTES + if self.selector.keeps_all_events() { node_bytes as usize } else { 0 })
     }
 
-    fn part_of(&self, pack: Arc<Pack>) -> PackPart {
-        PackPart { pack, selector: self.selector.clone(), format: self.format, body: None }
+    fn part_of(&self, span: Arc<Span>) -> SpanPart {
+        SpanPart { span, selector: self.selector.clone(), format: self.format, body: None }
     }
 
     async fn load_piece(self, Piece { depths, nodes }: Piece, trace: Trace) -> Result<Vec<Part>> {
@@ -93,34 +92,33 @@ impl<'a> Loader<'a> {
                 self.path.allowance.take(rows.memory_bytes()).await?;
                 Ok(vec![Part::Rows(rows)])
             }
-            Nodes::Pack(pack) => {
-                match read::usable(self.path.tree, self.load_pack(pack, depths.clone(), &trace).await)? {
+            Nodes::Span(span) => {
+                match levels::usable(self.path.tree, self.load_span(span, depths.clone(), &trace).await)? {
                     Some(part) => Ok(vec![part]),
                     None => {
-                        self.load(self.path.resolve_without_packs(depths, trace.clone()).await?, trace).await
+                        self.load(self.path.resolve_without_spans(depths, trace.clone()).await?, trace).await
                     }
                 }
             }
         }
     }
 
-    async fn load_pack(self, pack: Arc<Pack>, depths: Range<u32>, trace: &Trace) -> Outcome<Part> {
-        let (tree, address) = (self.path.tree, pack.address);
-        let is_whole = depths == pack.depths() && !self.selector.matching_only;
-        let mut part = self.part_of(pack);
-        if is_whole && let Some(bytes) = part.ready(tree) {
+    async fn load_span(self, span: Arc<Span>, depths: Range<u32>, trace: &Trace) -> Outcome<Part> {
+        let (queries, damaged) = (self.path.queries, span.damaged());
+        let is_whole = depths == span.head.depths() && !self.selector.matching_only;
+        let mut part = self.part_of(span);
+        if is_whole && let Some(bytes) = part.ready(queries) {
             return Ok(Part::Ready { rows: depths.len(), bytes });
         }
         if part.needs_body() {
-            part.body = Some(read::body(tree, &part.pack, trace).await?);
+            part.body = Some(part.read_body(self.path.tree, queries, trace).await?);
         }
         if is_whole {
             self.path.allowance.take(part.body.as_ref().map_or(0, |body| body.len())).await?;
-            return Ok(Part::Pack(part));
+            return Ok(Part::Span(part));
         }
-        let rows =
-            tree.context.runtime.compute(part.pack.size.weight as usize, move || part.rows(depths)).await;
-        let rows = rows.ok_or_else(|| read::damaged(tree, address))?;
+        let rows = queries.runtime.compute(part.span.head.weight(), move || part.rows(depths)).await;
+        let rows = rows.ok_or(damaged)?;
         self.path.allowance.take(rows.memory_bytes()).await?;
         Ok(Part::Rows(rows))
     }
@@ -133,13 +131,13 @@ impl<'a> Loader<'a> {
         trace: &Trace,
     ) -> Result<Rows> {
         let (tree, kinds) = (self.path.tree, self.selector.filter.kinds.as_ref());
-        let is_huge = node_bytes as usize > tree.context.settings.block_bytes;
+        let is_huge = node_bytes as usize > tree.storage.settings.block_bytes;
         let (mut rows, mut block) = (Rows::default(), None::<BlockPayloads>);
         for (depth, id) in depths.zip(ids.iter()) {
             let block = match &mut block {
                 Some(block) if block.ids.contains(&id) => block,
                 // A head that has left the cache is not worth reading again when the body is needed anyway.
-                block if kinds.is_none() && !is_huge && tree.context.heads.get(tree.id, id).is_none() => {
+                block if kinds.is_none() && !is_huge && tree.storage.cached_head(tree.id, id).is_none() => {
                     block.insert(tree.partition(id::partition(id)).all_payloads(id, trace).await?)
                 }
                 block => {

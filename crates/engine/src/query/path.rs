@@ -6,15 +6,16 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result};
 
+use super::Queries;
 use super::allowance::Allowance;
 use super::load::Loader;
 use super::part::Part;
 use super::reply;
 use super::resolve::{Path, find};
 use super::select::Selector;
-use crate::id;
-use crate::store::Trace;
-use crate::tree::Tree;
+use crate::base::Trace;
+use crate::base::id;
+use crate::catalog::Tree;
 
 /// The last N matching nodes are first sought among the last N times this many, then in ever longer
 /// stretches above. Each stretch costs rounds, so the first is generous: it suits kinds of 1 in 100.
@@ -28,6 +29,7 @@ pub struct PathReply {
 }
 
 pub async fn path(
+    queries: &Arc<Queries>,
     tree: Arc<Tree>,
     leaf: NodeId,
     query: &PathQuery,
@@ -36,9 +38,9 @@ pub async fn path(
 ) -> Result<PathReply> {
     tree.renew_manifests(trace);
     let leaf = find(&tree, leaf, trace).await?;
-    let allowance = Allowance::new(tree.context.clone());
+    let allowance = Allowance::new(queries.clone());
     let selector = Arc::new(Selector::new(query.filter.clone(), query.matching_only));
-    let path = Path { tree: &tree, leaf: &leaf, allowance: &allowance };
+    let path = Path { queries, tree: &tree, leaf: &leaf, allowance: &allowance };
 
     let first = query.from_depth.unwrap_or(0);
     let mut end = leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
@@ -63,7 +65,7 @@ pub async fn path(
         snapshot: format!("{:016x}-{}-{}-{}", tree.id, view.key.number, view.manifest.version, view.end()),
         cost: trace.cost(),
     };
-    Ok(PathReply { summary, body: reply::body(tree, parts, format, allowance) })
+    Ok(PathReply { summary, body: reply::body(queries.clone(), parts, format, allowance) })
 }
 
 /// Only a search for matching nodes finds too many, and its parts are all rows.

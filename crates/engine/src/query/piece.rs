@@ -1,12 +1,12 @@
-//! A resolved path: pieces that are each in one block or one pack, and the check that they join up.
+//! A resolved path: pieces that are each in one block or one span, and the check that they join up.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use rootline_protocol::{NodeId, Result};
 
-use crate::fault::broken_links;
-use crate::format::pack::Pack;
+use crate::base::fault::broken_links;
+use crate::levels::Span;
 use crate::skiptree::{IdRuns, Link};
 
 #[derive(Clone)]
@@ -25,7 +25,7 @@ pub enum Nodes {
         ids: IdRuns,
         node_bytes: u32,
     },
-    Pack(Arc<Pack>),
+    Span(Arc<Span>),
 }
 
 impl Piece {
@@ -34,9 +34,7 @@ impl Piece {
         match &self.nodes {
             Nodes::Stay { depth, parent, .. } if wanted + 1 == *depth => *parent,
             Nodes::Stay { depth, ids, .. } => ids.nth(wanted.checked_sub(*depth)?),
-            Nodes::Pack(pack) if wanted + 1 == pack.depth => pack.parent,
-            Nodes::Pack(pack) if wanted + 1 == pack.depths().end => Some(pack.last_id),
-            Nodes::Pack(pack) => pack.ids()?.nth(wanted.checked_sub(pack.depth)?),
+            Nodes::Span(span) => span.head.id_at(wanted),
         }
     }
 }

@@ -8,22 +8,22 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use rootline_protocol::{Format, Result, reply};
 
+use super::Queries;
 use super::allowance::Allowance;
 use super::part::Part;
-use crate::tree::Tree;
 
 /// Parts that are encoded at once.
 pub const PARTS_AHEAD: usize = 2;
 
 pub fn body(
-    tree: Arc<Tree>,
+    queries: Arc<Queries>,
     parts: Vec<Part>,
     format: Format,
     allowance: Allowance,
 ) -> BoxStream<'static, Result<Bytes>> {
     let encode = move |part: Part| {
         let _held_until_the_end = &allowance;
-        part.encode(tree.clone(), format)
+        part.encode(queries.clone(), format)
     };
     let mut separator = Bytes::new();
     let separate =

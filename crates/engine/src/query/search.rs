@@ -9,15 +9,16 @@ use itertools::Itertools;
 use rootline_protocol::{Code, NodeId, Result, Rows, SearchPage, SearchQuery};
 use tokio::time::Instant;
 
+use super::Queries;
 use super::allowance::Allowance;
 use super::describe::total;
 use super::kinds::unknown_in;
 use super::select::Selector;
-use crate::fault::broken_links;
+use crate::base::Trace;
+use crate::base::fault::broken_links;
+use crate::base::id;
+use crate::catalog::Tree;
 use crate::format::rows::Term;
-use crate::id;
-use crate::store::Trace;
-use crate::tree::Tree;
 
 /// A page ends early, with a cursor, this long after its first candidates are known, or after this many
 /// candidates or bytes. Were finding them counted, a slow index would leave each page one block.
@@ -28,7 +29,12 @@ const PARTITIONS_IN_FLIGHT: usize = 8;
 const BLOCKS_IN_FLIGHT: usize = 128;
 
 /// Nodes come in the order of their ids, and the cursor is the first id that the page does not cover.
-pub async fn search(tree: Arc<Tree>, query: &SearchQuery, trace: &Trace) -> Result<SearchPage> {
+pub async fn search(
+    queries: &Arc<Queries>,
+    tree: Arc<Tree>,
+    query: &SearchQuery,
+    trace: &Trace,
+) -> Result<SearchPage> {
     let bad_cursor = |_| Code::BadRequest.error("cursor: not one that a search returned");
     let mut next_id: NodeId = query.cursor.as_deref().map_or(Ok(0), str::parse).map_err(bad_cursor)?;
     let tally = total(&tree.prove_all(trace).await?);
@@ -46,9 +52,8 @@ pub async fn search(tree: Arc<Tree>, query: &SearchQuery, trace: &Trace) -> Resu
         None => vec![Term::ANY_EVENT],
     };
 
-    let (selector, allowance) =
-        (Selector::new(query.filter.clone(), true), Allowance::new(tree.context.clone()));
-    allowance.expect(BLOCKS_IN_FLIGHT * tree.context.settings.block_bytes).await?;
+    let (selector, allowance) = (Selector::new(query.filter.clone(), true), Allowance::new(queries.clone()));
+    allowance.expect(BLOCKS_IN_FLIGHT * tree.storage.settings.block_bytes).await?;
     let (mut examined, mut began) = (0, None);
     // One candidate more than the limit tells a last page from a full one.
     let mut batch = query.limit + 1;
@@ -132,6 +137,6 @@ async fn matches_around(
             selector.push(&mut rows, head.topology.depth(id).ok_or_else(|| broken_links(id))?, id, payload);
         }
     }
-    allowance.take(rows.memory_bytes().saturating_sub(tree.context.settings.block_bytes)).await?;
+    allowance.take(rows.memory_bytes().saturating_sub(tree.storage.settings.block_bytes)).await?;
     Ok((rows, ids.end))
 }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Levels;
-use crate::format::wire::{Reader, Writer};
-use crate::id;
+use crate::base::id;
+use crate::base::wire::{Reader, Writer};
 
 /// A trail starts again at this length, which keeps its average cost at half of it.
 const TRAIL_LINKS: usize = 8;
@@ -41,7 +41,7 @@ impl Ancestry {
         self.tower.iter().chain(&self.trail).chain(&self.anchors).chain(&self.starts).copied()
     }
 
-    /// The nearest anchor that is sure to get a pack.
+    /// The nearest anchor that is known to be on a trunk.
     pub fn marked_anchor(&self) -> Option<Link> {
         self.anchors.iter().rev().nth(1).copied()
     }

@@ -53,6 +53,6 @@ pub struct Levels {
 
 impl Levels {
     pub fn of(self, id: NodeId) -> u32 {
-        crate::id::mix(id ^ self.salt).trailing_zeros()
+        crate::base::id::mix(id ^ self.salt).trailing_zeros()
     }
 }

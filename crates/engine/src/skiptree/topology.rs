@@ -10,7 +10,7 @@ use rootline_protocol::NodeId;
 use smallvec::SmallVec;
 
 use super::{Ancestry, Levels, Link};
-use crate::format::wire::{Reader, Writer, compress, decompress};
+use crate::base::wire::{Reader, Writer, compress, decompress};
 
 /// Ancestries that take more than this for each node of their block are stored thin...
 const THIN_OVER_BYTES: usize = 16;

@@ -1,22 +1,22 @@
 //! A cache of verified, immutable values, bounded in bytes, that loads each missing value once.
 
 use std::any::Any;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
-use rootline_protocol::{EventFilter, Format};
 use rustc_hash::FxBuildHasher;
 
-use super::{Fetched, Flights, Store, Trace};
-use crate::fault::Outcome;
-use crate::format::file::{Index, Span};
+use super::{Fetched, Store};
+use crate::base::fault::Outcome;
+use crate::base::runtime::Runtime;
+use crate::base::wire::unframe;
+use crate::base::{Flights, Trace};
+use crate::format::file::{Extent, Index};
 use crate::format::names::FileKey;
-use crate::format::pack::Pack;
 use crate::format::rows::Row;
-use crate::format::wire::unframe;
-use crate::runtime::Runtime;
 
 /// What the cache spends on an entry besides its value.
 const ENTRY_BYTES: usize = 160;
@@ -24,16 +24,9 @@ const SHARDS: usize = 8;
 /// A value must fit in one shard, so a small cache has fewer.
 const SHARD_BYTES: usize = 8 << 20;
 
-/// Each key has one type of value.
+/// What is stored in a file from this offset on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum CacheKey {
-    /// What is stored in a file from this offset on.
-    Stored(FileKey, u32),
-    /// The head and body of the pack that starts there.
-    WholePack(FileKey, u32),
-    /// The pack whose body starts there, as a part of a reply.
-    Part { file: FileKey, start: u32, format: Format, filter: Arc<EventFilter> },
-}
+pub struct Stored(pub FileKey, pub u32);
 
 pub trait Cached: Any + Send + Sync {
     fn weight(&self) -> usize;
@@ -51,12 +44,6 @@ impl Cached for Index {
     }
 }
 
-impl Cached for Pack {
-    fn weight(&self) -> usize {
-        self.memory_bytes()
-    }
-}
-
 impl Cached for Vec<Row> {
     fn weight(&self) -> usize {
         size_of_val(&self[..])
@@ -68,19 +55,20 @@ type Value = Arc<dyn Cached>;
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<CacheKey, Value> for ByBytes {
-    fn weight(&self, _: &CacheKey, value: &Value) -> u64 {
+impl<K> Weighter<K, Value> for ByBytes {
+    fn weight(&self, _: &K, value: &Value) -> u64 {
         (ENTRY_BYTES + value.weight()) as u64
     }
 }
 
-pub struct Cache {
-    values: Arc<quick_cache::sync::Cache<CacheKey, Value, ByBytes, FxBuildHasher>>,
-    loads: Flights<CacheKey, Value>,
+/// Each key has one type of value.
+pub struct Cache<K = Stored> {
+    values: Arc<quick_cache::sync::Cache<K, Value, ByBytes, FxBuildHasher>>,
+    loads: Flights<K, Value>,
     runtime: Runtime,
 }
 
-impl Cache {
+impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
     pub fn new(bytes: u64, runtime: Runtime) -> Self {
         let items = (bytes as usize >> 15).max(32 * SHARDS);
         let options = OptionsBuilder::new()
@@ -98,45 +86,13 @@ impl Cache {
         Cache { values: Arc::new(values), loads: Flights::default(), runtime }
     }
 
-    pub fn get<T: Cached>(&self, key: &CacheKey) -> Option<Arc<T>> {
+    pub fn get<T: Cached>(&self, key: &K) -> Option<Arc<T>> {
         self.values.get(key).map(downcast)
-    }
-
-    pub fn take<T: Cached>(&self, key: &CacheKey) -> Option<Arc<T>> {
-        self.values.remove(key).map(|(_, value)| downcast(value))
-    }
-
-    pub fn insert(&self, key: CacheKey, value: impl Cached) {
-        self.values.insert(key, Arc::new(value));
-    }
-
-    /// A frame of a file, verified but left as it is stored.
-    pub async fn frame(&self, store: &Store, file: FileKey, span: Span, trace: &Trace) -> Outcome<Bytes> {
-        // Copied, because what was read may be a slice of a much larger buffer.
-        let verify =
-            |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
-        Ok(Bytes::clone(&*self.read(store, file, span, trace, verify).await?))
-    }
-
-    /// What `decode` makes of a span of a file.
-    pub async fn read<T: Cached>(
-        &self,
-        store: &Store,
-        file: FileKey,
-        span: Span,
-        trace: &Trace,
-        decode: impl Fn(Fetched) -> Option<T> + Send + Sync + 'static,
-    ) -> Outcome<Arc<T>> {
-        let load = |trace| {
-            let store = store.clone();
-            async move { store.read(&file.path(), span, &trace, decode).await }
-        };
-        self.get_or_load(CacheKey::Stored(file, span.start), trace, load).await
     }
 
     pub async fn get_or_load<T: Cached, F>(
         &self,
-        key: CacheKey,
+        key: K,
         trace: &Trace,
         load: impl FnOnce(Trace) -> F,
     ) -> Outcome<Arc<T>>
@@ -159,6 +115,32 @@ impl Cache {
             }
         };
         self.loads.run(&self.runtime, key.clone(), trace, work).await.map(downcast)
+    }
+}
+
+impl Cache {
+    /// A frame of a file, verified but left as it is stored.
+    pub async fn frame(&self, store: &Store, file: FileKey, extent: Extent, trace: &Trace) -> Outcome<Bytes> {
+        // Copied, because what was read may be a slice of a much larger buffer.
+        let verify =
+            |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
+        Ok(Bytes::clone(&*self.read(store, file, extent, trace, verify).await?))
+    }
+
+    /// What `decode` makes of an extent of a file.
+    pub async fn read<T: Cached>(
+        &self,
+        store: &Store,
+        file: FileKey,
+        extent: Extent,
+        trace: &Trace,
+        decode: impl Fn(Fetched) -> Option<T> + Send + Sync + 'static,
+    ) -> Outcome<Arc<T>> {
+        let load = |trace| {
+            let store = store.clone();
+            async move { store.read(&file.path(), extent, &trace, decode).await }
+        };
+        self.get_or_load(Stored(file, extent.start), trace, load).await
     }
 }
 

@@ -1,19 +1,14 @@
 //! The object store as the engine needs it: reads that are verified and retried, creates that know
 //! whether they won, and swaps.
 
-mod budget;
 mod cache;
-mod flights;
 mod probe;
 mod race;
-mod trace;
 
 use std::sync::Arc;
 
-pub use budget::{Budget, Reservation};
 use bytes::Bytes;
-pub use cache::{Cache, CacheKey};
-pub use flights::{Flights, Refresher};
+pub use cache::{Cache, Stored};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -21,15 +16,14 @@ use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 use race::{Lane, Racer};
 use rootline_protocol::{Error, Result};
-pub use trace::Trace;
 
-use crate::Settings;
-use crate::fault::{Fault, Outcome};
-use crate::format::file::{File, PRELUDE_BYTES, Prelude, Span};
+use crate::base::fault::{Fault, Outcome};
+use crate::base::metrics::Metrics;
+use crate::base::runtime::Runtime;
+use crate::base::{Settings, Trace};
+use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
 use crate::format::names::FileKey;
 use crate::format::record::Versioned;
-use crate::metrics::Metrics;
-use crate::runtime::Runtime;
 
 /// An object is damaged once this many reads in a row fail their checksum.
 const READS_BEFORE_DAMAGED: usize = 10;
@@ -85,34 +79,40 @@ impl Store {
         }))
     }
 
-    /// Reads a span, which may pass the object's end, until `decode` accepts it.
+    pub fn runtime(&self) -> &Runtime {
+        self.0.racer.runtime()
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    /// Reads an extent, which may pass the object's end, until `decode` accepts it.
     pub async fn read<T>(
         &self,
         path: &Path,
-        span: Span,
+        extent: Extent,
         trace: &Trace,
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<T> {
-        self.read_in(&self.0.reads, path, Some(span), trace, decode).await
+        self.read_in(&self.0.reads, path, Some(extent), trace, decode).await
     }
 
     /// Reads frames that lie in order and close together with one request.
     pub async fn read_frames<T>(
         &self,
         file: FileKey,
-        spans: Vec<Span>,
+        extents: Vec<Extent>,
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> Outcome<Vec<T>> {
-        let Some(whole) = spans.first().zip(spans.last()).map(|(first, last)| first.through(*last)) else {
+        let Some(whole) = extents.first().zip(extents.last()).map(|(first, last)| first.through(*last))
+        else {
             return Ok(Vec::new());
         };
-        let decode_all =
-            |read: Fetched| spans.iter().map(|span| decode(span.within(&read.bytes, whole.start)?)).collect();
+        let decode_all = |read: Fetched| {
+            extents.iter().map(|extent| decode(extent.within(&read.bytes, whole.start)?)).collect()
+        };
         self.read_in(&self.0.bulk_reads, &file.path(), Some(whole), &Trace::default(), decode_all).await
-    }
-
-    pub async fn read_whole<T>(&self, path: &Path, decode: impl Fn(Fetched) -> Option<T>) -> Outcome<T> {
-        self.read_in(&self.0.uploads, path, None, &Trace::default(), decode).await
     }
 
     /// Reads a swapped record. One that was never written is the default.
@@ -159,7 +159,7 @@ impl Store {
                     return Ok(true);
                 }
                 // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
-                let found = store.get(path, Some(Span::first(PRELUDE_BYTES)), Trace::default()).await?;
+                let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
                 let prelude = found.and_then(|found| Prelude::decode(&found.bytes));
                 prelude
                     .map(|prelude| prelude.nonce == nonce)
@@ -245,13 +245,14 @@ impl Store {
         &self,
         lane: &Lane,
         path: &Path,
-        span: Option<Span>,
+        extent: Option<Extent>,
         trace: &Trace,
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<T> {
         for _ in 0..READS_BEFORE_DAMAGED {
-            let attempt = || self.clone().get(path.clone(), span, trace.clone());
-            let fetched = self.0.racer.run(lane, span.map_or(0, |span| span.len as usize), attempt).await?;
+            let attempt = || self.clone().get(path.clone(), extent, trace.clone());
+            let fetched =
+                self.0.racer.run(lane, extent.map_or(0, |extent| extent.len as usize), attempt).await?;
             trace.add_rounds(1);
             match decode(fetched.ok_or_else(|| Fault::Missing(path.to_string()))?) {
                 Some(value) => return Ok(value),
@@ -262,15 +263,15 @@ impl Store {
     }
 
     /// One request. `None` if there is no such object.
-    async fn get(self, path: Path, span: Option<Span>, trace: Trace) -> race::Attempt<Option<Fetched>> {
+    async fn get(self, path: Path, extent: Option<Extent>, trace: Trace) -> race::Attempt<Option<Fetched>> {
         self.0.metrics.store_reads.inc();
         trace.count_read();
-        let range = span.map(|span| GetRange::Bounded(span.start.into()..span.end().into()));
+        let range = extent.map(|extent| GetRange::Bounded(extent.start.into()..extent.end().into()));
         let reply =
             match found(self.0.objects.get_opts(&path, GetOptions { range, ..Default::default() }).await) {
                 Ok(Some(reply)) => reply,
                 Ok(None) => return Ok(None),
-                Err(error) => return self.explain_failed_get(&path, span, error).await,
+                Err(error) => return self.explain_failed_get(&path, extent, error).await,
             };
         let meta = reply.meta.clone();
         let bytes = reply.bytes().await?;
@@ -279,17 +280,17 @@ impl Store {
         Ok(Some(Fetched { bytes, meta }))
     }
 
-    /// A span past the end of a truncated object is damage, which no retry will cure.
+    /// An extent past the end of a truncated object is damage, which no retry will cure.
     async fn explain_failed_get(
         &self,
         path: &Path,
-        span: Option<Span>,
+        extent: Option<Extent>,
         error: StoreError,
     ) -> race::Attempt<Option<Fetched>> {
-        if let Some(span) = span
+        if let Some(extent) = extent
             && error.to_string().to_lowercase().contains("range")
             && let Ok(meta) = self.0.objects.head(path).await
-            && meta.size <= span.start.into()
+            && meta.size <= extent.start.into()
         {
             return Ok(Some(Fetched { bytes: Bytes::new(), meta }));
         }

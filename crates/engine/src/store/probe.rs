@@ -5,7 +5,8 @@ use object_store::path::Path;
 use object_store::{PutMode, UpdateVersion};
 use rootline_protocol::{Code, Result};
 
-use super::{Fetched, Store, Trace};
+use super::{Fetched, Store};
+use crate::base::Trace;
 use crate::format::names::PROBES;
 use crate::format::record::{Beat, Record};
 

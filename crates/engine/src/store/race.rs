@@ -11,8 +11,8 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::metrics::Metrics;
-use crate::runtime::Runtime;
+use crate::base::metrics::Metrics;
+use crate::base::runtime::Runtime;
 
 pub type Attempt<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 

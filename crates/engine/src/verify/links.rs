@@ -2,10 +2,10 @@
 
 use rootline_protocol::NodeId;
 
-use crate::fault::Outcome;
+use crate::base::Trace;
+use crate::base::fault::Outcome;
+use crate::catalog::Tree;
 use crate::skiptree::{Ancestry, Topology};
-use crate::store::Trace;
-use crate::tree::Tree;
 
 /// Whether the entry at `id` has the depth and the tower that follow from its parent's, and only true links.
 pub async fn is_right(tree: &Tree, topology: &Topology, id: NodeId) -> Outcome<bool> {

@@ -1,7 +1,6 @@
 //! Checks a whole tree: every checksum, every link and the counts. It may run beside a live cluster.
 
 mod links;
-mod packs;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,19 +8,19 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, Error, Result, Role};
 
-use crate::cluster::Messenger;
-use crate::compact::scan;
-use crate::context::Context;
-use crate::fault::{Fault, Outcome};
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::base::{Environment, Settings};
+use crate::catalog::{Catalog, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
 use crate::format::file::Item;
 use crate::format::names::FileName;
 use crate::format::rows::sum_row;
 use crate::format::tally::Sum;
-use crate::store::Trace;
-use crate::tree::{Catalog, Partition, Source, Tree, View};
-use crate::{Environment, Settings};
+use crate::lsm::Storage;
+use crate::lsm::scan;
+use crate::lsm::{Partition, Source, View};
 
 const MEMORY_BYTES: u64 = 4 << 30;
 const PARTITIONS_IN_FLIGHT: usize = 8;
@@ -39,9 +38,9 @@ pub struct Verification {
 }
 
 pub async fn verify(environment: Environment, tree: &str) -> Result<Verification> {
-    let context = Context::new(Role::Ingest, &environment, Settings::for_memory(MEMORY_BYTES));
-    let tree = Catalog::new(context.clone()).open(tree, &Trace::default()).await?;
-    let check = |number| context.runtime.spawn_child(verify_partition(tree.clone(), tree.partition(number)));
+    let storage = Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
+    let tree = Catalog::new(storage.clone()).open(tree, &Trace::default()).await?;
+    let check = |number| storage.runtime.spawn_child(verify_partition(tree.clone(), tree.partition(number)));
     let mut partitions = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     let mut total = Verification::default();
     while let Some(checked) = partitions.next().await {
@@ -52,8 +51,6 @@ pub async fn verify(environment: Environment, tree: &str) -> Result<Verification
         total.files += checked.files;
         total.problems.extend(checked.problems);
     }
-    let (pack_files, repairs) = packs::verify_packs(&tree, &Messenger(environment.peers)).await?;
-    (total.files, total.repairs) = (total.files + pack_files, repairs);
     total.problems.sort();
     total.problems.dedup();
     Ok(total)
@@ -68,8 +65,8 @@ fn as_problem(error: Error) -> Result<String> {
 type Checked = Result<(u64, Sum), String>;
 
 async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<Verification> {
-    let (context, trace) = (&tree.context, Trace::default());
-    let listed = context.store.list(&partition.key.folder()).await?;
+    let (storage, trace) = (&tree.storage, Trace::default());
+    let listed = storage.store.list(&partition.key.folder()).await?;
     let mut view = partition.prove(&trace).await?;
     let mut problems = Vec::new();
     if listed
@@ -87,7 +84,7 @@ async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<
             view.sources().filter(|source| !checked.contains_key(&source.file.name)).collect();
         let check = |source: Source| {
             let (name, tree) = (source.file.name, tree.clone());
-            context.runtime.spawn_child(async move { (name, verify_file(&tree, source).await) })
+            storage.runtime.spawn_child(async move { (name, verify_file(&tree, source).await) })
         };
         let mut checks = stream::iter(unchecked).map(check).buffer_unordered(FILES_IN_FLIGHT);
         let mut missing = Vec::new();
@@ -124,9 +121,9 @@ fn recorded_totals(view: &View) -> (u64, Sum) {
 }
 
 async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
-    let (context, path) = (&tree.context, &source.file.path());
+    let (storage, path) = (&tree.storage, &source.file.path());
     let (mut nodes, mut sum) = (0, Sum::default());
-    let mut items = scan::items(context, vec![source.clone()]);
+    let mut items = scan::items(storage, vec![source.clone()]);
     while let Some(window) = items.try_next().await? {
         sum += window.iter().map(Item::sum).sum();
         let blocks: Vec<_> = window.into_iter().filter_map(Item::into_block).collect();
@@ -136,7 +133,7 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
         };
         stream::iter(blocks).map(check).buffer_unordered(BLOCKS_IN_FLIGHT).try_collect::<()>().await?;
     }
-    let mut rows = scan::rows(context, vec![source]);
+    let mut rows = scan::rows(storage, vec![source]);
     while let Some(window) = rows.try_next().await? {
         sum += window.iter().map(sum_row).sum();
     }

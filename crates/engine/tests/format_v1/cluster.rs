@@ -28,23 +28,20 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn from_files() -> Self {
-        Self::from_files_where(|_| true).await
-    }
-
-    pub async fn from_files_where(keep: impl Fn(&str) -> bool) -> Self {
         // The nodes that wrote the bucket had the first seeds.
         let cluster = Cluster { seed: Arc::new(1000.into()), ..Cluster::default() };
-        copy(&LocalFileSystem::new_with_prefix(BUCKET).unwrap(), &cluster.store, keep).await;
+        copy(&LocalFileSystem::new_with_prefix(BUCKET).unwrap(), &cluster.store).await;
         cluster
     }
 
     pub async fn write_files(&self) {
         fs::create_dir(BUCKET).expect("the bucket is written only once");
-        copy(&self.store, &LocalFileSystem::new_with_prefix(BUCKET).unwrap(), |_| true).await;
+        copy(&self.store, &LocalFileSystem::new_with_prefix(BUCKET).unwrap()).await;
     }
 
+    /// All but the packs of formats 1 and 2, which are derived and no longer read.
     pub async fn objects(&self) -> Vec<(String, Bytes)> {
-        objects(&self.store).await
+        objects(&self.store).await.into_iter().filter(|(key, _)| !key.contains("/pack")).collect()
     }
 
     pub fn environment(&self) -> Environment {
@@ -53,7 +50,7 @@ impl Cluster {
     }
 
     pub async fn start(&self, role: Role) -> Node {
-        let settings = Settings { file_bytes: 16 << 10, pack_tier_bytes: [6000, 20_000], ..Settings::tiny() };
+        let settings = Settings { file_bytes: 16 << 10, ..Settings::tiny() };
         self.start_with(role, settings).await
     }
 
@@ -70,8 +67,8 @@ async fn objects(store: &dyn ObjectStore) -> Vec<(String, Bytes)> {
     store.list(None).and_then(|object| read(object.location)).try_collect().await.unwrap()
 }
 
-async fn copy(from: &dyn ObjectStore, to: &dyn ObjectStore, keep: impl Fn(&str) -> bool) {
-    for (key, bytes) in objects(from).await.into_iter().filter(|(key, _)| keep(key)) {
+async fn copy(from: &dyn ObjectStore, to: &dyn ObjectStore) {
+    for (key, bytes) in objects(from).await {
         to.put(&key.into(), bytes.into()).await.unwrap();
     }
 }

@@ -43,5 +43,5 @@ async fn create_and_drop(node: &Node, name: &str) {
     node.create_tree(name, Some(1)).await.unwrap();
     let stream = node.open_stream(name).await.unwrap().value;
     node.append(name, Model::default().add(stream, &[None])).await.unwrap();
-    node.drop_tree(name).await.unwrap();
+    node.drop_tree(name, None).await.unwrap();
 }

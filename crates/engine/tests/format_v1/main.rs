@@ -11,10 +11,8 @@ use std::time::Duration;
 use answers::check_answers;
 use cluster::Cluster;
 use model::{Model, SEALED_IN_A_RUN, SEALED_IN_THE_LOG, TREE, TRUNK};
-use prometheus_client::encoding::text;
-use prometheus_client::registry::Registry;
 use rootline_engine::{inspect, verify};
-use rootline_protocol::{Code, Format, PathQuery, Role};
+use rootline_protocol::{Code, Role};
 
 #[tokio::test(start_paused = true)]
 async fn every_query_gives_the_answer_that_was_appended() {
@@ -29,23 +27,6 @@ async fn verify_finds_nothing() {
         (found.nodes, found.problems, found.repairs),
         (Model::new().nodes.len() as u64, vec![], vec![])
     );
-}
-
-/// Queries fall back on blocks when they cannot read a pack, so right answers alone do not show this.
-#[tokio::test(start_paused = true)]
-async fn the_packs_are_used() {
-    let reads = async |cluster: Cluster| {
-        let (node, leaf) = (cluster.start(Role::Query).await, Model::new().leaves()[0]);
-        let reply = node.path(TREE, leaf, PathQuery::default(), Format::Arrow).await.unwrap();
-        let (mut registry, mut metrics) = (Registry::default(), String::new());
-        node.register_metrics(&mut registry);
-        text::encode(&mut metrics, &registry).unwrap();
-        assert!(metrics.contains("unusable_packs_total 0\n"), "{metrics}");
-        reply.summary.cost.reads
-    };
-    let with_packs = reads(Cluster::from_files().await).await;
-    let without = reads(Cluster::from_files_where(|key| !key.contains("/pack")).await).await;
-    assert!(with_packs < without, "{with_packs} reads with packs, and {without} without");
 }
 
 #[tokio::test]
@@ -70,12 +51,6 @@ async fn every_kind_of_object_is_there_and_can_be_inspected() {
         ("/data/", "sealed here"),
         ("/0/data/", "\"fault\" x1"),
         ("/0/data/", " rows"),
-        ("/pack-index/manifest", "last_job: Some("),
-        ("/pack-index/data/", " rows"),
-        ("/packs/", "tier 0"),
-        ("/packs/", "tier 1"),
-        ("/packs/", "tier 2"),
-        ("/packs/", "body 0 bytes"),
     ] {
         let is_there = objects.iter().any(|(key, text)| key.contains(in_key) && text.contains(in_text));
         assert!(is_there, "no {in_key} with {in_text:?}");
@@ -104,7 +79,7 @@ async fn writing_and_compaction_go_on_where_they_stopped() {
     for dropped in ["collected", "dropped"] {
         node.create_tree(dropped, Some(1)).await.unwrap();
         assert_eq!(node.open_stream(dropped).await.unwrap().value, 1 << 32, "stream 0 is not used again");
-        node.drop_tree(dropped).await.unwrap();
+        node.drop_tree(dropped, None).await.unwrap();
     }
     tokio::time::sleep(Duration::from_secs(10)).await;
 

@@ -31,7 +31,6 @@ fn settings() -> Settings {
         block_topology_bytes: 8 << 10,
         file_bytes: 16 << 10,
         anchor_spacing: ANCHOR_SPACING,
-        pack_tier_bytes: [8000, 20_000],
         ..Settings::tiny()
     }
 }

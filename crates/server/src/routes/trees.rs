@@ -63,7 +63,7 @@ pub async fn describe_tree(call: Call) -> Reply<Json<TreeDescription>> {
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
     query_string::parse_nothing(call.query())?;
-    node.drop_tree(call.tree()?).await?;
+    node.drop_tree(call.tree()?, None).await?;
     Ok(Json(Done {}))
 }
 

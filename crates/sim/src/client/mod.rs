@@ -99,7 +99,9 @@ impl Tree {
     pub async fn drop_tree(&self) {
         *self.life.lock() = Life::Dropping;
         let name = self.name;
-        if let Err(error) = self.administer("drop", |node| async move { node.drop_tree(name).await }).await {
+        if let Err(error) =
+            self.administer("drop", |node| async move { node.drop_tree(name, None).await }).await
+        {
             assert_eq!(error.code, Code::UnknownTree, "dropping {name}: {error}");
         }
         *self.life.lock() = Life::Dropped(Instant::now());

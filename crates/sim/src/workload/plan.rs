@@ -80,9 +80,6 @@ pub fn random_settings(dice: &Dice) -> Settings {
         manifest_refresh: ms(&[300, 1000, 60_000]),
         heartbeat_interval: ms(&[500, 1000, 1000]),
         anchor_spacing: dice.pick(&[1, 4, 4, 16]),
-        pack_tier_bytes: dice.pick(&[[600, 2400], [1500, 6000], [4096, 16_384]]),
-        largest_pack_bytes: dice.pick(&[700, 16_384, 16_384]),
-        pack_job_marks: dice.pick(&[2, 1000]),
         lookups_in_flight: dice.pick(&[2, 256, 256]),
         store_deadline: ms(&[1000, 7000]),
         ..Settings::tiny()

@@ -87,7 +87,10 @@ fn a_stalled_swap_fails_although_the_tree_is_back_as_it_was() {
         let late = world.store.trap_all(Mishap::LandsLate, |request| {
             request.is_from("compact-0") && request.writes(Object::Descriptor)
         });
-        cluster.call("compact-0", |node| async move { node.drop_tree("main").await }).await.unwrap_err();
+        cluster
+            .call("compact-0", |node| async move { node.drop_tree("main", None).await })
+            .await
+            .unwrap_err();
         cluster.kill("compact-0");
         tree.drop_tree().await;
         let tree = tree.create_again(1).await;

@@ -129,7 +129,7 @@ fn a_node_that_remembers_a_dropped_tree_answers_from_its_successor() {
         for reader in ["query-1", "query-2"] {
             old_tree.path(reader, old_leaf).await.unwrap();
         }
-        cluster.call("query-0", |node| async move { node.drop_tree("main").await }).await.unwrap();
+        cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
         old_tree.drop_tree().await;
         let tree = old_tree.create_again(1).await;
         let leaf = Pen::start(&tree, 7).await.leaf();

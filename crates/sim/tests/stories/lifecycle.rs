@@ -59,7 +59,7 @@ fn a_stalled_writer_cannot_revive_a_dropped_tree() {
         commit.sprung().await;
         cluster.pause("ingest-0");
 
-        cluster.call("query-0", |node| async move { node.drop_tree("main").await }).await.unwrap();
+        cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
         fall_silent(&cluster).await;
         commit.release();
         wait(0.1).await;
@@ -145,7 +145,7 @@ fn a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected() {
             let slot = lost.sprung().await.key;
             cluster.pause("ingest-0");
             wait(0.1).await;
-            cluster.call("query-0", |node| async move { node.drop_tree("main").await }).await.unwrap();
+            cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
             wait(20.0).await;
             assert!(!exists(&world, &slot));
 

@@ -9,6 +9,5 @@ mod fencing;
 mod freshness;
 mod kit;
 mod lifecycle;
-mod packs;
 mod properties;
 mod reads;

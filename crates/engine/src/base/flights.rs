@@ -1,0 +1,100 @@
+//! Merges identical work in flight: all callers share one result, or one failure.
+
+use std::hash::Hash;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use rootline_protocol::{Error, Result};
+use rustc_hash::FxHashMap;
+
+use super::Trace;
+use crate::base::fault::Outcome;
+use crate::base::runtime::Runtime;
+
+/// The result, and the rounds that it took.
+type Landing<V> = Shared<oneshot::Receiver<(Outcome<V>, u32)>>;
+
+pub struct Flights<K, V> {
+    running: Arc<Mutex<FxHashMap<K, Landing<V>>>>,
+}
+
+impl<K, V> Default for Flights<K, V> {
+    fn default() -> Self {
+        Flights { running: Arc::default() }
+    }
+}
+
+impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Flights<K, V> {
+    /// Joins the flight for `key`, or starts `work`, which then runs to its end even if all callers leave.
+    pub async fn run<F>(
+        &self,
+        runtime: &Runtime,
+        key: K,
+        trace: &Trace,
+        work: impl FnOnce(Trace) -> F,
+    ) -> Outcome<V>
+    where
+        F: Future<Output = Outcome<V>> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        let mut first = false;
+        let landing = (self.running.lock().entry(key.clone()))
+            .or_insert_with(|| {
+                first = true;
+                receiver.shared()
+            })
+            .clone();
+        if first {
+            let (running, strand) = (self.running.clone(), trace.shared());
+            let work = work(strand.clone()).boxed();
+            runtime.spawn(async move {
+                let result = std::panic::AssertUnwindSafe(work).catch_unwind().await;
+                running.lock().remove(&key);
+                result.map(|result| sender.send((result, strand.rounds())).is_ok())
+            });
+        }
+        let (result, rounds) =
+            landing.await.map_err(|_| Error::unavailable("a shared read was abandoned"))?;
+        trace.add_rounds(rounds);
+        result
+    }
+}
+
+/// Shares the reads of something that changes.
+#[derive(Default)]
+pub struct Refresher<V> {
+    begun: Arc<AtomicU64>,
+    turn: Arc<tokio::sync::Mutex<()>>,
+    flights: Flights<Option<u64>, V>,
+}
+
+impl<V: Clone + Send + Sync + 'static> Refresher<V> {
+    /// The result of a read that began after this call. One such read runs at a time, and one waits.
+    pub async fn fresh<F>(&self, runtime: &Runtime, trace: &Trace, read: impl FnOnce(Trace) -> F) -> Result<V>
+    where
+        F: Future<Output = Outcome<V>> + Send + 'static,
+    {
+        let ticket = self.begun.load(Ordering::SeqCst) + 1;
+        let flight = |trace| {
+            let (begun, turn, read) = (self.begun.clone(), self.turn.clone(), read(trace));
+            async move {
+                let _turn = turn.lock().await;
+                begun.fetch_max(ticket, Ordering::SeqCst);
+                read.await
+            }
+        };
+        Ok(self.flights.run(runtime, Some(ticket), trace, flight).await?)
+    }
+
+    /// The result of a read that may have begun a moment ago.
+    pub async fn any<F>(&self, runtime: &Runtime, trace: &Trace, read: impl FnOnce(Trace) -> F) -> Result<V>
+    where
+        F: Future<Output = Outcome<V>> + Send + 'static,
+    {
+        Ok(self.flights.run(runtime, None, trace, read).await?)
+    }
+}

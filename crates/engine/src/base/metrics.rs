@@ -1,0 +1,46 @@
+//! The engine's counters.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+macro_rules! metrics {
+    ($($name:ident: $kind:ty = $help:literal,)*) => {
+        #[derive(Clone, Default)]
+        pub struct Metrics {
+            $(pub $name: $kind,)*
+        }
+
+        impl Metrics {
+            pub fn register(&self, registry: &mut Registry) {
+                $(registry.register(stringify!($name), $help, self.$name.clone());)*
+            }
+        }
+    };
+}
+
+metrics! {
+    store_reads: Counter = "GET and LIST requests sent to the object store",
+    store_read_bytes: Counter = "Bytes read from the object store",
+    store_writes: Counter = "PUT and DELETE requests sent to the object store",
+    store_written_bytes: Counter = "Bytes sent to the object store",
+    store_hedges: Counter = "Second copies of slow store requests",
+    store_errors: Counter = "Store requests that failed or were throttled",
+    store_damaged_reads: Counter = "Reads whose checksum did not match",
+    appended_nodes: Counter = "Nodes committed by this node",
+    parents_cached: Counter = "Parents of appended nodes that this node had in memory",
+    parents_from_owners: Counter = "Parents of appended nodes that another ingest node had in memory",
+    parents_from_store: Counter = "Parents of appended nodes that were sought in the object store",
+    log_slots: Counter = "Log objects committed by this node",
+    takeovers: Counter = "Partitions that this node took over",
+    backlog_refusals: Counter = "Appends refused because compaction is behind",
+    merges: Counter = "Merges finished",
+    merged_bytes: Counter = "Bytes written by merges",
+    packed_bytes: Counter = "Bytes of spans written to the levels",
+    unusable_packs: Counter = "Reads of levels that met a missing or damaged file, and were made up for from blocks",
+    job_failures: Counter = "Compaction jobs that failed",
+    collected_objects: Counter = "Objects deleted by collection",
+    merge_lag_milliseconds: Gauge = "Age of the oldest unmerged append in this compact node's partitions",
+    pack_lag_milliseconds: Gauge = "Age of the oldest append that this compact node's packer has not seen",
+    live_members: Gauge = "Nodes whose heartbeat this node sees",
+}

@@ -1,0 +1,19 @@
+//! What every layer builds on: ids, errors, settings, and the host's clock, threads and randomness.
+
+mod budget;
+pub mod chunks;
+pub mod fault;
+mod flights;
+pub mod id;
+pub mod metrics;
+pub mod runtime;
+mod settings;
+mod trace;
+pub mod wire;
+
+pub use budget::{Budget, Reservation};
+pub use flights::{Flights, Refresher};
+pub use runtime::{Environment, Host, Peers, Runtime};
+pub use settings::Settings;
+pub(crate) use settings::Shares;
+pub use trace::Trace;

@@ -1,0 +1,132 @@
+//! What the engine takes from its surroundings.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle, ready};
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rootline_protocol::{Error, Result};
+use tokio::sync::SetOnce;
+
+#[derive(Clone)]
+pub struct Environment {
+    /// Must not retry by itself: the engine has to see every failed write. Must list keys in order.
+    pub store: Arc<dyn ObjectStore>,
+    pub peers: Arc<dyn Peers>,
+    pub host: Arc<dyn Host>,
+    /// Must differ between any two starts of any node: nonces come from it.
+    pub seed: u64,
+}
+
+#[async_trait]
+pub trait Peers: Send + Sync {
+    /// Delivers `request` to [`crate::Node::answer_peer`] at `url`. A transport failure is `unavailable`.
+    async fn call(&self, url: &str, request: Bytes) -> Result<Bytes>;
+}
+
+pub trait Host: Send + Sync {
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs heavy CPU work away from the I/O threads.
+    fn compute(&self, job: Box<dyn FnOnce() + Send>);
+    /// For lag figures and guesses only. All waiting uses `tokio::time`.
+    fn unix_ms(&self) -> u64;
+}
+
+/// Work on fewer bytes than this costs less than handing it to another thread.
+const INLINE_BYTES: usize = 48 << 10;
+
+/// The host and the seeded randomness.
+#[derive(Clone)]
+pub struct Runtime {
+    host: Arc<dyn Host>,
+    random: Arc<Mutex<StdRng>>,
+    stopped: Arc<SetOnce<Error>>,
+}
+
+impl Runtime {
+    pub fn new(environment: &Environment) -> Self {
+        let random = Arc::new(Mutex::new(StdRng::seed_from_u64(environment.seed)));
+        Runtime { host: environment.host.clone(), random, stopped: Arc::default() }
+    }
+
+    /// Says that this node must not go on. The first cause stands.
+    pub fn stop(&self, cause: Error) {
+        let _stopped_before = self.stopped.set(cause);
+    }
+
+    pub async fn stopped(&self) -> Error {
+        self.stopped.wait().await.clone()
+    }
+
+    pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
+        self.host.spawn(task.map(drop).boxed());
+    }
+
+    /// Starts a task that ends when its handle is dropped.
+    pub fn spawn_child<T: Send>(&self, task: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
+        let (task, handle) = task.remote_handle();
+        self.spawn(task);
+        handle
+    }
+
+    /// Starts a task that runs to its end even if nobody waits for it any more.
+    pub fn spawn_detached<T, F>(&self, task: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.spawn(task.map(|result| sender.send(result).is_ok()));
+        receiver.map(|result| result.expect("a task panicked"))
+    }
+
+    /// Runs `job`, which works on about `bytes` bytes. It is skipped if the caller has gone by then.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.start_computing(bytes, job).await
+    }
+
+    /// Like [`Self::compute`], but the job starts now and not when its result is awaited.
+    pub fn start_computing<T, F>(&self, bytes: usize, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        if bytes < INLINE_BYTES {
+            return ready(job()).left_future();
+        }
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.host.compute(Box::new(move || {
+            if !sender.is_closed() {
+                drop(sender.send(job()));
+            }
+        }));
+        receiver.map(|result| result.expect("a compute job panicked")).right_future()
+    }
+
+    pub fn unix_ms(&self) -> u64 {
+        self.host.unix_ms()
+    }
+
+    pub fn age(&self, unix_ms: u64) -> Duration {
+        Duration::from_millis(self.unix_ms().saturating_sub(unix_ms))
+    }
+
+    pub fn random(&self) -> u64 {
+        self.random.lock().random()
+    }
+
+    /// Between half of `delay` and one and a half times it.
+    pub fn jitter(&self, delay: Duration) -> Duration {
+        delay.mul_f64(self.random.lock().random_range(0.5..1.5))
+    }
+}

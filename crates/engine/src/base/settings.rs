@@ -1,0 +1,154 @@
+//! Every bound and period, with its reason. None of them decides an answer.
+
+use std::time::Duration;
+
+use rootline_protocol::Role;
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// What the engine's caches, queues and buffers may hold together.
+    pub memory_bytes: u64,
+    /// Holds each cache below its share of that.
+    pub most_cache_bytes: u64,
+    /// Partitions of a new tree, unless twice the number of ingest nodes is more.
+    pub partitions: u16,
+
+    /// A block is the unit of a read: about 25 KB of events at 67 bytes a node.
+    pub block_nodes: usize,
+    pub block_bytes: usize,
+    /// Keeps the head of a block small when every node has its parent elsewhere.
+    pub block_topology_bytes: usize,
+    pub page_rows: usize,
+    /// A file is written by one request, and one object serves only so many reads a second.
+    pub file_bytes: usize,
+
+    /// The least time between two log slots, which bounds their number on a fast store.
+    pub slot_interval: Duration,
+    /// Batches join a slot until it is this big.
+    pub slot_bytes: usize,
+    /// How long a batch that arrives early waits for those before it.
+    pub gap_wait: Duration,
+    /// An owner forgets a stream, and a node a tree, that nobody has used for this long.
+    pub idle_after: Duration,
+
+    /// How long a log waits to be merged, unless it holds `file_bytes` first.
+    pub merge_interval: Duration,
+    /// Runs of one size tier that are merged into one.
+    pub merge_fan_in: usize,
+    /// Runs under this size form the lowest tier.
+    pub smallest_tier_bytes: u64,
+    /// Runs of this size are left alone: merging needs as much free space again.
+    pub largest_run_bytes: u64,
+    /// Appends to a partition get 429 once its log or its runs pass any of these three.
+    pub backlog_slots: usize,
+    pub backlog_bytes: u64,
+    pub backlog_runs: usize,
+    /// How long a replaced file stays, so that running queries need not look for its replacement.
+    pub collection_grace: Duration,
+
+    /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
+    pub anchor_spacing: u32,
+
+    /// A manifest in use is reread this often.
+    pub manifest_refresh: Duration,
+    /// A tree's descriptor is trusted this long, so that reads stop within 10 s of a drop.
+    pub descriptor_lifetime: Duration,
+    pub heartbeat_interval: Duration,
+    /// A node whose heartbeat has not changed for this long loses its work.
+    pub dead_after: Duration,
+
+    /// A store request is retried for this long. It outlasts one stall of 5 s.
+    pub store_deadline: Duration,
+    pub store_reads_in_flight: usize,
+    /// Of one query, so that a path with no spans leaves reads to the others.
+    pub lookups_in_flight: usize,
+    /// An append is offered to whichever node owns its partition for this long.
+    pub route_deadline: Duration,
+    pub query_deadline: Duration,
+}
+
+/// How a role divides [`Settings::memory_bytes`]. What is left over is slack for the allocator.
+pub(crate) struct Shares {
+    pub heads: u64,
+    pub indexes: u64,
+    pub bodies: u64,
+    pub spans: u64,
+    pub parts: u64,
+    pub replies: u64,
+    pub appends: u64,
+    pub merges: u64,
+    pub levels: u64,
+}
+
+impl Settings {
+    /// Production settings for a process that may use `bytes` in all. A quarter is left to the server.
+    pub fn for_memory(bytes: u64) -> Self {
+        Settings {
+            memory_bytes: bytes / 4 * 3,
+            most_cache_bytes: u64::MAX,
+            partitions: 8,
+            block_nodes: 1024,
+            block_bytes: 96 << 10,
+            block_topology_bytes: 8 << 10,
+            page_rows: 1024,
+            file_bytes: 16 << 20,
+            slot_interval: Duration::from_millis(4),
+            slot_bytes: 8 << 20,
+            gap_wait: Duration::from_secs(2),
+            idle_after: Duration::from_secs(120),
+            merge_interval: Duration::from_secs(2),
+            merge_fan_in: 8,
+            smallest_tier_bytes: 4 * MIB,
+            largest_run_bytes: 8192 * MIB,
+            backlog_slots: 2048,
+            backlog_bytes: 256 * MIB,
+            backlog_runs: 96,
+            collection_grace: Duration::from_secs(12),
+            anchor_spacing: 64,
+            manifest_refresh: Duration::from_secs(1),
+            descriptor_lifetime: Duration::from_secs(6),
+            heartbeat_interval: Duration::from_millis(500),
+            dead_after: Duration::from_millis(2200),
+            store_deadline: Duration::from_secs(7),
+            store_reads_in_flight: 2048,
+            lookups_in_flight: 256,
+            route_deadline: Duration::from_secs(5),
+            query_deadline: Duration::from_secs(120),
+        }
+    }
+
+    /// Thresholds so low that a few hundred nodes fill many blocks, files and tiers.
+    pub fn tiny() -> Self {
+        Settings {
+            partitions: 2,
+            block_nodes: 8,
+            block_bytes: 1024,
+            block_topology_bytes: 256,
+            page_rows: 8,
+            file_bytes: 2048,
+            slot_bytes: 2048,
+            idle_after: Duration::from_secs(10),
+            merge_interval: Duration::from_millis(300),
+            merge_fan_in: 2,
+            smallest_tier_bytes: 1024,
+            collection_grace: Duration::ZERO,
+            anchor_spacing: 4,
+            ..Settings::for_memory(256 * MIB)
+        }
+    }
+
+    pub(crate) fn shares(&self, role: Role) -> Shares {
+        let percents: [u64; 9] = match role {
+            Role::Ingest => [28, 5, 2, 1, 4, 15, 23, 0, 0],
+            Role::Query => [15, 6, 5, 6, 26, 24, 5, 0, 0],
+            Role::Compact => [8, 5, 1, 1, 1, 3, 1, 24, 36],
+        };
+        let [heads, indexes, bodies, spans, parts, replies, appends, merges, levels] =
+            percents.map(|p| self.memory_bytes / 100 * p);
+        let [heads, indexes, bodies, spans, parts] =
+            [heads, indexes, bodies, spans, parts].map(|bytes| bytes.min(self.most_cache_bytes));
+        Shares { heads, indexes, bodies, spans, parts, replies, appends, merges, levels }
+    }
+}

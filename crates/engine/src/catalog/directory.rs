@@ -1,0 +1,190 @@
+//! From a tree's name to its current incarnation.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::join;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use rootline_protocol::{Code, Error, Result};
+use tokio::time::Instant;
+
+use super::Tree;
+use crate::base::{Flights, Trace};
+use crate::format::descriptor::{Descriptor, State};
+use crate::format::names;
+use crate::lsm::Storage;
+
+const DESCRIPTOR_READS_IN_FLIGHT: usize = 64;
+
+pub struct Catalog {
+    storage: Arc<Storage>,
+    open: Mutex<BTreeMap<String, Opened>>,
+    reads: Flights<String, ()>,
+    /// Whether the descriptor with this key and ETag is live, so that a listing reads only those that changed.
+    liveness: Mutex<Arc<BTreeMap<(Path, String), bool>>>,
+}
+
+struct Opened {
+    tree: Arc<Tree>,
+    version: u64,
+    /// When the read that last showed it live began.
+    confirmed: Instant,
+    renewing: bool,
+}
+
+/// Which answers depend on the descriptor being the newest one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Freshness {
+    /// Only refusals: a node that is found is found.
+    Refusals,
+    /// All: the answer also says what the tree does not hold.
+    All,
+}
+
+pub fn unknown_tree(name: &str) -> Error {
+    Code::UnknownTree.error(format!("there is no tree named {name}"))
+}
+
+impl Catalog {
+    pub fn new(storage: Arc<Storage>) -> Arc<Self> {
+        Arc::new(Catalog {
+            storage,
+            open: Mutex::default(),
+            reads: Flights::default(),
+            liveness: Mutex::default(),
+        })
+    }
+
+    /// Runs `operation`, and again if the tree turns out to have been replaced or to have grown.
+    pub async fn with_tree<T, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        name: &str,
+        freshness: Freshness,
+        trace: &Trace,
+        operation: impl Fn(Arc<Tree>) -> F,
+    ) -> Result<T> {
+        let mut tree = self.open(name, trace).await?;
+        loop {
+            let partitions = tree.partition_count();
+            let (result, mut newest) = match freshness {
+                Freshness::Refusals => (operation(tree.clone()).await, None),
+                Freshness::All => {
+                    let beside = trace.fork();
+                    let (result, newest) = join(operation(tree.clone()), self.reopen(name, &beside)).await;
+                    (result, Some(newest?))
+                }
+            };
+            if result.as_ref().is_err_and(|error| !error.is_retryable()) {
+                newest = Some(self.reopen(name, trace).await?);
+            }
+            match newest {
+                Some(newest) if newest.id != tree.id || newest.partition_count() != partitions => {
+                    tree = newest
+                }
+                _ => return result,
+            }
+        }
+    }
+
+    /// The tree as of a few seconds ago at most.
+    pub async fn open(self: &Arc<Self>, name: &str, trace: &Trace) -> Result<Arc<Tree>> {
+        if let Some(tree) = self.cached(name) {
+            return Ok(tree);
+        }
+        rootline_protocol::validate_tree_name(name)?;
+        let read = |trace| {
+            let (catalog, name) = (self.clone(), name.to_owned());
+            async move { Ok(catalog.read(&name, &trace).await.map(drop)?) }
+        };
+        self.reads.run(&self.storage.runtime, name.to_owned(), trace, read).await?;
+        // That read may have begun before this call, so it cannot prove the tree absent.
+        match self.cached(name) {
+            Some(tree) => Ok(tree),
+            None => self.reopen(name, trace).await,
+        }
+    }
+
+    /// The tree as of now.
+    pub async fn reopen(&self, name: &str, trace: &Trace) -> Result<Arc<Tree>> {
+        self.read(name, trace).await?.1.ok_or_else(|| unknown_tree(name))
+    }
+
+    /// Reads the descriptor, and gives the tree if it is live.
+    pub async fn read(&self, name: &str, trace: &Trace) -> Result<(Descriptor, Option<Arc<Tree>>)> {
+        let began = Instant::now();
+        let descriptor = self.storage.store.load(&names::descriptor(name), trace).await?;
+        let tree = self.install(name, &descriptor, began);
+        Ok((descriptor, tree))
+    }
+
+    /// Every name that has a descriptor, live or not.
+    pub async fn names(&self) -> Result<Vec<String>> {
+        let listed = self.storage.store.list(&names::CATALOG.into()).await?;
+        Ok(listed.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
+    }
+
+    pub async fn live_names(&self) -> Result<Vec<String>> {
+        let (store, known) = (&self.storage.store, &self.liveness.lock().clone());
+        let look = |ObjectMeta { location, e_tag, .. }| async move {
+            let cached = e_tag.clone().and_then(|e_tag| known.get(&(location.clone(), e_tag)));
+            // What is read may be newer than the ETag, which then never comes back: versions rise.
+            let is_live = match cached {
+                Some(&is_live) => is_live,
+                None => store.load::<Descriptor>(&location, &Trace::default()).await?.state == State::Live,
+            };
+            Result::<_>::Ok(((location, e_tag.unwrap_or_default()), is_live))
+        };
+        let listed = stream::iter(store.list(&names::CATALOG.into()).await?);
+        let liveness: BTreeMap<_, _> =
+            listed.map(look).buffered(DESCRIPTOR_READS_IN_FLIGHT).try_collect().await?;
+        let live = liveness.iter().filter(|(_, is_live)| **is_live);
+        let names = live.filter_map(|((path, _), _)| path.filename()).map(String::from).collect();
+        *self.liveness.lock() = Arc::new(liveness);
+        Ok(names)
+    }
+
+    /// Keeps a tree that anything still holds, since only the catalog's copy learns that it has grown.
+    pub fn forget_idle(&self) {
+        self.open.lock().retain(|_, opened| {
+            opened.confirmed.elapsed() < self.storage.settings.idle_after
+                || Arc::strong_count(&opened.tree) > 1
+        });
+    }
+
+    fn install(&self, name: &str, descriptor: &Descriptor, began: Instant) -> Option<Arc<Tree>> {
+        let mut open = self.open.lock();
+        let known = open.get(name);
+        if let Some(newer) = known.filter(|known| known.version > descriptor.version) {
+            return Some(newer.tree.clone());
+        }
+        if descriptor.state != State::Live {
+            open.remove(name);
+            return None;
+        }
+        let tree = match known.filter(|known| known.tree.id == descriptor.current.id) {
+            Some(known) => known.tree.clone(),
+            None => Tree::new(self.storage.clone(), name, descriptor),
+        };
+        tree.partition_count.fetch_max(descriptor.current.partitions, Ordering::Relaxed);
+        let opened =
+            Opened { tree: tree.clone(), version: descriptor.version, confirmed: began, renewing: false };
+        open.insert(name.to_owned(), opened);
+        Some(tree)
+    }
+
+    /// Renews a tree in the background while it is in use, so that an idle tree costs no requests.
+    fn cached(self: &Arc<Self>, name: &str) -> Option<Arc<Tree>> {
+        let lifetime = self.storage.settings.descriptor_lifetime;
+        let mut open = self.open.lock();
+        let opened = open.get_mut(name).filter(|opened| opened.confirmed.elapsed() < lifetime)?;
+        if opened.confirmed.elapsed() > lifetime / 3 && !std::mem::replace(&mut opened.renewing, true) {
+            let (catalog, name) = (self.clone(), name.to_owned());
+            self.storage.runtime.spawn(async move { catalog.read(&name, &Trace::default()).await });
+        }
+        Some(opened.tree.clone())
+    }
+}

@@ -1,0 +1,87 @@
+//! Creating, growing and dropping trees.
+//!
+//! A drop has three steps, and anyone may finish one that was interrupted:
+//! 1. The descriptor says `Dropping`: reads end once nodes reread it.
+//! 2. Each log gets a closing fence: no append can commit, not even a stalled owner's.
+//! 3. The descriptor says `Absent`, and records how many streams were opened, so that a new tree of the
+//!    same name starts above them. The old incarnation is left to the collector.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use rootline_protocol::{Code, Result, limits};
+
+use super::{Tree, fence, unknown_tree};
+use crate::base::Trace;
+use crate::format::descriptor::{Descriptor, Incarnation, State};
+use crate::format::file::SlotKind;
+use crate::format::names;
+use crate::lsm::Storage;
+
+/// Creates the tree with `default` partitions, unless it exists. Either way it ends with at least `wanted`.
+pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, default: u16) -> Result<()> {
+    match wanted {
+        Some(0) => return Err(Code::BadRequest.error("partitions: a tree needs at least one")),
+        Some(wanted) if wanted > limits::PARTITIONS => {
+            return Err(
+                Code::TooLarge.error(format!("partitions: a tree has at most {}", limits::PARTITIONS))
+            );
+        }
+        _ => {}
+    }
+    loop {
+        let change = |descriptor: &mut Descriptor| {
+            if descriptor.state == State::Absent {
+                descriptor.state = State::Live;
+                descriptor.current =
+                    Incarnation { id: storage.runtime.random(), partitions: wanted.unwrap_or(default) };
+            } else if descriptor.state == State::Live {
+                descriptor.current.partitions = descriptor.current.partitions.max(wanted.unwrap_or(0));
+            }
+            Ok(())
+        };
+        let descriptor = storage.store.swap(&names::descriptor(name), change).await?;
+        if descriptor.state == State::Live {
+            return Ok(());
+        }
+        finish_drop(storage, name, &descriptor).await?;
+    }
+}
+
+/// Step 1. Returns the descriptor for [`finish_drop`]. With `only`, any other incarnation is as good as absent.
+pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<Descriptor> {
+    let path = names::descriptor(name);
+    let found: Descriptor = storage.store.load(&path, &Trace::default()).await?;
+    if found.state == State::Absent || only.is_some_and(|only| only != found.current.id) {
+        return Err(unknown_tree(name));
+    }
+    let change = |descriptor: &mut Descriptor| {
+        if descriptor.state == State::Live && descriptor.current.id == found.current.id {
+            descriptor.state = State::Dropping;
+        }
+        Ok(())
+    };
+    storage.store.swap(&path, change).await
+}
+
+/// Steps 2 and 3, if the descriptor is in the middle of a drop.
+pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descriptor) -> Result<()> {
+    if dropping.state != State::Dropping {
+        return Ok(());
+    }
+    let tree = Tree::new(storage.clone(), name, dropping);
+    let close = |number| {
+        let partition = tree.partition(number);
+        async move { fence(&partition, SlotKind::Close).await.map(|(view, _)| view.streams()) }
+    };
+    let streams = try_join_all((0..tree.partition_count()).map(close)).await?;
+    let change = |descriptor: &mut Descriptor| {
+        if descriptor.state == State::Dropping && descriptor.current.id == tree.id {
+            descriptor.state = State::Absent;
+            descriptor.first_stream = streams.iter().copied().fold(descriptor.first_stream, u32::max);
+            descriptor.retired.push(descriptor.current);
+        }
+        Ok(())
+    };
+    storage.store.swap(&names::descriptor(name), change).await.map(drop)
+}

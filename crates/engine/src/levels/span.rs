@@ -1,0 +1,57 @@
+//! A stored span, as a query holds it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use rootline_protocol::NodeId;
+
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::base::wire::unframe;
+use crate::catalog::Tree;
+use crate::format::file::Extent;
+use crate::format::span::SpanHead;
+use crate::store::{Fetched, Store};
+
+/// Names no file, so what is cached under it outlives every merge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SpanName {
+    pub tree: u64,
+    pub level: u8,
+    /// Its last node.
+    pub id: NodeId,
+}
+
+pub struct Span {
+    pub name: SpanName,
+    pub head: SpanHead,
+    pub file: Path,
+    pub body: Extent,
+}
+
+impl Span {
+    pub fn damaged(&self) -> Fault {
+        Fault::Damaged(self.file.to_string())
+    }
+
+    /// The body's frame, verified.
+    pub async fn read_body(self: Arc<Self>, store: Store, trace: Trace) -> Outcome<Bytes> {
+        // Copied, because what was read may be a slice of a much larger buffer.
+        let verify =
+            |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
+        store.read(&self.file, self.body, &trace, verify).await
+    }
+}
+
+/// Damage to derived data is no error: the caller reads the blocks instead.
+pub fn usable<T>(tree: &Tree, read: Outcome<T>) -> Outcome<Option<T>> {
+    match read {
+        Err(fault) if fault.is_damage() => {
+            tracing::debug!(tree = tree.name, %fault, "reading blocks instead of a span");
+            tree.storage.metrics.unusable_packs.inc();
+            Ok(None)
+        }
+        read => read.map(Some),
+    }
+}

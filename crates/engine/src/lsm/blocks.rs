@@ -1,0 +1,175 @@
+//! Finds the block that holds an id, and reads its head or its payloads.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rootline_protocol::{NodeId, Payloads, Result};
+use tokio::time::Instant;
+
+use super::{Partition, View};
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome, broken_links};
+use crate::format::block::Head;
+use crate::format::contents::decode_body;
+use crate::format::file::BlockEntry;
+use crate::format::names::FileKey;
+use crate::store::Fetched;
+
+#[derive(Clone, Copy)]
+pub struct Location {
+    pub file: FileKey,
+    pub entry: BlockEntry,
+}
+
+/// The payloads of a block, and whose they are.
+pub struct BlockPayloads {
+    pub ids: Range<NodeId>,
+    pub payloads: Payloads,
+}
+
+impl BlockPayloads {
+    /// Where `ids` are in `payloads`, as far as this block goes.
+    pub fn positions(&self, ids: Range<NodeId>) -> Range<usize> {
+        (ids.start - self.ids.start) as usize..(ids.end.min(self.ids.end) - self.ids.start) as usize
+    }
+}
+
+impl Partition {
+    /// The head of the block that holds `id`. `None` proves that no such node was committed when the call began.
+    pub async fn head(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
+        let read = || async {
+            let cached = || self.storage.heads.get(self.key.tree, id);
+            if let Some(head) = cached() {
+                return Ok(Some(head));
+            }
+            let Some(location) = self.locate(id, trace).await? else { return Ok(None) };
+            match cached() {
+                Some(head) => Ok(Some(head)),
+                None => self.read_head(location, trace).await.map(Some),
+            }
+        };
+        self.despite_compaction(trace, read).await
+    }
+
+    /// The payloads around `id`, whose block has this `head`. Events of other `kinds` may be left out.
+    pub async fn payloads(
+        self: &Arc<Self>,
+        id: NodeId,
+        head: &Head,
+        kinds: Option<&BTreeSet<String>>,
+        trace: &Trace,
+    ) -> Result<BlockPayloads> {
+        if head.contents.digest_has(kinds) {
+            let payloads = head.contents.digest(head.topology.len()).ok_or_else(|| broken_links(id))?;
+            return Ok(BlockPayloads { ids: head.ids(), payloads });
+        }
+        self.all_payloads(id, trace).await
+    }
+
+    /// The payloads around `id`, from its block's body.
+    pub async fn all_payloads(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Result<BlockPayloads> {
+        let storage = &self.storage;
+        let read = || async {
+            let Location { file, entry } = self.locate(id, trace).await?.ok_or_else(|| broken_links(id))?;
+            let body = storage.bodies.frame(&storage.store, file, entry.body, trace).await?;
+            let payloads = storage.runtime.compute(body.len(), move || decode_body(&body)).await;
+            let payloads = payloads.filter(|payloads| payloads.len() == entry.nodes as usize);
+            Ok(BlockPayloads {
+                ids: entry.ids(),
+                payloads: payloads.ok_or_else(|| Fault::Damaged(file.path().into()))?,
+            })
+        };
+        self.despite_compaction(trace, read).await
+    }
+
+    /// The last entry of `id`'s stream that starts at or before `id`.
+    ///
+    /// A stream's ids rise from older files to newer ones, so each index at hand rules out the files on
+    /// one side of it. The indexes that remain are read in one batch.
+    pub async fn entry_up_to(&self, view: &View, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
+        let mut best = in_tail(view, id);
+        let mut unread = Vec::new();
+        if best.is_none() {
+            for source in view.run_sources_for(id) {
+                match source.cached_index(&self.storage).as_ref().map(|index| index.around(id)) {
+                    None => unread.push(source),
+                    Some((Some(&entry), _)) => {
+                        best = Some(Location { file: source.file, entry });
+                        break;
+                    }
+                    Some((None, Some(_))) => unread.clear(),
+                    Some((None, None)) => {}
+                }
+            }
+        }
+        let mut reads: FuturesUnordered<_> = (unread.into_iter().map(|source| (source, trace.fork())))
+            .map(|(source, trace)| async move { (source.file, source.index(&self.storage, &trace).await) })
+            .collect();
+        let mut failure = None;
+        while !best.is_some_and(|best| best.entry.ids().contains(&id)) {
+            match reads.next().await {
+                Some((file, Ok(index))) => {
+                    let found = index.around(id).0.map(|&entry| Location { file, entry });
+                    best = best.into_iter().chain(found).max_by_key(|location| location.entry.first_id);
+                }
+                Some((_, Err(fault))) => failure = Some(fault),
+                None => return failure.map_or(Ok(best), Err),
+            }
+        }
+        Ok(best)
+    }
+
+    /// Looks in the view at hand, then in the newest slots, then in a proven view.
+    pub async fn locate(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
+        let holds = |location: &Location| location.entry.ids().contains(&id);
+        let view = self.view(trace).await?;
+        if let Some(location) = self.entry_up_to(&view, id, trace).await?.filter(holds) {
+            return Ok(Some(location));
+        }
+        *self.node_sought.lock() = Some(Instant::now());
+        let arrival = async {
+            loop {
+                let extended = pin!(self.extended.notified());
+                match in_tail(&self.known(), id).filter(holds) {
+                    Some(location) => return location,
+                    None => extended.await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            location = arrival => {
+                trace.add_rounds(1);
+                return Ok(Some(location));
+            }
+            followed = self.follow_log(trace) => followed?,
+        };
+        let view = self.prove(trace).await?;
+        Ok(self.entry_up_to(&view, id, trace).await?.filter(holds))
+    }
+
+    async fn read_head(&self, Location { file, entry }: Location, trace: &Trace) -> Outcome<Arc<Head>> {
+        let read = |trace| {
+            let storage = self.storage.clone();
+            async move {
+                let decode =
+                    |read: Fetched| Head::decode(&read.bytes).filter(|head| head.ids() == entry.ids());
+                let head = Arc::new(storage.store.read(&file.path(), entry.head, &trace, decode).await?);
+                storage.heads.insert(file.partition.tree, head.clone());
+                Ok(head)
+            }
+        };
+        self.storage.heads.loads.run(&self.storage.runtime, (file, entry.first_id), trace, read).await
+    }
+}
+
+fn in_tail(view: &View, id: NodeId) -> Option<Location> {
+    let in_slot = |slot: &Arc<super::Slot>| {
+        Some(Location { file: view.key.slot(slot.header.number), entry: *slot.index.around(id).0? })
+    };
+    view.tail.iter().rev().find_map(in_slot)
+}

@@ -1,0 +1,19 @@
+//! One partition as an LSM tree: its log and its runs, and finding nodes and rows in them.
+//!
+//! A committed node never changes, so whatever is *found*, in any cache or view, is right. Only an
+//! *absence* needs a proof that the view is fresh; [`Partition::prove`] gives it.
+
+mod blocks;
+mod bulk;
+mod head_cache;
+mod partition;
+mod rows;
+pub mod run_writer;
+pub mod scan;
+mod storage;
+mod view;
+
+pub use blocks::BlockPayloads;
+pub use partition::Partition;
+pub use storage::Storage;
+pub use view::{Slot, Source, View};

@@ -1,0 +1,282 @@
+//! Keeps a partition's [`View`] up to date, on demand.
+//!
+//! A missing slot means either "the log ends here" or "this slot was collected", and a stalled contender
+//! can refill a collected slot with a fence. Both happen only below the manifest's floor. So a view is
+//! **proven** by finding the log's end and *then* reading a manifest whose floor has not passed that end.
+//! Slots below that floor are dropped from the view, and the others cannot have been collected yet.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
+use rootline_protocol::{Code, Result};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::{Slot, View};
+use crate::base::fault::{Fault, Outcome};
+use crate::base::{Refresher, Trace};
+use crate::format::block::Head;
+use crate::format::file::{Extent, File, Index, Prelude};
+use crate::format::manifest::Manifest;
+use crate::format::names::PartitionKey;
+use crate::lsm::Storage;
+use crate::store::Fetched;
+
+/// How much of a slot's start one read takes.
+const SLOT_PREFIX_BYTES: std::ops::Range<u32> = (16 << 10)..(1 << 20);
+/// How many slots are probed at once.
+const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
+/// About how often a busy log gains a slot, and how long a silent one still counts as busy.
+const BUSY_SLOT_INTERVAL: Duration = Duration::from_millis(50);
+const BUSY_FOR: Duration = Duration::from_secs(6);
+
+pub struct Partition {
+    pub storage: Arc<Storage>,
+    pub key: PartitionKey,
+    state: Mutex<State>,
+    /// Told of each new slot.
+    pub(super) extended: Notify,
+    manifest_reads: Refresher<()>,
+    log_reads: Refresher<u64>,
+    log_probed: Mutex<Option<Instant>>,
+    /// When a lookup last sought a node in the log.
+    pub(super) node_sought: Mutex<Option<Instant>>,
+    /// How much to read of the next slot: for its index, and for its heads too.
+    slot_prefix_bytes: [AtomicU32; 2],
+}
+
+struct State {
+    view: Arc<View>,
+    /// `None` until the manifest has been read once.
+    manifest_read: Option<Instant>,
+    renewing: bool,
+}
+
+impl Partition {
+    pub fn new(storage: Arc<Storage>, key: PartitionKey) -> Arc<Self> {
+        let view = Arc::new(View { key, manifest: Arc::default(), tail: Vec::new() });
+        Arc::new(Partition {
+            storage,
+            key,
+            state: Mutex::new(State { view, manifest_read: None, renewing: false }),
+            extended: Notify::new(),
+            manifest_reads: Refresher::default(),
+            log_reads: Refresher::default(),
+            log_probed: Mutex::default(),
+            node_sought: Mutex::default(),
+            slot_prefix_bytes: [1, 4].map(|times| AtomicU32::new(times * SLOT_PREFIX_BYTES.start)),
+        })
+    }
+
+    /// Whatever is known now, without a read.
+    pub fn known(&self) -> Arc<View> {
+        self.state.lock().view.clone()
+    }
+
+    /// The view at hand. Even an old one is worth trying: most of its files are still there.
+    pub async fn view(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        if self.manifest_age() == Duration::MAX {
+            self.load_manifest(trace).await?;
+        }
+        self.renew_manifest(trace);
+        unless_closed(self.known())
+    }
+
+    /// Rereads the manifest in the background if it is due. Only use does this, so an idle tree costs nothing.
+    pub fn renew_manifest(self: &Arc<Self>, trace: &Trace) {
+        if self.manifest_age() > self.storage.settings.manifest_refresh {
+            self.renew_manifest_now(trace);
+        }
+    }
+
+    pub fn renew_manifest_now(self: &Arc<Self>, trace: &Trace) {
+        if !std::mem::replace(&mut self.state.lock().renewing, true) {
+            let (partition, trace) = (self.clone(), trace.shared());
+            self.storage.runtime.spawn(async move {
+                let _tried_again_at_the_next_use = partition.load_manifest(&trace).await;
+                // Not left to the read: this may have joined one that was already past its end.
+                partition.state.lock().renewing = false;
+            });
+        }
+    }
+
+    /// A view that holds everything committed before the call.
+    pub async fn prove(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        unless_closed(self.prove_even_if_closed(trace).await?)
+    }
+
+    pub async fn prove_even_if_closed(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        loop {
+            let end = self.follow_log(trace).await?;
+            self.reload_manifest(trace).await?;
+            let view = self.known();
+            if view.manifest.floor <= end {
+                return Ok(view);
+            }
+        }
+    }
+
+    /// Reads slots until one is missing. Proves nothing, but finds a recent node a round sooner.
+    ///
+    /// Returns the slot that was missing.
+    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<u64> {
+        if self.manifest_age() > 3 * self.storage.settings.manifest_refresh {
+            self.load_manifest(trace).await?;
+        }
+        self.log_reads.fresh(&self.storage.runtime, trace, |trace| self.clone().read_to_end(trace)).await
+    }
+
+    /// Reads the manifest as of now.
+    pub async fn reload_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
+        self.manifest_reads
+            .fresh(&self.storage.runtime, trace, |trace| self.clone().read_manifest(trace))
+            .await
+    }
+
+    /// Reads the manifest, or waits for a read that has already begun.
+    async fn load_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
+        self.manifest_reads.any(&self.storage.runtime, trace, |trace| self.clone().read_manifest(trace)).await
+    }
+
+    pub fn install_manifest(&self, manifest: Manifest) {
+        let mut state = self.state.lock();
+        state.manifest_read = Some(Instant::now());
+        if manifest.version > state.view.manifest.version {
+            let tail =
+                state.view.tail.iter().filter(|slot| slot.header.number >= manifest.floor).cloned().collect();
+            state.view = Arc::new(View { key: self.key, manifest: Arc::new(manifest), tail });
+        }
+    }
+
+    /// Adds the slot that follows the view's end. A slot that this node wrote also replaces what was read.
+    fn install_slot(&self, slot: Slot, written_here: bool) {
+        let mut state = self.state.lock();
+        let view = Arc::make_mut(&mut state.view);
+        let Some(position) = slot.header.number.checked_sub(view.manifest.floor) else { return };
+        if position == view.tail.len() as u64 {
+            view.tail.push(Arc::new(slot));
+        } else if written_here && let Some(read) = view.tail.get_mut(position as usize) {
+            *read = Arc::new(slot);
+        }
+        self.extended.notify_waiters();
+    }
+
+    /// Offers a file to the slot that its header names, and says whether the slot took it.
+    pub async fn write_slot(&self, mut file: File) -> Result<bool> {
+        let header = file.index.slot.take().expect("a slot has a header");
+        let won = self.storage.store.create_slot(&self.key.slot(header.number).path(), &file).await?;
+        if won {
+            self.install_slot(
+                Slot { header, index: Arc::new(file.index), bytes: file.bytes.len() as u64 },
+                true,
+            );
+        }
+        Ok(won)
+    }
+
+    /// Repeats `read` while it meets files that compaction has replaced. Such a file is missing, or looks
+    /// damaged if it was a slot that a stalled contender has refilled with a fence.
+    pub async fn despite_compaction<T, F>(self: &Arc<Self>, trace: &Trace, read: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Outcome<T>>,
+    {
+        loop {
+            let outcome = read().await;
+            let Err(Fault::Missing(path) | Fault::Damaged(path)) = &outcome else { return Ok(outcome?) };
+            self.reload_manifest(trace).await?;
+            if self.known().sources().any(|source| source.file.path().as_ref() == path) {
+                return Ok(outcome?);
+            }
+        }
+    }
+
+    fn manifest_age(&self) -> Duration {
+        self.state.lock().manifest_read.map_or(Duration::MAX, |read| read.elapsed())
+    }
+
+    async fn read_manifest(self: Arc<Self>, trace: Trace) -> Outcome<()> {
+        self.install_manifest(self.storage.store.load(&self.key.manifest(), &trace).await?);
+        Ok(())
+    }
+
+    async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<u64> {
+        let mut window = self.expected_slots().clamp(PROBE_WINDOW.start, PROBE_WINDOW.end);
+        loop {
+            let view = self.known();
+            if view.manifest.closed {
+                return Ok(view.end());
+            }
+            let numbers = view.end()..view.end() + window;
+            let probe =
+                |number| self.storage.runtime.spawn_detached(self.clone().read_slot(number, trace.fork()));
+            let mut probes: FuturesOrdered<_> = numbers.clone().map(probe).collect();
+            for number in numbers {
+                let Some(slot) = probes.next().await.expect("each slot has a probe")? else {
+                    return Ok(number);
+                };
+                self.install_slot(slot, false);
+            }
+            window = PROBE_WINDOW.end.min(4 * window);
+        }
+    }
+
+    /// A guess at how many slots to probe to pass the log's end.
+    fn expected_slots(&self) -> u64 {
+        let view = self.known();
+        let silence = self
+            .storage
+            .runtime
+            .age(view.tail.last().map_or(view.manifest.floor_ms(), |last| last.header.written_ms));
+        let probed_lately =
+            self.log_probed.lock().replace(Instant::now()).map_or(Duration::MAX, |at| at.elapsed());
+        if silence > BUSY_FOR {
+            0
+        } else {
+            2 + silence.min(probed_lately).div_duration_f32(BUSY_SLOT_INTERVAL) as u64
+        }
+    }
+
+    /// Reads a slot's index. A node that is looking for recent nodes also keeps the heads that come with
+    /// it, which its next lookups are about to need. They are a tenth of the log, so others leave them.
+    async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
+        let path = self.key.slot(number).path();
+        let follows_heads = self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
+        let prefix_bytes = &self.slot_prefix_bytes[usize::from(follows_heads)];
+        let mut extent = Extent::first(prefix_bytes.load(SeqCst));
+        let (mut index, read) = loop {
+            let decode = |read: Fetched| match Prelude::decode(&read.bytes)?.index_end {
+                end if end > extent.len => Some(Err(end)),
+                _ => Index::decode(&read.bytes)
+                    .filter(|index| index.slot.as_ref().is_some_and(|slot| slot.number == number))
+                    .map(|index| Ok((index, read))),
+            };
+            match self.storage.store.read(&path, extent, &trace, decode).await {
+                Ok(Ok(found)) => break found,
+                Ok(Err(index_end)) => extent = Extent::first(index_end),
+                Err(Fault::Missing(_)) => return Ok(None),
+                Err(fault) => return Err(fault),
+            }
+        };
+        if follows_heads {
+            let heads =
+                index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(&read.bytes, 0)?));
+            heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
+        }
+        if let Some((first, last)) = index.blocks.first().zip(index.blocks.last()) {
+            let needed = if follows_heads { last.head.end() } else { first.head.start };
+            // Slots vary in size, so aim well above this one and come down slowly.
+            let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
+            prefix_bytes.store(prefix.clamp(SLOT_PREFIX_BYTES.start, SLOT_PREFIX_BYTES.end), SeqCst);
+        }
+        Ok(index.slot.take().map(|header| Slot { header, index: Arc::new(index), bytes: read.meta.size }))
+    }
+}
+
+fn unless_closed(view: Arc<View>) -> Result<Arc<View>> {
+    if view.is_closed() { Err(Code::UnknownTree.error("the tree was dropped")) } else { Ok(view) }
+}

@@ -1,0 +1,86 @@
+//! Writes sorted items, then sorted rows, as the files of one run.
+
+use std::sync::Arc;
+
+use futures::future::RemoteHandle;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
+use rootline_protocol::Result;
+
+use crate::format::file::{FileWriter, Item};
+use crate::format::manifest::RunFile;
+use crate::format::names::{self, PartitionKey};
+use crate::format::rows::Row;
+use crate::format::tally::Sum;
+use crate::lsm::Storage;
+
+pub const UPLOADS_IN_FLIGHT: usize = 2;
+/// Keeps a file's index one small read when its blocks are tiny.
+const FILE_ENTRIES: usize = 4096;
+
+pub struct RunWriter {
+    storage: Arc<Storage>,
+    partition: PartitionKey,
+    job: u64,
+    file: FileWriter,
+    page: Vec<Row>,
+    files: Vec<RunFile>,
+    sum: Sum,
+    uploads: FuturesUnordered<RemoteHandle<Result<()>>>,
+}
+
+impl RunWriter {
+    pub fn new(storage: Arc<Storage>, partition: PartitionKey, job: u64) -> Self {
+        let (file, page, files, sum, uploads) = Default::default();
+        RunWriter { storage, partition, job, file, page, files, sum, uploads }
+    }
+
+    pub async fn push_item(&mut self, item: Item) -> Result<()> {
+        self.file.push_item(item);
+        self.end_file_if_full().await
+    }
+
+    pub async fn push_row(&mut self, row: Row) -> Result<()> {
+        self.page.push(row);
+        if self.page.len() < self.storage.settings.page_rows {
+            return Ok(());
+        }
+        self.file.push_page(&std::mem::take(&mut self.page));
+        tokio::task::coop::consume_budget().await;
+        self.end_file_if_full().await
+    }
+
+    /// Returns the files, once all are durable, and the sum of what they hold.
+    pub async fn finish(mut self) -> Result<(Vec<RunFile>, Sum)> {
+        self.file.push_page(&self.page);
+        if self.file.entries() > 0 {
+            self.end_file().await;
+        }
+        self.uploads.try_collect::<()>().await?;
+        Ok((self.files, self.sum))
+    }
+
+    async fn end_file_if_full(&mut self) -> Result<()> {
+        if self.file.byte_len() < self.storage.settings.file_bytes && self.file.entries() < FILE_ENTRIES {
+            return Ok(());
+        }
+        if self.uploads.len() >= UPLOADS_IN_FLIGHT {
+            self.uploads.next().await.transpose()?;
+        }
+        self.end_file().await;
+        Ok(())
+    }
+
+    async fn end_file(&mut self) {
+        let (storage, writer) = (self.storage.clone(), std::mem::take(&mut self.file));
+        let file = storage.runtime.compute(writer.byte_len() / 16, || writer.finish(None, 0)).await;
+        let name = names::data_file(self.job, self.files.len());
+        self.files.push(RunFile::of(name, &file));
+        self.sum += file.index.sum;
+        storage.metrics.merged_bytes.inc_by(file.bytes.len() as u64);
+        let path = self.partition.data(name).path();
+        self.uploads.push(
+            self.storage.runtime.spawn_child(async move { storage.store.upload(&path, file.bytes).await }),
+        );
+    }
+}

@@ -1,0 +1,50 @@
+//! A node's way to stored files: the store, and the caches that only this folder reads through.
+
+use std::sync::Arc;
+
+use rootline_protocol::{NodeId, Role};
+
+use super::head_cache::HeadCache;
+use crate::base::metrics::Metrics;
+use crate::base::{Environment, Runtime, Settings};
+use crate::format::block::Head;
+use crate::store::{Cache, Store};
+
+pub struct Storage {
+    pub settings: Settings,
+    pub runtime: Runtime,
+    pub store: Store,
+    pub metrics: Metrics,
+    pub(super) heads: HeadCache,
+    /// File indexes and row pages: small, and needed before anything else can be read.
+    pub(super) indexes: Cache,
+    /// The bodies of blocks, as they are stored.
+    pub(super) bodies: Cache,
+}
+
+impl Storage {
+    /// `role` sizes the caches.
+    pub fn new(environment: &Environment, settings: Settings, role: Role) -> Arc<Self> {
+        let (runtime, metrics, shares) =
+            (Runtime::new(environment), Metrics::default(), settings.shares(role));
+        Arc::new(Storage {
+            store: Store::new(environment.store.clone(), runtime.clone(), metrics.clone(), &settings),
+            heads: HeadCache::new(shares.heads),
+            indexes: Cache::new(shares.indexes, runtime.clone()),
+            bodies: Cache::new(shares.bodies, runtime.clone()),
+            settings,
+            runtime,
+            metrics,
+        })
+    }
+
+    /// The head of the block that holds `id`, if it is in memory.
+    pub fn cached_head(&self, tree: u64, id: NodeId) -> Option<Arc<Head>> {
+        self.heads.get(tree, id)
+    }
+
+    /// The block must be committed.
+    pub fn cache_head(&self, tree: u64, head: Arc<Head>) {
+        self.heads.insert(tree, head);
+    }
+}

@@ -1,0 +1,119 @@
+//! One partition's committed files at one moment, as an immutable value.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use rootline_protocol::NodeId;
+
+use crate::base::Trace;
+use crate::base::fault::Outcome;
+use crate::base::id;
+use crate::format::file::{Extent, Index, SlotHeader, SlotKind};
+use crate::format::manifest::{Manifest, Run, RunFile};
+use crate::format::names::{FileKey, PartitionKey};
+use crate::format::rows::Row;
+use crate::format::tally::Tally;
+use crate::lsm::Storage;
+use crate::store::{Fetched, Stored};
+
+#[derive(Clone)]
+pub struct View {
+    pub key: PartitionKey,
+    pub manifest: Arc<Manifest>,
+    /// The log from the manifest's floor on, without gaps.
+    pub tail: Vec<Arc<Slot>>,
+}
+
+pub struct Slot {
+    pub header: SlotHeader,
+    pub index: Arc<Index>,
+    pub bytes: u64,
+}
+
+/// A file to read from, with its index or the way to it.
+#[derive(Clone)]
+pub struct Source {
+    pub file: FileKey,
+    index: Result<Arc<Index>, Extent>,
+}
+
+impl View {
+    /// The first slot that this view does not hold.
+    pub fn end(&self) -> u64 {
+        self.manifest.floor + self.tail.len() as u64
+    }
+
+    /// Streams numbered below this have been opened.
+    pub fn streams(&self) -> u32 {
+        self.tail.iter().map(|slot| slot.header.streams).fold(self.manifest.streams, u32::max)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.manifest.closed || self.tail.last().is_some_and(|slot| slot.header.kind == SlotKind::Close)
+    }
+
+    pub fn tail_bytes(&self) -> u64 {
+        self.tail.iter().map(|slot| slot.bytes).sum()
+    }
+
+    /// When the oldest unmerged commit was written. A fence holds nothing, and may land after all work has ended.
+    pub fn unmerged_since_ms(&self) -> Option<u64> {
+        self.tail.iter().find(|slot| slot.header.kind == SlotKind::Commit).map(|slot| slot.header.written_ms)
+    }
+
+    pub fn tally(&self) -> Tally {
+        let mut tally = self.manifest.tally.clone();
+        self.tail.iter().for_each(|slot| tally.add(&slot.header.tally));
+        tally
+    }
+
+    pub fn slot_source(&self, slot: &Slot) -> Source {
+        Source { file: self.key.slot(slot.header.number), index: Ok(slot.index.clone()) }
+    }
+
+    pub fn run_source(&self, file: &RunFile) -> Source {
+        Source { file: self.key.data(file.name), index: Err(Extent::first(file.index_end)) }
+    }
+
+    pub fn run_sources(&self, run: &Run) -> Vec<Source> {
+        run.files.iter().map(|file| self.run_source(file)).collect()
+    }
+
+    pub fn run_sources_with_rows(&self, run: &Run, range: &RangeInclusive<Row>) -> Vec<Source> {
+        let overlaps =
+            |rows: &RangeInclusive<Row>| rows.start() <= range.end() && range.start() <= rows.end();
+        let files = run.files.iter().filter(|file| file.rows.as_ref().is_some_and(overlaps));
+        files.map(|file| self.run_source(file)).collect()
+    }
+
+    /// Every file, oldest first.
+    pub fn sources(&self) -> impl Iterator<Item = Source> {
+        let runs = self.manifest.runs.iter().flat_map(|run| self.run_sources(run));
+        runs.chain(self.tail.iter().map(|slot| self.slot_source(slot)))
+    }
+
+    /// For each run, newest first, the one file that could hold `id`'s stream's last entry up to `id`.
+    pub fn run_sources_for(&self, id: NodeId) -> impl Iterator<Item = Source> {
+        self.manifest.runs.iter().rev().filter_map(move |run| {
+            let starts_by_id = |file: &RunFile| file.ids.as_ref().is_some_and(|ids| *ids.start() <= id);
+            let file = run.files[..run.files.partition_point(starts_by_id)].last()?;
+            (*file.ids.as_ref()?.end() >= id::stream_start(id)).then(|| self.run_source(file))
+        })
+    }
+}
+
+impl Source {
+    pub fn cached_index(&self, storage: &Storage) -> Option<Arc<Index>> {
+        self.index.clone().ok().or_else(|| storage.indexes.get(&Stored(self.file, 0)))
+    }
+
+    pub async fn index(&self, storage: &Storage, trace: &Trace) -> Outcome<Arc<Index>> {
+        match self.index {
+            Ok(ref index) => Ok(index.clone()),
+            Err(extent) => {
+                let decode = |read: Fetched| Index::decode(&read.bytes);
+                storage.indexes.read(&storage.store, self.file, extent, trace, decode).await
+            }
+        }
+    }
+}
