@@ -101,4 +101,4 @@ groups:
         expr: increase(rootline_panics_total[15m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} met a bug. Keep its log and restart it."
+          summary: "{{ $labels.instance }} met a bug. Keep its log."

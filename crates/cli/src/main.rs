@@ -110,5 +110,17 @@ fn main() -> ExitCode {
     let runtime = rootline_local::take_own_session()
         .and_then(|()| tokio::runtime::Runtime::new())
         .map_err(anyhow::Error::from);
-    exit::report(runtime.and_then(|runtime| runtime.block_on(command.run(leading))))
+    let is_server = matches!(command, Command::Serve(_) | Command::Store(_) | Command::Up(_));
+    exit::report(runtime.and_then(|runtime| match runtime.block_on(command.run(leading)) {
+        outcome if is_server => end_server(outcome),
+        outcome => outcome,
+    }))
+}
+
+/// Waits neither for tasks that are still running nor for a log that nobody reads.
+fn end_server(outcome: anyhow::Result<()>) -> ! {
+    for line in outcome.as_ref().err().map(|error| format!("error: {error:#}")).unwrap_or_default().lines() {
+        rootline_server::output::print_error(output::Escaped(line.as_bytes()));
+    }
+    rootline_server::output::exit(outcome.is_err().into())
 }

@@ -3,6 +3,8 @@
 use std::process::Stdio;
 use std::time::Duration;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use rootline_client::Client;
 use rootline_protocol::{Event, NodeId, PathQuery};
 use rootline_standin::{Faults, Profile, Standin};
@@ -71,11 +73,6 @@ impl Node {
         self.get("/healthz", "").await.status().as_u16()
     }
 
-    async fn terminate(&self) {
-        let kill = format!("kill -TERM {}", self.child.id().unwrap());
-        assert!(Command::new("sh").args(["-c", &kill]).status().await.unwrap().success());
-    }
-
     /// Saves a path of this many nodes in the tree `t`, and returns its leaf.
     async fn save_path(&self, nodes: usize) -> NodeId {
         let client = Client::new(&self.url).unwrap();
@@ -89,6 +86,19 @@ impl Node {
         }
         leaf.unwrap()
     }
+}
+
+fn terminate(child: &Child) {
+    kill(Pid::from_raw(child.id().unwrap() as i32), Signal::SIGTERM).unwrap();
+}
+
+async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(GIVE_UP, wait).await.unwrap_or_else(|_| panic!("it never came true that {what}"));
 }
 
 async fn store() -> Standin {
@@ -114,7 +124,7 @@ async fn a_node_waits_for_its_store_and_is_unhealthy_while_it_starts_and_drains(
 
     // The outage keeps the hand-over from finishing.
     store.set_faults(outage()).unwrap();
-    node.terminate().await;
+    terminate(&node.child);
     node.logged("draining").await;
     assert_eq!(node.health().await, 503);
     assert_eq!(node.get("/v1/status", "").await.status(), 200);
@@ -130,13 +140,63 @@ async fn a_node_that_cannot_be_safe_says_why_and_exits() {
     assert!(
         failure(&mut rootline("serve --role query --listen 0.0.0.0:0", &[&store])).await.contains("token")
     );
+    // 0.0.0.0 does not count as loopback, and yet leads to the test's own store.
+    let exposed = ["--endpoint", &store.url().replace("127.0.0.1", "0.0.0.0")];
+    assert!(failure(serve(&[]).args(exposed)).await.contains("--allow-plaintext-store"));
+    assert!(failure(rootline("verify t", &[]).args(exposed)).await.contains("--allow-plaintext-store"));
     assert_eq!(store.stats().puts, 0);
+    Node::spawn(serve(&[]).args(exposed).env("ROOTLINE_ALLOW_PLAINTEXT_STORE", "1"))
+        .await
+        .logged("serving")
+        .await;
 
     store.set_faults(Faults { ignore_conditions: true, ..Faults::default() }).unwrap();
     // The first start meets a new store, and the second one that is already marked.
     for _ in 0..2 {
         assert!(failure(&mut serve(&[&store])).await.contains("conditional writes"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_serves_and_stops_though_its_log_has_stalled_or_gone() {
+    let store = store().await;
+    for reader_stays in [true, false] {
+        let Node { mut child, url, log } =
+            Node::spawn(serve(&[&store]).args(["--log", "rootline_server=debug"])).await;
+        let _unread = reader_stays.then_some(log);
+        let http = http_client();
+        let get =
+            async |route: &str| http.get(format!("{url}{route}")).timeout(GIVE_UP).send().await.unwrap();
+        for _ in 0..1500 {
+            assert_eq!(get(&format!("/{}", "long".repeat(250))).await.status(), 404);
+        }
+        let metrics = get("/metrics").await.text().await.unwrap();
+        let dropped = metrics.lines().find_map(|line| line.strip_prefix("rootline_log_lines_dropped_total "));
+        assert!(!reader_stays || dropped.unwrap().parse::<u64>().unwrap() > 50);
+        terminate(&child);
+        assert!(timeout(GIVE_UP, child.wait()).await.unwrap().unwrap().success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_and_the_stand_in_serve_and_stop_though_nobody_reads_their_output() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_unread, full_pipe) = std::io::pipe().unwrap();
+    let mut filler = full_pipe.try_clone().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(0), &mut filler));
+    let start = |words: &str, name: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rootline"));
+        command.args(words.split(' ')).arg("--dir").arg(folder.path().join(name)).kill_on_drop(true);
+        command.stdout(full_pipe.try_clone().unwrap()).stderr(full_pipe.try_clone().unwrap()).spawn().unwrap()
+    };
+
+    let mut refused = start("store --listen 0.0.0.0:0", "exposed");
+    assert_eq!(timeout(GIVE_UP, refused.wait()).await.unwrap().unwrap().code(), Some(1));
+
+    let mut up = start("up --port 0 --ingest 1 --query 0 --compact 0 --store-profile instant", "cluster");
+    eventually("the cluster is up", async || folder.path().join("cluster/cluster.json").exists()).await;
+    terminate(&up);
+    assert!(timeout(GIVE_UP, up.wait()).await.unwrap().unwrap().success());
 }
 
 #[tokio::test(flavor = "multi_thread")]

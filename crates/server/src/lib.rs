@@ -6,6 +6,7 @@
 
 mod admission;
 mod host;
+mod panics;
 mod routes;
 mod serve;
 mod server;
@@ -19,6 +20,7 @@ pub use admission::Limits;
 pub use serve::{Args, run};
 pub use server::{Config, Server};
 pub use store::{StoreArgs, describe_marker};
+pub use telemetry::output;
 pub use tokens::Tokens;
 pub use transport::tls::TlsArgs;
 pub use verify::{VerifyArgs, run_verify};

@@ -1,6 +1,5 @@
 //! `rootline serve`: one node, until a signal.
 
-use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
@@ -10,12 +9,13 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use reqwest::Url;
 use rootline_engine::Settings;
 use rootline_protocol::Role;
+use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::telemetry::logs::LogArgs;
 use crate::tokens::TokenArgs;
 use crate::transport::parse_http_url;
-use crate::{Config, Limits, Server, StoreArgs, TlsArgs};
+use crate::{Config, Limits, Server, StoreArgs, TlsArgs, output, panics};
 
 const MIN_MEMORY: ByteSize = ByteSize::mib(64);
 
@@ -28,7 +28,7 @@ pub struct Args {
     #[command(flatten)]
     store: StoreArgs,
 
-    /// Where to listen; beyond loopback a token must be set. Port 0 picks a free one
+    /// Where to listen; beyond loopback it takes a token, and TLS or --allow-plaintext. Port 0 picks a free one
     #[arg(long, env = "ROOTLINE_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
     #[arg(value_parser = parse_address)]
     listen: SocketAddr,
@@ -64,6 +64,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     args.logs.install()?;
+    panics::install_hook();
+    // A log file that reaches `ulimit -f` then fails its writes, where the signal would end the process.
+    let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut stop_signal = async || {
         tokio::select! {
@@ -74,14 +77,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let stores = args.store.connect()?;
     let server = Server::listen(args.config()?)?;
-    // For scripts that asked for port 0. Nobody need be reading.
-    _ = writeln!(std::io::stdout(), "listening on {}", server.url());
+    // For scripts that asked for port 0.
+    output::print(format!("listening on {}", server.url()));
     tokio::select! {
         started = server.start(stores, Settings::for_memory(args.memory)) => started?,
         () = stop_signal() => return Ok(()),
     }
 
-    stop_signal().await;
+    tokio::select! {
+        // No drain: whatever the node still answered could be wrong.
+        cause = server.stopped() => return Err(cause).context("this node must not go on"),
+        () = stop_signal() => {}
+    }
     tokio::select! {
         () = server.shut_down() => tracing::info!("stopped"),
         () = stop_signal() => {}

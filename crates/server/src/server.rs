@@ -21,6 +21,7 @@ use crate::store::Striped;
 use crate::telemetry::process;
 use crate::telemetry::requests::Requests;
 use crate::transport::connections::{Connections, listen};
+use crate::transport::is_exposed;
 use crate::transport::peers::HttpPeers;
 use crate::{TlsArgs, Tokens, host, routes};
 
@@ -61,6 +62,13 @@ impl Config {
             !speaks_tls || self.advertise.as_ref().is_none_or(|url| url.scheme() == "https"),
             "with --tls-cert, --advertise must start with https://"
         );
+        let exposed =
+            !address.ip().to_canonical().is_loopback() || self.advertise.as_ref().is_some_and(is_exposed);
+        ensure!(
+            speaks_tls || !exposed || self.tls.allow_plaintext,
+            "refusing to serve plain text beyond loopback, where others could read tokens and events: \
+             set --tls-cert and --tls-key, or --allow-plaintext if the network is private or encrypts by itself"
+        );
         Ok(())
     }
 }
@@ -68,6 +76,8 @@ impl Config {
 /// What the routes share.
 pub(crate) struct App {
     pub role: Role,
+    /// As advertised.
+    pub url: String,
     /// Set once the engine has started.
     pub node: OnceLock<Node>,
     pub tokens: Tokens,
@@ -89,7 +99,6 @@ impl App {
 
 pub struct Server {
     app: Arc<App>,
-    url: String,
     peers: HttpPeers,
     serving: JoinHandle<()>,
     stop: DropGuard,
@@ -108,7 +117,7 @@ impl Server {
                 format!("{}://{}", if acceptor.is_some() { "https" } else { "http" }, listener.local_addr()?)
             }
         };
-        let peers = HttpPeers::new(tls.peer_roots(&url)?, &tokens)?;
+        let peers = HttpPeers::new(&url, &tls, &tokens)?;
 
         let mut registry = Registry::with_prefix("rootline");
         process::register_metrics(role, memory, &mut registry);
@@ -119,15 +128,15 @@ impl Server {
         let connections = Connections::new(acceptor, limits, &mut registry);
 
         let (node, draining, registry) = (OnceLock::new(), false.into(), registry.into());
-        let app = Arc::new(App { role, node, tokens, bodies, queries, registry, draining });
+        let app = Arc::new(App { role, url, node, tokens, bodies, queries, registry, draining });
         let stop = CancellationToken::new();
         let router = routes::router(app.clone(), requests);
         let serving = tokio::spawn(connections.serve(listener, router, stop.clone()));
-        Ok(Server { app, url, peers, serving, stop: stop.drop_guard() })
+        Ok(Server { app, peers, serving, stop: stop.drop_guard() })
     }
 
     pub fn url(&self) -> &str {
-        &self.url
+        &self.app.url
     }
 
     /// Starts the engine over these stores, and waits for them as long as they are down.
@@ -136,7 +145,7 @@ impl Server {
         let attempt = async || {
             store.claim().await?;
             let environment = host::environment(store.clone(), self.peers.clone());
-            Node::start(self.app.role, self.url.clone(), environment, settings.clone()).await
+            Node::start(self.app.role, self.app.url.clone(), environment, settings.clone()).await
         };
         let (mut pause, longest_pause) = START_PAUSES;
         let node = loop {
@@ -150,8 +159,13 @@ impl Server {
         };
         node.register_metrics(&mut self.app.registry.write());
         ensure!(self.app.node.set(node).is_ok(), "the server was started twice");
-        tracing::info!(role = ?self.app.role, url = self.url, "serving");
+        tracing::info!(role = ?self.app.role, url = self.app.url, "serving");
         Ok(())
+    }
+
+    /// Ends when the started engine has found that it must not go on, and gives the cause.
+    pub async fn stopped(&self) -> Error {
+        self.app.node.get().expect("the server has started").stopped().await
     }
 
     /// Hands this node's work to others while still serving, then lets the requests in flight finish.

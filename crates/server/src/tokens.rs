@@ -1,8 +1,12 @@
 //! Who may do what. With no token set everything is open; with any, every call needs one.
+//!
+//! Nodes learn each other's URLs from the bucket, and whoever answers at one may be a stranger. So a node
+//! never sends a token. It sends a **pass**: a keyed hash of the URL, which opens no other node and no other route.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
+use aws_lc_rs::hmac;
 use axum::http::HeaderValue;
 use rootline_protocol::{Code, Result};
 use subtle::ConstantTimeEq;
@@ -39,7 +43,7 @@ pub struct TokenArgs {
     /// Tokens that may also drop trees and set their partitions [or ROOTLINE_ADMIN_TOKEN]
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
-    /// Tokens between nodes, the first of which is sent [or ROOTLINE_CLUSTER_TOKEN; default: the admin tokens]
+    /// Secrets by which nodes know each other; calls use the first [or ROOTLINE_CLUSTER_TOKEN; default: the admin tokens]
     #[arg(long, value_name = "FILE")]
     cluster_token_file: Option<PathBuf>,
 }
@@ -98,8 +102,18 @@ impl Tokens {
         if self.cluster.is_empty() { &self.admin } else { &self.cluster }
     }
 
-    /// Checks a request's `Authorization` header.
-    pub(crate) fn require(&self, needed: Right, authorization: Option<&HeaderValue>) -> Result<()> {
+    /// What this node shows to the node at `url`.
+    pub(crate) fn pass_for(&self, url: &str) -> Option<String> {
+        self.between_nodes().first().map(|token| pass(token, url))
+    }
+
+    /// Checks the `Authorization` header of a request to the node at `url`.
+    pub(crate) fn require(
+        &self,
+        needed: Right,
+        url: &str,
+        authorization: Option<&HeaderValue>,
+    ) -> Result<()> {
         if self.is_open() {
             return Ok(());
         }
@@ -108,11 +122,17 @@ impl Tokens {
                 Code::Unauthorized.error("this node needs a token: send `Authorization: Bearer TOKEN`")
             );
         };
+        let passes: Vec<_> = self
+            .between_nodes()
+            .iter()
+            .filter(|_| needed == Right::Cluster)
+            .map(|token| pass(token, url))
+            .collect();
         let rights = [
             (Right::Read, &self.read[..]),
             (Right::Append, &self.append),
             (Right::Admin, &self.admin),
-            (Right::Cluster, self.between_nodes()),
+            (Right::Cluster, &passes),
         ];
         let mut refusal = Code::Unauthorized;
         for (held, tokens) in rights {
@@ -128,6 +148,11 @@ impl Tokens {
             _ => "this node does not know that token".to_owned(),
         }))
     }
+}
+
+fn pass(token: &str, url: &str) -> String {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes());
+    hex::encode(hmac::sign(&key, format!("rootline peer {url}").as_bytes()))
 }
 
 fn bearer(authorization: &HeaderValue) -> Option<&str> {

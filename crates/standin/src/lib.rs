@@ -21,12 +21,14 @@ mod s3;
 mod server;
 mod stats;
 
+use std::io::{Write, stderr, stdout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 pub use behaviour::{Faults, Hold, HoldPoint, Profile};
 pub use server::Standin;
 pub use stats::Stats;
+use tracing_appender::non_blocking;
 
 /// Runs the stand-in object store.
 #[derive(clap::Args, Debug)]
@@ -37,6 +39,9 @@ pub struct Args {
     /// The address to listen on; port 0 picks a free one. The store checks no credentials.
     #[arg(long, default_value = "127.0.0.1:9000")]
     pub listen: SocketAddr,
+    /// Listen beyond loopback, where anyone who reaches the store can read, change and delete every object.
+    #[arg(long, env = "ROOTLINE_ALLOW_PLAINTEXT_STORE", value_parser = clap::builder::BoolishValueParser::new())]
+    pub allow_plaintext_store: bool,
     /// The latency and limits to imitate.
     #[arg(long, value_enum, default_value_t)]
     pub profile: Profile,
@@ -44,13 +49,17 @@ pub struct Args {
 
 /// Serves until the process is ended. Any signal may do that: nothing confirmed is left to save.
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    // A log on a full disk must not take the store down with it.
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).log_internal_errors(false).init();
+    anyhow::ensure!(
+        args.allow_plaintext_store || args.listen.ip().to_canonical().is_loopback(),
+        "refusing to listen on {}, beyond loopback, with no TLS and no credentials: \
+         add --allow-plaintext-store if the network is private",
+        args.listen
+    );
+    // Output that nobody reads must not stop the store.
+    let ((mut output, _printing), (log, _logging)) = (non_blocking(stdout()), non_blocking(stderr()));
+    tracing_subscriber::fmt().with_writer(log).with_ansi(false).init();
     rlimit::increase_nofile_limit(u64::MAX)?;
     let store = Standin::start(&args.dir, args.listen, args.profile).await?;
-    if !args.listen.ip().is_loopback() {
-        tracing::warn!("anyone who can reach {} can read, change and delete every object", args.listen);
-    }
-    println!("listening on {}", store.url());
+    output.write_all(format!("listening on {}\n", store.url()).as_bytes())?;
     std::future::pending().await
 }

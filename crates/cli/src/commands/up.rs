@@ -1,11 +1,11 @@
 //! `rootline up`: a local cluster in the foreground.
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use rootline_local::{Cluster, Config};
+use rootline_server::output::print;
 
 use crate::exit::interruption;
 
@@ -52,9 +52,9 @@ pub async fn run(args: Args) -> Result<()> {
     };
     for (index, process) in cluster.processes().iter().enumerate() {
         let (role, log) = (process.role.name(), cluster.log(index));
-        say(format!("{role:8}{}  pid {:<8}{}", process.url, process.pid, log.display()));
+        print(format!("{role:8}{}  pid {:<8}{}", process.url, process.pid, log.display()));
     }
-    say(format!("Ready at {}. Ctrl-C stops the cluster.", cluster.url()));
+    print(format!("Ready at {}. Ctrl-C stops the cluster.", cluster.url()));
     loop {
         let (index, status) = tokio::select! {
             biased;
@@ -63,7 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
         };
         let (process, log) = (&cluster.processes()[index], cluster.log(index));
         let (role, url, log) = (process.role.name(), &process.url, log.display());
-        say(format!("The {role} process at {url} ended ({status}) and is not restarted; see {log}"));
+        print(format!("The {role} process at {url} ended ({status}) and is not restarted; see {log}"));
     }
     // A second signal drops the cluster, which kills what is left.
     tokio::select! {
@@ -80,9 +80,4 @@ fn node_settings() -> BTreeMap<String, String> {
     let variables = std::env::vars_os()
         .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
     variables.filter(|(name, _)| is_setting(name)).collect()
-}
-
-/// The cluster keeps running when nobody reads its output any more.
-fn say(line: String) {
-    writeln!(std::io::stdout(), "{line}").ok();
 }

@@ -64,7 +64,7 @@ impl Bodies {
         let turn = self.decoding.clone().acquire_many_owned(weight as u32).await;
         let decoded = tokio::task::spawn_blocking(move || {
             let _turn = turn.expect("never closed");
-            decode()
+            crate::panics::run_contained(decode)
         });
         decoded.await.map_err(|_| Error::unavailable("decoding the batch failed inside the node"))?
     }

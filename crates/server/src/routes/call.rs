@@ -47,7 +47,7 @@ impl Call {
         if from_other_site && right != Right::Read {
             return Err(Code::Forbidden.error("another site's page may not write here"));
         }
-        self.app.tokens.require(right, self.headers.get(AUTHORIZATION))
+        self.app.tokens.require(right, &self.app.url, self.headers.get(AUTHORIZATION))
     }
 
     pub fn node(&self, right: Right) -> Result<&Node> {

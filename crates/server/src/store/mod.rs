@@ -10,12 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use clap::builder::BoolishValueParser;
 use object_store::ObjectStore;
 use reqwest::Url;
 use rootline_engine::Environment;
 
+use crate::transport::is_exposed;
 use crate::transport::peers::HttpPeers;
-use crate::{Tokens, host};
+use crate::{TlsArgs, Tokens, host};
 pub use marker::describe_marker;
 pub(crate) use striped::Striped;
 
@@ -33,6 +35,10 @@ pub struct StoreArgs {
     #[arg(long = "endpoint", env = "ROOTLINE_ENDPOINTS", value_name = "URL", value_delimiter = ',')]
     #[arg(value_parser = crate::transport::parse_http_url)]
     pub endpoints: Vec<Url>,
+
+    /// Reach an http:// endpoint beyond loopback, where others could read and change the events
+    #[arg(long, env = "ROOTLINE_ALLOW_PLAINTEXT_STORE", value_parser = BoolishValueParser::new())]
+    pub allow_plaintext_store: bool,
 }
 
 impl StoreArgs {
@@ -50,7 +56,7 @@ impl StoreArgs {
 
     /// What the engine needs to work on this store from outside the cluster.
     pub async fn environment(&self) -> anyhow::Result<Environment> {
-        let peers = HttpPeers::new(Some(Vec::new()), &Tokens::default())?;
+        let peers = HttpPeers::new("http://", &TlsArgs::default(), &Tokens::default())?;
         Ok(host::environment(self.open().await?, peers))
     }
 
@@ -58,6 +64,12 @@ impl StoreArgs {
     pub(crate) fn connect(&self) -> anyhow::Result<Vec<Arc<dyn ObjectStore>>> {
         let distinct: BTreeSet<_> = self.endpoints.iter().collect();
         ensure!(distinct.len() == self.endpoints.len(), "the same --endpoint is given twice");
+        for url in &self.endpoints {
+            ensure!(
+                self.allow_plaintext_store || !is_exposed(url),
+                "refusing to reach the store at {url} in plain text: use https://, or --allow-plaintext-store if the network is private"
+            );
+        }
         match self.endpoints.as_slice() {
             [] => Ok(vec![self.store.connect(None, 1)?]),
             urls => urls.iter().map(|url| self.store.connect(Some(url), urls.len())).collect(),

@@ -87,6 +87,8 @@ impl Connector {
     fn to(endpoint: Option<&Url>, stores: usize) -> reqwest::Result<Self> {
         let mut builder = reqwest::Client::builder()
             .http1_only()
+            // A redirect could lead to another host, or to plain text.
+            .redirect(reqwest::redirect::Policy::none())
             .no_gzip()
             .no_brotli()
             .no_zstd()

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
 
-use super::process::PANICS;
+use super::output::STDERR;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum LogFormat {
@@ -29,23 +29,16 @@ pub struct LogArgs {
 impl LogArgs {
     pub fn install(&self) -> anyhow::Result<()> {
         let filter = EnvFilter::try_new(&self.log).context("--log")?;
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(STDERR.clone());
         match self.log_format {
             LogFormat::Text => logs.with_ansi(stderr().is_terminal()).try_init(),
             LogFormat::Json => logs.json().flatten_event(true).with_span_list(false).try_init(),
         }
-        .map_err(|error| anyhow!(error))?;
-        std::panic::set_hook(Box::new(|panic| {
-            PANICS.inc();
-            let place = panic.location().map(ToString::to_string);
-            let backtrace = std::backtrace::Backtrace::capture();
-            tracing::error!(cause = panic.payload_as_str(), place, %backtrace, "panic");
-        }));
-        Ok(())
+        .map_err(|error| anyhow!(error))
     }
 }
 
-/// Lets a few lines a second through, so that an outage does not flood the log or block on it.
+/// Lets a few lines a second through, so that an outage does not flood the log.
 #[derive(Default)]
 pub struct Throttle(Mutex<Window>);
 

@@ -1,31 +1,38 @@
 //! Metrics of the process as a whole.
 
-use std::sync::LazyLock;
-
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rootline_protocol::Role;
 
-pub static PANICS: LazyLock<Counter> = LazyLock::new(Counter::default);
+use super::output::STDERR;
+use crate::panics;
 
 pub fn register_metrics(role: Role, memory_budget: u64, registry: &mut Registry) {
     let role = format!("{role:?}").to_lowercase();
     let about = Info::new([("role", role), ("version", env!("CARGO_PKG_VERSION").to_owned())]);
     registry.register("node", "This node's role and version", about);
     registry.register("memory_budget_bytes", "The value of --memory", ConstGauge::new(memory_budget as i64));
-    registry.register("panics", "Bugs that ended a request or a task", PANICS.clone());
-    registry.register_collector(Box::new(ResidentMemory));
+    registry.register("panics", "Bugs that ended a request", panics::SURVIVED.clone());
+    registry.register_collector(Box::new(Readings));
 }
 
 #[derive(Debug)]
-struct ResidentMemory;
+struct Readings;
 
-impl Collector for ResidentMemory {
+impl Collector for Readings {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let dropped = ConstCounter::new(STDERR.error_counter().dropped_lines() as u64);
+        let help = "Log lines dropped because standard error was not read.";
+        dropped.encode(encoder.encode_descriptor(
+            "log_lines_dropped",
+            help,
+            None,
+            dropped.metric_type(),
+        )?)?;
         let Some(memory) = memory_stats::memory_stats() else { return Ok(()) };
         let gauge = ConstGauge::new(memory.physical_mem as i64);
         let help = "The process's resident memory.";

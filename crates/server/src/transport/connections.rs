@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use axum::Router;
+use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -28,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::upload::Upload;
 use crate::Limits;
+use crate::panics::contained;
 
 /// Thousands of writers connect at once. The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
@@ -93,7 +96,8 @@ impl Connections {
                 let (this, router) = (self.clone(), router.clone());
                 tokio::spawn(async move {
                     this.open.inc();
-                    if let Err(error) = this.converse(socket, address.ip(), router, &activity).await {
+                    let conversation = contained(this.converse(socket, address.ip(), router, &activity));
+                    if let Ok(Err(error)) = AssertUnwindSafe(conversation).catch_unwind().await {
                         tracing::debug!(client = %address, "connection failed: {error:#}");
                     }
                     this.kept.lock().remove(&id);

@@ -25,6 +25,11 @@ pub fn is_loopback(url: &Url) -> bool {
     host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
+/// Whether what is sent to this URL crosses a network in the clear.
+pub fn is_exposed(url: &Url) -> bool {
+    url.scheme() != "https" && !is_loopback(url)
+}
+
 /// The error that ended a body, out of the layers that wrap it.
 pub fn body_error(wrapped: &axum::Error) -> Error {
     let mut causes = std::iter::successors(Some(wrapped as &dyn std::error::Error), |error| error.source());

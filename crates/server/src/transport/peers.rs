@@ -3,15 +3,16 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use anyhow::ensure;
 use async_trait::async_trait;
 use bytes::Bytes;
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Client, StatusCode, redirect};
+use reqwest::{Client, StatusCode, Url, redirect};
 use rootline_engine::Peers;
 use rootline_protocol::{Error, Result};
 
-use crate::Tokens;
+use super::is_exposed;
 use crate::telemetry::logs::Throttle;
+use crate::{TlsArgs, Tokens};
 
 pub const PEER_ROUTE: &str = "/v1/peer";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,30 +24,41 @@ static FAILURES: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 #[derive(Clone)]
 pub struct HttpPeers {
     client: Client,
+    tokens: Tokens,
+    allow_plaintext: bool,
 }
 
 impl HttpPeers {
-    /// With no `roots`, trusts the system's.
-    pub fn new(roots: Option<Vec<Certificate>>, tokens: &Tokens) -> anyhow::Result<Self> {
+    /// For the node that advertises `own_url`.
+    pub fn new(own_url: &str, tls: &TlsArgs, tokens: &Tokens) -> anyhow::Result<Self> {
         let mut builder = Client::builder()
             .http1_only()
             .no_proxy()
             .redirect(redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT);
-        if let Some(roots) = roots {
+        if let Some(roots) = tls.peer_roots(own_url)? {
             builder = builder.tls_certs_only(roots);
         }
-        if let Some(token) = tokens.between_nodes().first() {
-            let mut value = HeaderValue::try_from(format!("Bearer {token}"))?;
-            value.set_sensitive(true);
-            builder = builder.default_headers(HeaderMap::from_iter([(AUTHORIZATION, value)]));
-        }
-        Ok(HttpPeers { client: builder.build()? })
+        Ok(HttpPeers {
+            client: builder.build()?,
+            tokens: tokens.clone(),
+            allow_plaintext: tls.allow_plaintext,
+        })
     }
 
-    async fn post(&self, url: &str, request: Bytes) -> reqwest::Result<(StatusCode, Bytes)> {
-        let reply = self.client.post(format!("{url}{PEER_ROUTE}")).body(request).send().await?;
+    /// The URL was read from the bucket, so it gets no token and no plain text that was not asked for.
+    async fn post(&self, url: &str, body: Bytes) -> anyhow::Result<(StatusCode, Bytes)> {
+        let route = Url::parse(&format!("{url}{PEER_ROUTE}"))?;
+        ensure!(
+            self.allow_plaintext || !is_exposed(&route),
+            "it has no TLS, and this node was started without --allow-plaintext"
+        );
+        let mut request = self.client.post(route).body(body);
+        if let Some(pass) = self.tokens.pass_for(url) {
+            request = request.bearer_auth(pass);
+        }
+        let reply = request.send().await?;
         Ok((reply.status(), reply.bytes().await?))
     }
 }
@@ -63,7 +75,7 @@ impl Peers for HttpPeers {
                 "it refuses this node's cluster token".to_owned()
             }
             Ok((status, _)) => format!("it answered {status}"),
-            Err(error) => anyhow::Error::from(error).root_cause().to_string(),
+            Err(error) => error.root_cause().to_string(),
         };
         if let Some(suppressed) = FAILURES.allow() {
             tracing::warn!(peer = url, cause, suppressed, "a call to another node failed");

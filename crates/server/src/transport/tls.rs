@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use clap::builder::BoolishValueParser;
 use reqwest::Certificate;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -22,6 +23,9 @@ pub struct TlsArgs {
     /// Trust only these PEM certificates when calling other nodes [default: the system's]
     #[arg(long, env = "ROOTLINE_TLS_CA", value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
+    /// Serve, and call other nodes, without TLS beyond loopback: for a network that is private or encrypts by itself
+    #[arg(long, env = "ROOTLINE_ALLOW_PLAINTEXT", value_parser = BoolishValueParser::new())]
+    pub allow_plaintext: bool,
 }
 
 impl TlsArgs {

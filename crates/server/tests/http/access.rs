@@ -1,12 +1,17 @@
 //! Tokens and TLS, from clients and between nodes.
 
 use std::path::Path;
+use std::sync::Arc;
 
+use object_store::ObjectStore;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use reqwest::header::{AUTHORIZATION, HeaderMap};
 use reqwest::{Certificate, Client, Method};
 use rootline_protocol::{Format, Role};
 use rootline_server::{Config, Server, TlsArgs, Tokens};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
 
 use crate::rig::*;
 
@@ -48,7 +53,7 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
         (Method::GET, "/metrics", readers),
         (Method::GET, "/openapi.json", readers),
         (Method::DELETE, "/v1/trees/t", admins),
-        (Method::POST, "/v1/peer", &["cluster"]),
+        (Method::POST, "/v1/peer", &[]),
     ];
     for (method, route, allowed) in routes {
         let request = || rig.request(method.clone(), route);
@@ -58,7 +63,8 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
         for wrong in ["Bearer", "Bearer admi", "Bearer admin2", "Bearer ADMIN", "Basic admin", "admin"] {
             refused(request().header(AUTHORIZATION, wrong), 401, "unauthorized").await;
         }
-        for token in readers.iter().chain(&["cluster"]) {
+        refused(request().bearer_auth("cluster"), 401, "unauthorized").await;
+        for token in readers {
             if allowed.contains(token) {
                 let status = request().bearer_auth(token).send().await.unwrap().status().as_u16();
                 assert!(matches!(status, 200 | 400 | 404), "{method} {route} with {token}: {status}");
@@ -85,9 +91,69 @@ async fn unsafe_settings_are_refused_before_listening() {
         let everywhere = || Config { listen: address.parse().unwrap(), ..config(Role::Query) };
         assert!(refusal(everywhere()).contains("without a token"));
         assert!(refusal(Config { tokens: tokens("cluster"), ..everywhere() }).contains("--advertise"));
+        let advertise = Some("https://127.0.0.1:1".parse().unwrap());
+        assert!(
+            refusal(Config { tokens: tokens("cluster"), advertise, ..everywhere() })
+                .contains("--allow-plaintext")
+        );
     }
+    let advertise = Some("http://0.0.0.0:1".parse().unwrap());
+    assert!(refusal(Config { advertise, ..config(Role::Query) }).contains("--allow-plaintext"));
     let only_read = Tokens { read: vec!["read".into()], ..Tokens::default() };
     assert!(refusal(Config { tokens: only_read, ..config(Role::Query) }).contains("ROOTLINE_CLUSTER_TOKEN"));
+}
+
+/// An ingest node whose heartbeat names a listener of the test's, at this host.
+async fn stranger(host: &str, tokens: Tokens, store: &Arc<dyn ObjectStore>) -> (Rig, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let advertise = Some(format!("http://{host}:{}", listener.local_addr().unwrap().port()).parse().unwrap());
+    let tls = TlsArgs { allow_plaintext: true, ..TlsArgs::default() };
+    (Rig::start(Config { advertise, tokens, tls, ..config(Role::Ingest) }, store).await, listener)
+}
+
+/// A query node that has been asked to open a stream, for which it must call an ingest node.
+async fn forwarding(config: Config, store: &Arc<dyn ObjectStore>) -> (Rig, JoinHandle<String>) {
+    let query = Rig { client: admin_client(None), ..Rig::start(config, store).await };
+    json(query.request(Method::PUT, "/v1/trees/t")).await;
+    let refusal = tokio::spawn(refused(query.post("/v1/trees/t/streams"), 503, "unavailable"));
+    (query, refusal)
+}
+
+async fn next_head(listener: &TcpListener) -> Vec<String> {
+    let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+    let mut head = Vec::new();
+    while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+        head.push(line);
+    }
+    head
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_address_from_the_bucket_gets_nothing_that_opens_another_node() {
+    for tokens in [tokens("cluster"), Tokens { cluster: Vec::new(), ..tokens("") }] {
+        let store = store();
+        let (_member, listener) = stranger("127.0.0.1", tokens.clone(), &store).await;
+        let (query, _) = forwarding(Config { tokens, ..config(Role::Query) }, &store).await;
+        let head = next_head(&listener).await;
+        assert!(!head.iter().any(|line| line.contains("admin") || line.contains("cluster")), "{head:?}");
+        let shown = head.iter().find_map(|line| line.strip_prefix("authorization: ")).unwrap();
+        for (method, route) in [(Method::POST, "/v1/peer"), (Method::GET, "/v1/trees")] {
+            refused(query.request(method, route).header(AUTHORIZATION, shown), 401, "unauthorized").await;
+        }
+    }
+}
+
+/// 0.0.0.0 does not count as loopback, and yet leads to the test's own listener.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_calls_another_in_plain_text_beyond_loopback_only_if_it_was_told_to() {
+    let store = store();
+    let (_member, listener) = stranger("0.0.0.0", Tokens::default(), &store).await;
+    let (_careful, refusal) = forwarding(config(Role::Query), &store).await;
+    assert!(refusal.await.unwrap().contains("--allow-plaintext"));
+
+    let tls = TlsArgs { allow_plaintext: true, ..TlsArgs::default() };
+    let _told = forwarding(Config { tls, ..config(Role::Query) }, &store).await;
+    assert!(next_head(&listener).await[0].starts_with("POST /v1/peer"));
 }
 
 /// Makes an authority and a certificate for 127.0.0.1 in this folder.
@@ -106,6 +172,7 @@ fn issue(folder: &Path) -> (TlsArgs, Certificate) {
         tls_cert: save("cert.pem", cert.pem()),
         tls_key: save("key.pem", key.serialize_pem()),
         tls_ca: save("ca.pem", authority.pem()),
+        ..TlsArgs::default()
     };
     (args, Certificate::from_der(authority.der()).unwrap())
 }

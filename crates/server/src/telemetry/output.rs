@@ -1,0 +1,49 @@
+//! Standard output and error of a process that must outlive a full disk or a stalled log collector.
+//!
+//! Lines wait in a bounded queue for a thread of their own, and those that find it full are dropped.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::sync::{LazyLock, mpsc};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+
+/// A minute of a node's throttled log.
+const QUEUE_LINES: usize = 1024;
+/// How long a process that is ending waits for its last lines.
+const LAST_LINES: Duration = Duration::from_secs(1);
+
+static STDOUT: LazyLock<NonBlocking> = LazyLock::new(|| queue(io::stdout()));
+pub(crate) static STDERR: LazyLock<NonBlocking> = LazyLock::new(|| queue(io::stderr()));
+static WRITERS: Mutex<Vec<WorkerGuard>> = Mutex::new(Vec::new());
+
+fn queue(sink: impl Write + Send + 'static) -> NonBlocking {
+    let (queue, writer) = NonBlockingBuilder::default().buffered_lines_limit(QUEUE_LINES).finish(sink);
+    WRITERS.lock().push(writer);
+    queue
+}
+
+pub fn print(line: impl Display) {
+    _ = STDOUT.clone().write(format!("{line}\n").as_bytes());
+}
+
+pub fn print_error(line: impl Display) {
+    _ = STDERR.clone().write(format!("{line}\n").as_bytes());
+}
+
+/// Ends the process once its last lines are written, or have had their chance.
+pub fn exit(code: i32) -> ! {
+    // Of two threads that exit at once, the second waits here.
+    let mut writers = WRITERS.lock();
+    let (flushing, flushed) = mpsc::channel::<()>();
+    for writer in writers.drain(..) {
+        // Dropping a guard flushes. If its queue is full, it complains on standard output, which may block.
+        let pair = (writer, flushing.clone());
+        _ = std::thread::Builder::new().spawn(move || drop(pair));
+    }
+    drop(flushing);
+    _ = flushed.recv_timeout(LAST_LINES);
+    std::process::exit(code)
+}
