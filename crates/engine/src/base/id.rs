@@ -1,23 +1,31 @@
-//! A node id is `partition (10 bits) | stream (22 bits) | sequence (32 bits)`, so that sorting by id
-//! groups a writer's nodes, and the id alone says which log holds the node.
+//! A node id is `bank (10 bits) | stream (22 bits) | sequence (32 bits)`, so that sorting by id groups a
+//! writer's nodes. A tree's descriptor says which partition each of its banks belongs to.
+
+use std::ops::RangeInclusive;
 
 use rootline_protocol::NodeId;
 
 const SEQUENCE_BITS: u32 = 32;
 const STREAM_BITS: u32 = 22;
 
-/// How many streams a partition can open, over all the trees that have had one name.
+/// Half of what the bits allow, so that ids fit a signed integer.
+pub const BANKS: u16 = 512;
+/// The stream numbers of one bank.
 pub const STREAMS: u32 = 1 << STREAM_BITS;
 
-pub fn first_of_stream(partition: u16, stream: u32) -> NodeId {
-    (u64::from(partition) << STREAM_BITS | u64::from(stream)) << SEQUENCE_BITS
+pub fn new(bank: u16, stream: u32, sequence: u32) -> NodeId {
+    (u64::from(bank) << STREAM_BITS | u64::from(stream)) << SEQUENCE_BITS | u64::from(sequence)
 }
 
-pub fn partition(id: NodeId) -> u16 {
+pub fn bank(id: NodeId) -> u16 {
     (id >> (SEQUENCE_BITS + STREAM_BITS)) as u16
 }
 
-/// The stream's number within its partition.
+pub fn in_bank(bank: u16) -> RangeInclusive<NodeId> {
+    new(bank, 0, 0)..=new(bank, STREAMS - 1, u32::MAX)
+}
+
+/// The stream's number within its bank.
 pub fn stream(id: NodeId) -> u32 {
     (id >> SEQUENCE_BITS) as u32 % STREAMS
 }
@@ -26,7 +34,7 @@ pub fn sequence(id: NodeId) -> u32 {
     id as u32
 }
 
-/// The first id of the stream that holds `id`.
+/// The least id that the stream of `id` could hold. Its first node's may be higher.
 pub fn stream_start(id: NodeId) -> NodeId {
     id - u64::from(sequence(id))
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -69,7 +68,7 @@ impl Catalog {
     ) -> Result<T> {
         let mut tree = self.open(name, trace).await?;
         loop {
-            let partitions = tree.partition_count();
+            let banks = tree.bank_count();
             let (result, mut newest) = match freshness {
                 Freshness::Refusals => (operation(tree.clone()).await, None),
                 Freshness::All => {
@@ -82,9 +81,7 @@ impl Catalog {
                 newest = Some(self.reopen(name, trace).await?);
             }
             match newest {
-                Some(newest) if newest.id != tree.id || newest.partition_count() != partitions => {
-                    tree = newest
-                }
+                Some(newest) if newest.id != tree.id || newest.bank_count() != banks => tree = newest,
                 _ => return result,
             }
         }
@@ -169,7 +166,7 @@ impl Catalog {
             Some(known) => known.tree.clone(),
             None => Tree::new(self.storage.clone(), name, descriptor),
         };
-        tree.partition_count.fetch_max(descriptor.current.partitions, Ordering::Relaxed);
+        tree.learn(descriptor);
         let opened =
             Opened { tree: tree.clone(), version: descriptor.version, confirmed: began, renewing: false };
         open.insert(name.to_owned(), opened);

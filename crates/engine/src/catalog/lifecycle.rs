@@ -13,7 +13,7 @@ use rootline_protocol::{Code, Result, limits};
 
 use super::{Tree, fence, unknown_tree};
 use crate::base::Trace;
-use crate::format::descriptor::{Descriptor, Incarnation, State};
+use crate::format::descriptor::{Banks, Descriptor, Incarnation, State};
 use crate::format::file::SlotKind;
 use crate::format::names;
 use crate::lsm::Storage;
@@ -33,10 +33,11 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
         let change = |descriptor: &mut Descriptor| {
             if descriptor.state == State::Absent {
                 descriptor.state = State::Live;
-                descriptor.current =
-                    Incarnation { id: storage.runtime.random(), partitions: wanted.unwrap_or(default) };
+                descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
+                descriptor.banks = Banks::default();
+                descriptor.grow_to(wanted.unwrap_or(default));
             } else if descriptor.state == State::Live {
-                descriptor.current.partitions = descriptor.current.partitions.max(wanted.unwrap_or(0));
+                descriptor.grow_to(wanted.unwrap_or(0));
             }
             Ok(())
         };

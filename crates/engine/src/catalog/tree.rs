@@ -1,18 +1,20 @@
 //! One incarnation of a tree, as a node sees it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
 
 use futures::future::try_join_all;
+use itertools::Itertools;
 use parking_lot::RwLock;
 use rootline_protocol::{NodeId, Result, Role};
 
-use crate::base::Trace;
-use crate::base::id;
+use super::unknown_tree;
+use crate::base::fault::broken_links;
+use crate::base::{Refresher, Trace, id};
 use crate::cluster::Roster;
 use crate::format::block::Head;
-use crate::format::descriptor::{Descriptor, State};
+use crate::format::descriptor::{Banks, Descriptor, State};
 use crate::format::names::{self, PartitionKey};
 use crate::lsm::{Partition, Storage, View};
 use crate::skiptree::Levels;
@@ -26,8 +28,21 @@ pub struct Tree {
     pub name: String,
     pub id: u64,
     pub first_stream: u32,
-    pub(super) partition_count: AtomicU16,
+    size: RwLock<Size>,
+    descriptor_reads: Refresher<Arc<Descriptor>>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
+}
+
+/// It only grows, and every new partition comes with a new bank.
+struct Size {
+    partitions: u16,
+    banks: Banks,
+}
+
+impl Size {
+    fn of(descriptor: &Descriptor) -> Size {
+        Size { partitions: descriptor.current.partitions, banks: descriptor.banks.clone() }
+    }
 }
 
 impl Tree {
@@ -37,7 +52,8 @@ impl Tree {
             name: name.to_owned(),
             id: descriptor.current.id,
             first_stream: descriptor.first_stream,
-            partition_count: descriptor.current.partitions.into(),
+            size: Size::of(descriptor).into(),
+            descriptor_reads: Refresher::default(),
             partitions: RwLock::default(),
         })
     }
@@ -48,18 +64,39 @@ impl Tree {
 
     /// It only grows.
     pub fn partition_count(&self) -> u16 {
-        self.partition_count.load(Ordering::Relaxed)
+        self.size.read().partitions
+    }
+
+    /// It rises whenever the tree grows.
+    pub fn bank_count(&self) -> usize {
+        self.size.read().banks.partitions.len()
+    }
+
+    /// The ids of each bank with the number of its partition, in the order of ids. A partition may have several.
+    pub fn banks(&self) -> Vec<(RangeInclusive<NodeId>, u16)> {
+        let banks = self.size.read().banks.iter().sorted();
+        banks.map(|(bank, partition)| (id::in_bank(bank), partition)).collect()
+    }
+
+    /// Takes in a descriptor, and says whether it shows this incarnation live.
+    pub(super) fn learn(&self, descriptor: &Descriptor) -> bool {
+        let is_live = descriptor.state == State::Live && descriptor.current.id == self.id;
+        let mut size = self.size.write();
+        if is_live && descriptor.banks.partitions.len() > size.banks.partitions.len() {
+            *size = Size::of(descriptor);
+        }
+        is_live
     }
 
     /// Rereads the descriptor to learn of growth, and says whether this incarnation is still live.
     pub async fn is_still_live(&self) -> Result<bool> {
-        let descriptor: Descriptor =
-            self.storage.store.load(&names::descriptor(&self.name), &Trace::default()).await?;
-        let is_live = descriptor.state == State::Live && descriptor.current.id == self.id;
-        if is_live {
-            self.partition_count.fetch_max(descriptor.current.partitions, Ordering::Relaxed);
-        }
-        Ok(is_live)
+        self.reread(&Trace::default()).await
+    }
+
+    async fn reread(&self, trace: &Trace) -> Result<bool> {
+        let (store, path) = (self.storage.store.clone(), names::descriptor(&self.name));
+        let read = |trace| async move { Ok(Arc::new(store.load(&path, &trace).await?)) };
+        Ok(self.learn(&*self.descriptor_reads.fresh(&self.storage.runtime, trace, read).await?))
     }
 
     /// The node of `role` that looks after a partition.
@@ -79,11 +116,32 @@ impl Tree {
         self.partitions.write().entry(number).or_insert_with(new).clone()
     }
 
+    /// The number of the partition for `id`, as far as this node has heard of the tree's growth.
+    pub fn known_partition_of(&self, id: NodeId) -> Option<u16> {
+        self.size.read().banks.partition_of(id)
+    }
+
+    /// The partition that would hold `id`. `None` proves that the tree had no such node when the call began.
+    pub async fn find_partition(&self, id: NodeId, trace: &Trace) -> Result<Option<Arc<Partition>>> {
+        if self.known_partition_of(id).is_none() && !self.reread(trace).await? {
+            return Err(unknown_tree(&self.name));
+        }
+        Ok(self.known_partition_of(id).map(|number| self.partition(number)))
+    }
+
+    /// The partition of a node that is known to exist.
+    pub async fn partition_of(&self, id: NodeId, trace: &Trace) -> Result<Arc<Partition>> {
+        self.find_partition(id, trace).await?.ok_or_else(|| broken_links(id))
+    }
+
     /// The head of the block that holds `id`. `None` proves that no such node was committed when the call began.
     pub async fn head(&self, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
-        match self.storage.cached_head(self.id, id) {
-            Some(head) => Ok(Some(head)),
-            None => self.partition(id::partition(id)).head(id, trace).await,
+        if let Some(head) = self.storage.cached_head(self.id, id) {
+            return Ok(Some(head));
+        }
+        match self.find_partition(id, trace).await? {
+            Some(partition) => partition.head(id, trace).await,
+            None => Ok(None),
         }
     }
 

@@ -1,8 +1,12 @@
 //! What a tree's name stands for. It outlives a drop, so that ids are never reused under the name.
 
+use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::after_header;
 use super::record::{Record, Versioned};
+use crate::base::id::{self, BANKS};
+use crate::base::wire::unframe;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Descriptor {
@@ -13,6 +17,7 @@ pub struct Descriptor {
     pub first_stream: u32,
     /// Dropped incarnations whose files are still to be collected.
     pub retired: Vec<Incarnation>,
+    pub banks: Banks,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,8 +36,53 @@ pub struct Incarnation {
     pub partitions: u16,
 }
 
+/// The banks of the current incarnation. They are consecutive, wrapping around, and are only ever added to.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Banks {
+    pub first: u16,
+    /// The partition of each bank, from the first on.
+    pub partitions: Vec<u16>,
+}
+
+impl Banks {
+    pub fn partition_of(&self, id: NodeId) -> Option<u16> {
+        let bank = Some(id::bank(id)).filter(|&bank| bank < BANKS)?;
+        self.partitions.get(usize::from((bank + BANKS - self.first) % BANKS)).copied()
+    }
+
+    /// Each bank with its partition, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (u16, u16)> {
+        (self.first..).map(|bank| bank % BANKS).zip(self.partitions.iter().copied())
+    }
+
+    pub fn unused(&self) -> u16 {
+        BANKS - self.partitions.len() as u16
+    }
+}
+
+impl Descriptor {
+    /// Adds partitions, each with a bank, until there are `wanted` or no bank is left.
+    pub fn grow_to(&mut self, wanted: u16) {
+        let added = self.current.partitions..wanted.min(self.current.partitions + self.banks.unused());
+        self.current.partitions += added.len() as u16;
+        self.banks.partitions.extend(added);
+    }
+}
+
 impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
+    const VERSION: u16 = 3;
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let record = unframe(bytes)?;
+        let Some(before_banks) = after_header(record, Self::MAGIC, 1) else {
+            return postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok();
+        };
+        let (version, state, current, first_stream, retired): (_, _, Incarnation, _, _) =
+            postcard::from_bytes(before_banks).ok()?;
+        let banks = Banks { first: 0, partitions: (0..current.partitions).collect() };
+        Some(Descriptor { version, state, current, first_stream, retired, banks })
+    }
 }
 
 impl Versioned for Descriptor {

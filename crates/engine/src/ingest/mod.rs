@@ -184,11 +184,9 @@ impl Ingest {
 
 fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {
     let first_id = match command {
-        Command::Open { partition } => id::first_of_stream(*partition, 0),
+        Command::Open { partition } => id::new(*partition, 0, 0),
         Command::Append(batch) => batch.first_id,
         Command::Seal { first_id } => *first_id,
     };
-    Some(id::partition(first_id))
-        .filter(|&number| number < tree.partition_count())
-        .ok_or_else(|| owner::unopened(first_id))
+    tree.known_partition_of(first_id).ok_or_else(|| owner::unopened(first_id))
 }

@@ -82,7 +82,7 @@ impl Owner {
     }
 
     pub async fn open_stream(&self) -> Result<NodeId> {
-        let first_id = id::first_of_stream(self.partition.key.number, self.log.take_stream_number()?);
+        let first_id = id::new(self.partition.key.number, self.log.take_stream_number()?, 0);
         let stream = Arc::new(Stream::opened(first_id));
         self.streams.lock().entry(first_id).or_insert((stream, Instant::now()));
         self.log.barrier().await.map(|()| first_id)

@@ -121,7 +121,7 @@ impl Parents {
         metrics.parents_from_owners.inc_by(answers.len() as u64);
         found.extend(answers);
         metrics.parents_from_store.inc_by((wanted - found.len()) as u64);
-        ids.retain(|id| !found.contains_key(id) && id::partition(*id) < tree.partition_count());
+        ids.retain(|id| !found.contains_key(id));
         let read = |id| async move { (id, tree.head(id, &Trace::default()).await) };
         let mut reads = stream::iter(ids).map(read).buffer_unordered(STORE_LOOKUPS_IN_FLIGHT);
         while let Some((id, head)) = reads.next().await {
@@ -135,9 +135,10 @@ impl Parents {
     async fn ask_owners(self: &Arc<Self>, tree: &Tree, ids: &[NodeId]) -> Vec<(NodeId, Ancestry)> {
         let roster = self.membership.roster();
         let mut by_owner = BTreeMap::<&str, Vec<NodeId>>::new();
-        for ids in ids.chunk_by(|a, b| id::partition(*a) == id::partition(*b)) {
+        for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
             if let Some(owner) = tree
-                .keeper(&roster, Role::Ingest, id::partition(ids[0]))
+                .known_partition_of(ids[0])
+                .and_then(|partition| tree.keeper(&roster, Role::Ingest, partition))
                 .filter(|&url| url != self.membership.url)
             {
                 by_owner.entry(owner).or_default().extend(ids);

@@ -108,7 +108,7 @@ mod tests {
 
     #[test]
     fn a_full_cache_keeps_the_newest_heads_of_every_stream() {
-        let newest = |round| (0..50).map(move |stream| id::first_of_stream(0, stream) + round);
+        let newest = |round| (0..50).map(move |stream| id::new(0, stream, round));
         let cache = HeadCache::new(1000 * (head(0).memory_bytes() as u64 + ENTRY_BYTES));
         (0..=400).flat_map(newest).for_each(|id| cache.insert(7, head(id)));
         assert!((390..=400).flat_map(newest).all(|id| cache.get(7, id).is_some()));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use itertools::Itertools;
 use rootline_protocol::{Code, NodeId, Result, limits};
 
 use crate::base::Trace;
@@ -25,5 +26,5 @@ pub async fn find_key(tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<N
     if rows.len() > limits::KEY_MATCHES {
         return Err(Code::TooLarge.error(format!("over {} nodes have this key", limits::KEY_MATCHES)));
     }
-    Ok(rows.into_iter().map(|[_, _, id]| id).collect())
+    Ok(rows.into_iter().map(|[_, _, id]| id).sorted_unstable().collect())
 }

@@ -13,7 +13,6 @@ use super::resolve::Path;
 use super::select::Selector;
 use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
-use crate::base::id;
 use crate::levels::{self, Span};
 use crate::lsm::BlockPayloads;
 use crate::skiptree::IdRuns;
@@ -138,12 +137,12 @@ impl<'a> Loader<'a> {
                 Some(block) if block.ids.contains(&id) => block,
                 // A head that has left the cache is not worth reading again when the body is needed anyway.
                 block if kinds.is_none() && !is_huge && tree.storage.cached_head(tree.id, id).is_none() => {
-                    block.insert(tree.partition(id::partition(id)).all_payloads(id, trace).await?)
+                    block.insert(tree.partition_of(id, trace).await?.all_payloads(id, trace).await?)
                 }
                 block => {
                     let head = tree.head(id, trace).await?.ok_or_else(|| broken_links(id))?;
                     let _decoding = self.path.allowance.borrow_for_block(&head, kinds).await;
-                    block.insert(tree.partition(id::partition(id)).payloads(id, &head, kinds, trace).await?)
+                    block.insert(tree.partition_of(id, trace).await?.payloads(id, &head, kinds, trace).await?)
                 }
             };
             self.selector.push(&mut rows, depth, id, block.payloads.get((id - block.ids.start) as usize));

@@ -14,7 +14,6 @@ use super::reply;
 use super::resolve::{Path, find};
 use super::select::Selector;
 use crate::base::Trace;
-use crate::base::id;
 use crate::catalog::Tree;
 
 /// The last N matching nodes are first sought among the last N times this many, then in ever longer
@@ -58,7 +57,7 @@ pub async fn path(
     drop_first_rows(&mut parts, excess);
 
     // Every node that was read is committed and unchanging, so the newest view holds the same path.
-    let view = tree.partition(id::partition(leaf.link.id)).known();
+    let view = tree.partition_of(leaf.link.id, trace).await?.known();
     let summary = PathSummary {
         nodes: u64::from(leaf.link.depth) + 1,
         rows: (rows - excess) as u64,

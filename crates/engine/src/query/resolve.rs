@@ -11,8 +11,8 @@ use rootline_protocol::{Code, NodeId, Result};
 use super::Queries;
 use super::allowance::Allowance;
 use super::piece::{Nodes, Piece, check_gap_free};
+use crate::base::Trace;
 use crate::base::fault::broken_links;
-use crate::base::{Trace, id};
 use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::skiptree::{Descent, Link};
@@ -25,7 +25,7 @@ pub struct Found {
 }
 
 pub async fn find(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Found> {
-    let head = if id::partition(id) < tree.partition_count() { tree.head(id, trace).await? } else { None };
+    let head = tree.head(id, trace).await?;
     let head =
         head.ok_or_else(|| Code::UnknownNode.error(format!("the tree {} has no node {id}", tree.name)))?;
     let depth = head.topology.depth(id).ok_or_else(|| broken_links(id))?;

@@ -1,5 +1,6 @@
 //! Finds nodes anywhere in a tree, by their events, through the index rows.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,6 @@ use super::kinds::unknown_in;
 use super::select::Selector;
 use crate::base::Trace;
 use crate::base::fault::broken_links;
-use crate::base::id;
 use crate::catalog::Tree;
 use crate::format::rows::Term;
 
@@ -91,16 +91,17 @@ async fn candidates(
     limit: usize,
     trace: &Trace,
 ) -> Result<Vec<NodeId>> {
-    let in_partition = |number| {
+    let in_bank = |(ids, number): (RangeInclusive<NodeId>, u16)| {
         let scan = move |term: &Term| {
-            let (partition, range, trace) = (tree.partition(number), term.rows_from(first_id), trace.fork());
+            let range = term.row(first_id.max(*ids.start()))..=term.row(*ids.end());
+            let (partition, trace) = (tree.partition(number), trace.fork());
             async move { partition.rows(&range, limit, &trace).await }
         };
         try_join_all(terms.iter().map(scan))
     };
-    let mut partitions = stream::iter(id::partition(first_id)..tree.partition_count())
-        .map(in_partition)
-        .buffered(PARTITIONS_IN_FLIGHT);
+    let mut banks = tree.banks();
+    banks.retain(|(ids, _)| *ids.end() >= first_id);
+    let mut partitions = stream::iter(banks).map(in_bank).buffered(PARTITIONS_IN_FLIGHT);
     let mut ids = Vec::new();
     while ids.len() < limit
         && let Some(rows) = partitions.try_next().await?
@@ -126,8 +127,11 @@ async fn matches_around(
 ) -> Result<(Rows, NodeId)> {
     let head = tree.head(id, &trace).await?.ok_or_else(|| broken_links(id))?;
     let _decoding = allowance.borrow_for_block(&head, selector.filter.kinds.as_ref()).await;
-    let block =
-        tree.partition(id::partition(id)).payloads(id, &head, selector.filter.kinds.as_ref(), &trace).await?;
+    let block = tree
+        .partition_of(id, &trace)
+        .await?
+        .payloads(id, &head, selector.filter.kinds.as_ref(), &trace)
+        .await?;
     // One of the two may be from before a merge joined the block to its neighbours.
     let ids = head.ids().start.max(block.ids.start)..head.ids().end.min(block.ids.end);
     let mut rows = Rows::default();

@@ -173,7 +173,7 @@ fn encode_link(link: Link, below: Link, out: &mut Vec<u8>) {
         out.number(below.id.wrapping_sub(link.id));
     } else {
         out.number(distance << 2 | 2);
-        out.number(id::partition(link.id));
+        out.number(id::bank(link.id));
         out.number(id::stream(link.id));
         out.number(id::sequence(link.id));
     }
@@ -186,7 +186,7 @@ fn decode_link(below: Link, reader: &mut Reader) -> Option<Link> {
     let id = match tagged & 3 {
         0 => below.id.wrapping_sub(distance.into()),
         1 => below.id.wrapping_sub(reader.number()?),
-        _ => id::first_of_stream(reader.number()?, reader.number()?) | u64::from(reader.number::<u32>()?),
+        _ => id::new(reader.number()?, reader.number()?, reader.number()?),
     };
     Some(Link { depth: below.depth.checked_sub(distance)?, id })
 }
@@ -214,8 +214,7 @@ mod tests {
     #[test]
     fn a_tower_holds_the_nearest_ancestor_of_every_level() {
         let levels = Levels { salt: 7 };
-        let path: Vec<NodeId> =
-            (0..3000).map(|n| id::first_of_stream(n / 30 % 5, 9) + u64::from(n)).collect();
+        let path: Vec<NodeId> = (0..3000).map(|n| id::new(n / 30 % 5, 9, n.into())).collect();
         let mut ancestry = Ancestry::default();
         for (depth, &node) in path.iter().enumerate() {
             let mut nearest: Vec<_> =
@@ -240,7 +239,7 @@ mod tests {
     fn scattered_path(mean_stay: u64, levels: Levels) -> (Vec<(NodeId, Ancestry)>, Vec<Link>) {
         let (mut path, mut marks, mut ancestry) = (Vec::new(), Vec::new(), Ancestry::default());
         for depth in 0..3000 {
-            let node = id::first_of_stream((id::mix(depth) % 5) as u16, 9) + 7 * depth;
+            let node = id::new((id::mix(depth) % 5) as u16, 9, 0) + 7 * depth;
             path.push((node, ancestry.clone()));
             if id::mix(!depth).is_multiple_of(mean_stay) {
                 marks.extend(ancestry.cross(node, levels, 64));
