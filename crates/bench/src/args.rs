@@ -51,9 +51,9 @@ pub struct Args {
     /// Writers, each with its own stream and connection
     #[arg(long, default_value = "4000", value_parser = count, help_heading = TRAFFIC)]
     pub(crate) writers: u64,
-    /// Nodes a second from all writers together; 0 for no writers
+    /// Nodes a second from all writers together; 0 for no writers. In trickle, at most four for each writer
     #[arg(long, default_value = "1.5M", value_parser = count, help_heading = TRAFFIC)]
-    pub(crate) rate: u64,
+    rate: u64,
     /// Queriers, each with one query in flight; also the size of a burst
     #[arg(long, default_value = "200", value_parser = count, help_heading = TRAFFIC)]
     pub(crate) queriers: u64,
@@ -66,7 +66,7 @@ pub struct Args {
     /// Seconds of that traffic before measuring starts
     #[arg(long, default_value_t = 10, help_heading = TRAFFIC)]
     pub(crate) warmup: u32,
-    /// Cold queries of each sort in the phases cold and features
+    /// Cold queries of each sort in the phases cold, cold-live and features
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..), help_heading = TRAFFIC)]
     pub(crate) samples: u32,
     /// The most seconds to wait for merging and packing to catch up, after the load and in the phase settle
@@ -85,6 +85,9 @@ pub struct Args {
     /// Compact nodes
     #[arg(long, default_value_t = 2, value_parser = nodes(), conflicts_with = "url", help_heading = LOCAL)]
     pub(crate) compact: u16,
+    /// Have no compact node for the first seconds of each phase with steady traffic and no other fault
+    #[arg(long, value_name = "SECONDS", conflicts_with = "url", help_heading = LOCAL)]
+    pub(crate) no_compact_for: Option<u32>,
     /// Each node's memory budget, such as 4GiB
     #[arg(long, conflicts_with = "url", help_heading = LOCAL)]
     pub(crate) memory: Option<String>,
@@ -135,6 +138,12 @@ impl Args {
         self.tree.clone().unwrap_or_else(|| format!("bench-{}", self.shape))
     }
 
+    /// Nodes a second from all writers together.
+    pub(crate) fn rate(&self) -> u64 {
+        let one_a_batch = (self.writers as f64 / BATCH_INTERVAL_S) as u64;
+        if self.shape == Shape::Trickle { self.rate.min(one_a_batch) } else { self.rate }
+    }
+
     /// What the options ask for, where those left out are as in `loaded`.
     pub(crate) fn spec(&self, loaded: Option<Spec>) -> Spec {
         let depth = self.depth.or(loaded.map(|spec| spec.depth)).unwrap_or(400_000);
@@ -157,11 +166,16 @@ impl Args {
         let (fewest, most) = (self.shard.count, 100_000 * self.shard.count);
         ensure!((fewest..=most).contains(&self.writers), "--writers must be from {fewest} to {most}");
         ensure!((fewest..=most).contains(&self.queriers), "--queriers must be from {fewest} to {most}");
-        let batch_nodes = self.rate as f64 * BATCH_INTERVAL_S / self.writers as f64;
+        let batch_nodes = self.rate() as f64 * BATCH_INTERVAL_S / self.writers as f64;
         ensure!(
             self.rate == 0 || (1.0..=limits::BATCH_NODES as f64).contains(&batch_nodes),
             "--rate and --writers make batches of {batch_nodes:.1} nodes; a batch has 1 to {}",
             limits::BATCH_NODES
+        );
+        let phase_s = self.warmup.saturating_add(self.seconds);
+        ensure!(
+            self.no_compact_for.is_none_or(|seconds| seconds < phase_s),
+            "--no-compact-for must be under the {phase_s} s of --warmup and --seconds"
         );
         rootline_protocol::validate_tree_name(&crate::board::name(&self.tree_name()))?;
         self.phases.iter().try_for_each(|phase| phase.validate(self))

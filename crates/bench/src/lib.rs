@@ -56,6 +56,9 @@ async fn measure(args: Args) -> Result<()> {
     }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
+        eprint!("{}", report.summary());
+    } else {
+        print!("{}", report.summary());
     }
     Ok(())
 }

@@ -37,8 +37,17 @@ fn number(figure: &Value) -> f64 {
 }
 
 #[test]
-fn every_shape_loads_and_gives_right_answers() {
-    for shape in ["search", "comb", "islands", "scatter", "old-forks", "backtracking", "wide"] {
+fn every_regular_shape_loads_and_gives_right_answers() {
+    right_answers(&["search", "comb", "islands", "scatter", "old-forks", "backtracking", "wide"]);
+}
+
+#[test]
+fn every_irregular_shape_loads_and_gives_right_answers() {
+    right_answers(&["rerun", "shuffle", "hubs", "sleepers", "trickle"]);
+}
+
+fn right_answers(shapes: &[&str]) {
+    for shape in shapes {
         let options = format!("--shape {shape} {TREE} {SMALL_CLUSTER} --seconds 2 --phases all");
         let figures = figures(bench(None, &options));
         let history = number(&figures["paths"]["history"]["nodes"]);
@@ -53,7 +62,7 @@ fn one_load_serves_later_runs_of_each_sort_of_phase() {
     let dir = tempfile::tempdir().unwrap();
     figures(bench(Some(dir.path()), &format!("{TREE} --phases load")));
 
-    let phases = "ingest,json,burst-rare,cold,features,kill-ingest,freeze-query";
+    let phases = "ingest,json,burst-rare,cold,cold-live,features,kill-ingest,freeze-query";
     let figures = figures(bench(Some(dir.path()), &format!("--seconds 2 --phases {phases}")));
     assert!(figures["load"].is_null());
     assert!(number(&figures["ingest"]["per_billion_nodes"]["puts"]) > 0.0);
@@ -61,12 +70,26 @@ fn one_load_serves_later_runs_of_each_sort_of_phase() {
     assert!(number(&figures["json"]["query_ms"]["count"]) > 0.0);
     assert_eq!(figures["burst-rare"]["query_ms"]["count"], 4.0);
     assert!(number(&figures["cold"]["started_rare_reads"]["max"]) > 0.0);
+    assert!(number(&figures["cold-live"]["older_reads"]["max"]) > 0.0);
     assert_eq!(figures["features"]["running_search_ms"]["count"], 1.0);
     assert_eq!(figures["kill-ingest"]["appends_resume_s"]["count"], 12.0);
 
     let other = bench(Some(dir.path()), "--seed 2");
     assert!(!other.status.success());
     assert!(String::from_utf8_lossy(&other.stderr).contains("use another --dir or --tree"));
+}
+
+#[test]
+fn lag_grows_while_no_compact_node_runs_and_the_summary_ends_the_report() {
+    let output = bench(None, &format!("{TREE} {SMALL_CLUSTER} --seconds 6 --no-compact-for 5 --phases rare"));
+    let progress = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(number(&figures(output)["rare"]["backlog"]["most_lag_s"]) > 2.0);
+    let (_, summary) =
+        progress.split_once("the compact nodes return").unwrap().1.split_once("summary of search").unwrap();
+    assert!(
+        summary.len() < 600 && summary.contains("rare: nodes/s ") && summary.contains("us/node"),
+        "{summary}"
+    );
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Queries on query nodes that have nothing of their paths cached.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rootline_client::Client;
 use rootline_protocol::{Format, PathQuery};
 
@@ -73,6 +73,34 @@ impl Bench<'_> {
             }
             report.row(format!("{state}_store_bytes"), [("rare_over_all", bytes[0] / bytes[1])]);
         }
+        Ok(report)
+    }
+
+    /// As `cold` on a running node, for rare kinds and for leaves that the writers have added meanwhile.
+    pub(super) async fn cold_live(&self) -> Result<PhaseReport> {
+        let live = self.live(self.pace(), self.args.warmup.into()..f64::INFINITY).await?;
+        let ask = async {
+            live.until(f64::from(self.args.warmup) + f64::from(self.args.seconds)).await;
+            let queriers = self.queriers(&live.leaves.tree, Kinds::Rare, Format::Arrow);
+            let mut report = self.cold_report();
+            for (name, is_fresh) in [("fresh", true), ("older", false)] {
+                let mut answers = Vec::new();
+                for _ in 0..self.args.samples {
+                    let client = self.cold_client(Coldness::Running).await?;
+                    let leaf =
+                        if is_fresh { live.leaves.fresh() } else { live.leaves.older(&mut rand::rng()) };
+                    let leaf =
+                        leaf.context("the writers have added too few leaves; raise --seconds or --rate")?;
+                    answers.extend(queriers.burst([(client, leaf)]).await?);
+                }
+                report.answers(name, &Costs::of(&answers));
+            }
+            live.acks.lock().window.end = live.start.elapsed().as_secs_f64();
+            live.stop.cancel();
+            Ok(report)
+        };
+        let ((), mut report) = tokio::try_join!(live.write(), ask)?;
+        report.appends(&live.acks.lock());
         Ok(report)
     }
 

@@ -1,4 +1,6 @@
-//! A fault in the middle of a phase.
+//! Faults during a phase.
+
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rootline_local::{Cluster, Role, Signal};
@@ -40,6 +42,19 @@ impl Fault {
             }
         }
     }
+}
+
+/// Kills every compact node, and starts them again after `seconds`.
+pub async fn without_compact_nodes(target: &Target, seconds: u32) -> Result<()> {
+    let local = target.local.as_ref().context("no local cluster")?;
+    let mut cluster = local.cluster().await;
+    for index in cluster.indexes(Role::Compact) {
+        cluster.kill(index).await?;
+    }
+    eprintln!("no compact node runs");
+    tokio::time::sleep(Duration::from_secs(seconds.into())).await;
+    eprintln!("the compact nodes return");
+    cluster.restart_all().await
 }
 
 /// The node of this role with the most work for the tree.

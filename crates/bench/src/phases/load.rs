@@ -37,7 +37,7 @@ pub async fn load(args: &Args, target: &Target) -> Result<(Tree, Vec<PhaseReport
     if !is_loaded {
         target.stores.behave("instant", 0.0).await?;
         eprintln!("loading {} nodes into {name}", short(tree.loaded_nodes() as f64));
-        let monitor = Monitor { target, phase: "load".into(), prices_nodes: true };
+        let monitor = Monitor { target, shape: args.shape, phase: "load".into(), prices_nodes: true };
         reports.push(monitor.watch(write(args, target, &tree)).await?);
     }
     target.stores.behave("s3", 0.0).await?;

@@ -47,6 +47,8 @@ pub enum Phase {
     BurstAll,
     /// Single queries that nothing is cached for
     Cold,
+    /// Writers, and after --seconds such queries for leaves that they have added
+    ColdLive,
     /// Search, key lookup, the end of a path and common ancestor, cold
     Features,
     /// As rare, with a query node killed for the middle third
@@ -77,9 +79,20 @@ impl Phase {
                 is_local,
                 "{self} needs a local cluster; with --url, run rare and end a node yourself"
             ),
-            None => ensure!(self != Phase::Ingest || args.rate > 0, "{self} needs a --rate above 0"),
+            None => ensure!(
+                !matches!(self, Phase::Ingest | Phase::ColdLive) || args.rate() > 0,
+                "{self} needs a --rate above 0"
+            ),
         }
         Ok(())
+    }
+
+    /// Whether its traffic is steady, and it has no fault of its own.
+    fn is_calm(self) -> bool {
+        matches!(
+            self,
+            Phase::Ingest | Phase::IngestMax | Phase::Rare | Phase::All | Phase::Json | Phase::JsonAll
+        )
     }
 
     fn fault(self) -> Option<Fault> {
@@ -110,8 +123,18 @@ impl Bench<'_> {
     pub async fn run(&self, number: usize, phase: Phase) -> Result<PhaseReport> {
         self.target.board.meet(&format!("run {} phase {number}", self.args.run)).await?;
         let prices_nodes = matches!(phase, Phase::Ingest | Phase::IngestMax);
-        let monitor = Monitor { target: self.target, phase: phase.to_string(), prices_nodes };
-        let mut report = monitor.watch(self.measure(phase)).await?;
+        let monitor =
+            Monitor { target: self.target, shape: self.args.shape, phase: phase.to_string(), prices_nodes };
+        let mut report = match self.args.no_compact_for.filter(|_| phase.is_calm()) {
+            None => monitor.watch(self.measure(phase)).await?,
+            Some(seconds) => {
+                let outage = faults::without_compact_nodes(self.target, seconds);
+                let both = async { Ok(tokio::try_join!(outage, self.measure(phase))?.1) };
+                let mut report = monitor.watch(both).await?;
+                report.backlog(seconds.into());
+                report
+            }
+        };
         let measured = Instant::now();
         self.checker.backlog.finish().await?;
         report.row("checking_afterwards", [("seconds", measured.elapsed().as_secs_f64())]);
@@ -130,6 +153,7 @@ impl Bench<'_> {
             Phase::BurstRare => self.burst(Kinds::Rare).await,
             Phase::BurstAll => self.burst(Kinds::All).await,
             Phase::Cold => self.cold().await,
+            Phase::ColdLive => self.cold_live().await,
             Phase::Features => self.features().await,
             _ => mixed(Kinds::Rare, Format::Arrow).await,
         }
@@ -137,7 +161,7 @@ impl Bench<'_> {
 
     /// `None` if there are to be no writers.
     fn pace(&self) -> Option<Pace> {
-        (self.args.rate > 0).then(|| Pace::Steady(self.args.rate as f64 / self.args.writers as f64))
+        (self.args.rate() > 0).then(|| Pace::Steady(self.args.rate() as f64 / self.args.writers as f64))
     }
 
     fn queriers(&self, tree: &Arc<Tree>, kinds: Kinds, format: Format) -> Arc<Queriers> {

@@ -5,6 +5,7 @@ mod monitor;
 mod parents;
 mod queries;
 mod spread;
+mod summary;
 
 use std::fmt;
 
@@ -48,6 +49,12 @@ pub struct Moment {
 /// A JSON object that keeps its order.
 #[derive(Default)]
 pub struct Named<T>(Vec<(String, T)>);
+
+impl<T> Named<T> {
+    fn get(&self, name: &str) -> Option<&T> {
+        self.0.iter().find(|(its_name, _)| its_name == name).map(|(_, value)| value)
+    }
+}
 
 impl<T: Serialize> Serialize for Named<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

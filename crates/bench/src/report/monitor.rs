@@ -5,22 +5,25 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use rootline_local::ClusterFile;
+use rootline_local::{ClusterFile, Role};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::{Instant, sleep};
 
 use super::{GET_DOLLARS, Moment, PhaseReport, short};
 use crate::target::{StoreStats, Target};
-use crate::tree::mean_body_bytes;
+use crate::tree::Shape;
 
 /// S3's price for one write or listing.
 const PUT_DOLLARS: f64 = 5e-6;
 const GENERATOR: &str = "generator";
 const PROCESS_INTERVAL: Duration = Duration::from_millis(250);
 const TREE_INTERVAL: Duration = Duration::from_secs(2);
+/// A backlog has drained once neither lag is above this.
+const DRAINED_LAG_S: f64 = 15.0;
 
 pub struct Monitor<'a> {
     pub target: &'a Target,
+    pub shape: Shape,
     pub phase: String,
     /// The phase only appends, so all the store's requests are the price of its nodes.
     pub prices_nodes: bool,
@@ -56,9 +59,16 @@ impl Monitor<'_> {
         self.target.expect_all_running().await?;
         let end = self.moment(start).await?;
         timeline.push(end);
-        report.tree_state(&timeline);
-        let appended = self.prices_nodes.then(|| end.nodes.saturating_sub(timeline[0].nodes));
-        report.store_use(&before, &self.target.stores.stats().await?, end.seconds, appended);
+        let body_bytes = end.nodes as f64 * self.shape.mean_body_bytes();
+        report.tree_state(&timeline, body_bytes);
+        let added = end.nodes.saturating_sub(timeline[0].nodes);
+        let appended = self.prices_nodes.then_some(added);
+        report.store_use(&before, &self.target.stores.stats().await?, end.seconds, body_bytes, appended);
+        if added > 0 && dir.is_some() {
+            let compact = processes.used.iter().filter(|(name, _)| name.starts_with(Role::Compact.name()));
+            let cpu_s: f64 = compact.map(|(_, used)| used.cpu_s).sum();
+            report.row("compaction", [("cpu_us_per_node", cpu_s * 1e6 / added as f64)]);
+        }
         if let Some(nodes) = appended {
             let own_nodes = nodes as f64 / self.target.board.generators() as f64;
             report.row("generator", [("nodes_per_cpu_s", own_nodes / processes.used[GENERATOR].cpu_s)]);
@@ -98,7 +108,16 @@ impl Monitor<'_> {
 }
 
 impl PhaseReport {
-    fn tree_state(&mut self, timeline: &[Moment]) {
+    /// What became of the backlog after the compact nodes returned, `outage_s` into the phase.
+    pub fn backlog(&mut self, outage_s: f64) {
+        let lag = |moment: &Moment| moment.merge_lag_s.max(moment.pack_lag_s);
+        let most = self.timeline.iter().map(lag).fold(0.0, f64::max);
+        let drained = self.timeline.iter().rev().take_while(|moment| lag(moment) <= DRAINED_LAG_S).last();
+        let drained_s = drained.map_or(f64::NAN, |moment| (moment.seconds - outage_s).max(0.0));
+        self.row("backlog", [("most_lag_s", most), ("drained_s", drained_s)]);
+    }
+
+    fn tree_state(&mut self, timeline: &[Moment], body_bytes: f64) {
         let end = timeline[timeline.len() - 1];
         let mut course = |name, of: fn(&Moment) -> f64| {
             let spread = super::Spread::of(timeline.iter().map(of));
@@ -113,7 +132,7 @@ impl PhaseReport {
         self.row("merge_lag_max_by_quarter_s", most_by_quarter(timeline, |moment| moment.merge_lag_s));
         self.row("pack_lag_max_by_quarter_s", most_by_quarter(timeline, |moment| moment.pack_lag_s));
         let (nodes, bytes) = (end.nodes as f64, end.bytes as f64);
-        let per_body_byte = bytes / (nodes * mean_body_bytes());
+        let per_body_byte = bytes / body_bytes;
         self.row("tree", [("nodes", nodes), ("live_bytes", bytes), ("per_body_byte", per_body_byte)]);
         self.timeline = timeline.to_vec();
     }
@@ -123,6 +142,7 @@ impl PhaseReport {
         before: &[StoreStats],
         after: &[StoreStats],
         seconds: f64,
+        body_bytes: f64,
         appended: Option<u64>,
     ) {
         if after.is_empty() {
@@ -130,7 +150,6 @@ impl PhaseReport {
         }
         let total = |of: fn(&StoreStats) -> f64| after.iter().map(of).sum::<f64>();
         let added = |of| total(of) - before.iter().map(of).sum::<f64>();
-        let body_bytes = self.timeline[self.timeline.len() - 1].nodes as f64 * mean_body_bytes();
         let stored = total(|stats| stats.bytes_stored);
         let objects = total(|stats| stats.objects);
         self.row("store", [("objects", objects), ("bytes", stored), ("per_body_byte", stored / body_bytes)]);
@@ -139,7 +158,8 @@ impl PhaseReport {
         let throttled = added(|stats| stats.throttled) / (gets + puts + lists).max(1.0) * 100.0;
         let requests =
             [("gets", gets), ("puts", puts), ("lists", lists), ("deletes", added(|stats| stats.deletes))];
-        self.row("store_requests", requests.into_iter().chain([("throttled_percent", throttled)]));
+        let shares = [("gets_per_s", gets / seconds), ("throttled_percent", throttled)];
+        self.row("store_requests", requests.into_iter().chain(shares));
         let (read, written) = (added(|stats| stats.bytes_read), added(|stats| stats.bytes_written));
         let dollars = gets * GET_DOLLARS + (puts + lists) * PUT_DOLLARS;
         let use_ = [
@@ -202,5 +222,30 @@ impl Processes {
             used.cpu_s += now.saturating_sub(before) as f64 / 1e3;
             used.peak_bytes = used.peak_bytes.max(process.memory());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_has_drained_once_its_lag_stays_low() {
+        let drained_s = |lags: &[f64]| {
+            let moment = |(step, &pack_lag_s): (u32, _)| Moment {
+                seconds: f64::from(step) * 10.0,
+                nodes: 0,
+                files: 0,
+                bytes: 0,
+                merge_lag_s: 1.0,
+                pack_lag_s,
+            };
+            let mut report =
+                PhaseReport { timeline: (0..).zip(lags).map(moment).collect(), ..PhaseReport::default() };
+            report.backlog(20.0);
+            serde_json::to_value(&report.figures).unwrap()["backlog"]["drained_s"].as_f64()
+        };
+        assert_eq!(drained_s(&[0.0, 10.0, 20.0, 12.0, 18.0, 9.0, 7.0]), Some(30.0));
+        assert_eq!(drained_s(&[0.0, 10.0, 20.0, 12.0, 18.0]), None);
     }
 }

@@ -64,17 +64,25 @@ impl Leaves {
             // Squaring makes the first few much hotter than the rest.
             return (LeafClass::Hot, self.hot[(rng.random::<f64>().powi(2) * HOT_LEAVES as f64) as usize]);
         }
-        let fresh = if draw < 7 { self.fresh.lock().pop_back() } else { None };
+        let fresh = if draw < 7 { self.fresh() } else { None };
         fresh.map_or_else(|| (LeafClass::Unseen, self.unseen(rng)), |leaf| (LeafClass::Fresh, leaf))
+    }
+
+    pub fn fresh(&self) -> Option<Node> {
+        self.fresh.lock().pop_back()
+    }
+
+    /// A leaf from any earlier moment of this phase.
+    pub fn older(&self, rng: &mut impl Rng) -> Option<Node> {
+        let writers = self.writers.as_ref()?;
+        (0..LIVE_DRAWS)
+            .filter_map(|_| writers.any_acknowledged(rng))
+            .find(|&node| self.tree.is_deep_leaf(node))
     }
 
     /// Half are from the history, and half from any earlier moment of this phase.
     fn unseen(&self, rng: &mut impl Rng) -> Node {
-        let live = self.writers.as_ref().filter(|_| rng.random()).and_then(|writers| {
-            (0..LIVE_DRAWS)
-                .filter_map(|_| writers.any_acknowledged(rng))
-                .find(|&node| self.tree.is_deep_leaf(node))
-        });
+        let live = if rng.random() { self.older(rng) } else { None };
         live.unwrap_or_else(|| self.tree.deep_leaf(rng))
     }
 }

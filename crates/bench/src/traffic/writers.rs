@@ -16,7 +16,7 @@ use super::streams::{Streams, open_streams};
 use super::{Leaves, run_all};
 use crate::report::AppendTally;
 use crate::target::Target;
-use crate::tree::{Node, Slice, Tree, live_grid};
+use crate::tree::{Node, Shape, Slice, Tree, live_grid};
 
 pub const BATCH_INTERVAL_S: f64 = 0.25;
 /// Each batch in flight takes a connection, and a process has only so many.
@@ -58,6 +58,7 @@ impl Writers {
     pub async fn open(target: &Target, history: &Tree, count: u64, pace: Pace) -> Result<Arc<Writers>> {
         let batch_nodes = match pace {
             Pace::Steady(rate) => rate * BATCH_INTERVAL_S,
+            Pace::FlatOut if history.spec.shape == Shape::Trickle => 1.0,
             Pace::FlatOut => (FLAT_OUT_NODES / count as f64).min(8192.0),
         };
         let grid = live_grid(history.spec.shape, count, batch_nodes);

@@ -1,17 +1,24 @@
-//! A node's key and events: none, one or two lines of text with random digits.
+//! A node's key and events: none, one or two lines of text with random digits. In `hubs`, a few nodes also
+//! have a dump of many lines.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use rootline_protocol::{Event, EventFilter, Payloads};
 
-use super::{Node, Stage, Tree, below, mix};
+use super::{Node, Shape, Stage, Tree, below, mix};
 
 const CRASH: &str = "crash";
 const FAULT: &str = "fault";
 /// Primes, so that these nodes fall on every lane and offset.
 const CRASH_EVERY: u64 = 100_003;
 const KEY_EVERY: u64 = 10_007;
+const DUMP_EVERY: u64 = 5003;
+/// A dump has 2 to one of these powers of bytes.
+const DUMP_DOUBLINGS: Range<u64> = 8..21;
+/// The form whose lines fill a dump.
+const DUMP_FORM: usize = 3;
 
 /// Kind, share of events in thousandths, and body, where `#` is a random digit.
 #[rustfmt::skip]
@@ -52,9 +59,14 @@ impl Kinds {
     }
 }
 
-/// A node has one event on average.
-pub fn mean_body_bytes() -> f64 {
-    FORMS.iter().map(|(_, share, text)| share * text.len() as u64).sum::<u64>() as f64 / 1000.0
+impl Shape {
+    /// A node has one event on average.
+    pub fn mean_body_bytes(self) -> f64 {
+        let lines =
+            FORMS.iter().map(|(_, share, text)| share * text.len() as u64).sum::<u64>() as f64 / 1000.0;
+        let dump = DUMP_DOUBLINGS.map(|power| 1 << power).sum::<u64>() / DUMP_DOUBLINGS.count() as u64;
+        lines + if self == Shape::Hubs { dump as f64 / DUMP_EVERY as f64 } else { 0.0 }
+    }
 }
 
 /// A form, ready to be filled in eight bytes at a time.
@@ -105,6 +117,16 @@ impl Template {
         }
         &body.as_flattened()[..self.length]
     }
+
+    fn dump(&self, random: u64) -> Vec<u8> {
+        let length = 1 << (DUMP_DOUBLINGS.start + below(random, DUMP_DOUBLINGS.count() as u64));
+        let (mut dump, mut line) = (Vec::with_capacity(length + self.length), [[0; 8]; WORDS]);
+        while dump.len() < length {
+            dump.extend_from_slice(self.fill(mix(random, dump.len() as u64), &mut line));
+        }
+        dump.truncate(length);
+        dump
+    }
 }
 
 impl Tree {
@@ -131,7 +153,7 @@ impl Tree {
         let random = mix(segment.salt, index);
         let clock = (segment.stage as u64) << 44 | node.place.generation << 24;
         let crashes = segment.stage == Stage::History && index.is_multiple_of(CRASH_EVERY);
-        let mut events = [None; 3];
+        let mut events = [None; 4];
         let count = (random & 3).count_ones() as usize;
         for (number, body) in scratch.0.iter_mut().enumerate().take(count + usize::from(crashes)) {
             let random = mix(random, number as u64);
@@ -143,6 +165,9 @@ impl Tree {
                 events[number] = Some(Event { kind: template.kind, time: Some(time as i64), body });
             }
         }
+        let dumps = self.spec.shape == Shape::Hubs && kinds == Kinds::All && index.is_multiple_of(DUMP_EVERY);
+        let dump = dumps.then(|| templates.all[DUMP_FORM].dump(random));
+        events[3] = dump.as_deref().map(|body| Event { kind: "dump", time: None, body });
         out.push(self.key(node).as_deref(), events.iter().flatten().copied());
     }
 

@@ -6,6 +6,7 @@
 
 mod events;
 mod grid;
+mod irregular;
 mod plan;
 mod shapes;
 #[cfg(test)]
@@ -18,7 +19,7 @@ use rand::Rng;
 use rootline_protocol::{Batch, NodeId, Payloads};
 use serde::{Deserialize, Serialize};
 
-pub use events::{Kinds, mean_body_bytes};
+pub use events::Kinds;
 pub use grid::{BLOCK_NODES, Grid, Place};
 pub use plan::{Spec, live_grid};
 pub use shapes::Shape;

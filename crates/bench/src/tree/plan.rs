@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::irregular::{RERUN_STEPS, SHUFFLE_STEPS};
 use super::shapes::ROLLOUT_PAIR;
 use super::{BLOCK_NODES, Grid, Segment, Shape, Stage, Tree, mix};
 
@@ -15,6 +16,9 @@ const BACKTRACK_WIDTH: u64 = 2 * ROLLOUT_PAIR;
 const BACKTRACK_STAY: u64 = 16;
 /// The nodes of a lane's turn where no path's depth decides it.
 const SHALLOW_TURN: u64 = 6000;
+/// The lineages of `rerun`'s history, unless it is too small to give each a few generations.
+const RERUN_LINEAGES: u64 = 80_000;
+const RERUN_LEAST_GENERATIONS: u64 = 16;
 
 /// Everything that decides the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +75,18 @@ fn trunk_grid(spec: Spec) -> Grid {
 
 fn history_grid(spec: Spec) -> Grid {
     let forks = (spec.depth as f64 / FORK_DEPTH).ceil() as u64;
+    let rollouts = spec.depth.div_ceil(ROLLOUT_PAIR / 2);
     let (generations, narrowest, epochs) = match spec.shape {
-        Shape::Search | Shape::Comb => (forks, BLOCK_NODES, spec.writer_changes),
-        Shape::Islands => (spec.depth.div_ceil(ROLLOUT_PAIR / 2), BLOCK_NODES, spec.writer_changes),
+        Shape::Search | Shape::Comb | Shape::Hubs => (forks, BLOCK_NODES, spec.writer_changes),
+        Shape::Islands | Shape::Trickle => (rollouts, BLOCK_NODES, spec.writer_changes),
+        Shape::Sleepers => {
+            (rollouts * u64::from(spec.pause_doublings() + 1), BLOCK_NODES, spec.writer_changes)
+        }
+        Shape::Shuffle => (spec.depth.div_ceil(SHUFFLE_STEPS), BLOCK_NODES, spec.writer_changes),
+        Shape::Rerun => {
+            let generations = (spec.nodes / (RERUN_LINEAGES * RERUN_STEPS)).max(RERUN_LEAST_GENERATIONS);
+            (generations, BLOCK_NODES, spec.writer_changes)
+        }
         Shape::Scatter => (spec.depth + 1, BLOCK_NODES, spec.writer_changes),
         Shape::Backtracking => (forks, BACKTRACK_WIDTH, spec.writer_changes.div_ceil(BACKTRACK_STAY)),
         Shape::OldForks | Shape::Wide => {
@@ -88,7 +101,7 @@ fn history_grid(spec: Spec) -> Grid {
         (each_generation.div_ceil(narrowest), narrowest)
     } else {
         let lanes = (each_generation / narrowest).max(1);
-        let unit = if spec.shape.has_rollouts() { ROLLOUT_PAIR } else { 1 };
+        let unit = if matches!(spec.shape, Shape::Scatter | Shape::Wide) { 1 } else { ROLLOUT_PAIR };
         (lanes, each_generation.div_ceil(lanes).next_multiple_of(unit))
     };
     Grid { lanes, width, turn, generations, streams: 0 }

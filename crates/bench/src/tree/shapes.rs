@@ -10,7 +10,7 @@ use super::{Grid, Node, Place, Stage, Tree, below, mix};
 pub const ROLLOUT_PAIR: u64 = 60;
 const WIDE_CHILDREN: u64 = 1_000_000;
 /// A live parent by another writer is this many generations old, so it has had one to be acknowledged.
-const LIVE_LAG: u64 = 2;
+pub const LIVE_LAG: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -29,22 +29,32 @@ pub enum Shape {
     Backtracking,
     /// The last nodes of a trunk have a million children each.
     Wide,
+    /// Interleaved lineages that start again and again from the end of a trunk.
+    Rerun,
+    /// Very many interleaved lineages, with random timing and random writers.
+    Shuffle,
+    /// As search, with hubs of every size, and a few events of up to 1 MiB.
+    Hubs,
+    /// Lineages that pause between rollouts, a few of them for long.
+    Sleepers,
+    /// As islands, but a live writer sends one node a batch.
+    Trickle,
 }
 
 impl Shape {
     pub fn has_trunk(self) -> bool {
-        matches!(self, Shape::OldForks | Shape::Wide)
+        matches!(self, Shape::OldForks | Shape::Wide | Shape::Rerun)
     }
 
     pub(super) fn has_rollouts(self) -> bool {
-        !matches!(self, Shape::Scatter | Shape::Wide)
+        !matches!(self, Shape::Scatter | Shape::Wide | Shape::Rerun | Shape::Shuffle)
     }
 }
 
 /// The first and last node of a rollout, which share a cell.
-struct Rollout {
+pub(super) struct Rollout {
     first: Node,
-    last: Node,
+    pub last: Node,
 }
 
 impl Rollout {
@@ -58,6 +68,11 @@ impl Node {
     fn at(self, offset: u64) -> Node {
         Node { place: Place { offset, ..self.place }, ..self }
     }
+
+    /// For a rollout's first node, the rollout's number in its cell.
+    pub(super) fn rollout_number(self) -> u64 {
+        self.place.offset / ROLLOUT_PAIR * 2 + u64::from(!self.place.offset.is_multiple_of(ROLLOUT_PAIR))
+    }
 }
 
 impl Tree {
@@ -67,26 +82,32 @@ impl Tree {
             let index = segment.grid.index(node.place).checked_sub(1)?;
             return Some(self.at_index(node.segment, index));
         }
+        if self.is_in_fan(node) {
+            return self.fan_hub(node);
+        }
         if self.spec.shape.has_rollouts() && self.rollout_of(node).first != node {
             return Some(node.at(node.place.offset - 1));
         }
         let random = mix(segment.salt.rotate_left(21), segment.grid.index(node.place));
         match self.spec.shape {
-            Shape::Search => {
+            Shape::Search | Shape::Hubs => {
                 self.recent_fork(node, random, node.place.generation.is_multiple_of(segment.grid.turn))
             }
             Shape::Backtracking => self.recent_fork(node, random, false),
             Shape::Comb => self.spine_fork(node, random),
-            Shape::Islands => self.island_tip(node, random),
+            Shape::Islands | Shape::Trickle => self.island_tip(node, random),
             Shape::Scatter => self.interleaved_tip(node, random),
             Shape::OldForks => Some(self.old_fork(node, random)),
             Shape::Wide => Some(self.hub(node)),
+            Shape::Rerun => Some(self.rerun_parent(node, random)),
+            Shape::Shuffle => self.shuffle_parent(node, random),
+            Shape::Sleepers => self.sleeper_tip(node, random),
         }
     }
 
     /// Whether a rollout ends here, about as deep as the last fifth of the history or deeper.
     pub fn is_deep_leaf(&self, node: Node) -> bool {
-        if !self.spec.shape.has_rollouts() {
+        if !self.spec.shape.has_rollouts() && self.spec.shape != Shape::Shuffle {
             return true;
         }
         let rollout = self.rollout_of(node);
@@ -94,12 +115,14 @@ impl Tree {
         let is_late = |node: Node| {
             node.segment > self.history() || node.place.generation >= history.generations * 4 / 5
         };
-        rollout.last == node
-            && match self.spec.shape {
-                Shape::Comb => self.parent(rollout.first).is_some_and(is_late),
-                Shape::OldForks => true,
-                _ => is_late(node),
-            }
+        match self.spec.shape {
+            Shape::Shuffle | Shape::Trickle => is_late(node),
+            _ if rollout.last != node => false,
+            Shape::Comb => self.parent(rollout.first).is_some_and(is_late),
+            Shape::Hubs if self.is_in_fan(node) => self.parent(node).is_some_and(is_late),
+            Shape::OldForks => true,
+            _ => is_late(node),
+        }
     }
 
     /// A node that is at least as deep as the tree was planned to be.
@@ -113,31 +136,41 @@ impl Tree {
         Node { segment, place: self.grid(segment).at_index(index) }
     }
 
-    fn grid(&self, segment: usize) -> &Grid {
+    pub(super) fn trunk_end(&self) -> Node {
+        self.at_index(0, self.grid(0).nodes() - 1)
+    }
+
+    pub(super) fn grid(&self, segment: usize) -> &Grid {
         &self.segments[segment].grid
     }
 
-    fn is_live(&self, node: Node) -> bool {
+    pub(super) fn is_live(&self, node: Node) -> bool {
         self.segments[node.segment].stage == Stage::Live
     }
 
-    fn rollout_of(&self, node: Node) -> Rollout {
+    /// A random number that the nodes of a pair of rollouts share.
+    pub(super) fn pair_random(&self, node: Node) -> u64 {
+        let segment = &self.segments[node.segment];
+        let first = node.at(node.place.offset - node.place.offset % ROLLOUT_PAIR);
+        mix(segment.salt.rotate_left(42), segment.grid.index(first.place))
+    }
+
+    pub(super) fn rollout_of(&self, node: Node) -> Rollout {
         let within = node.place.offset % ROLLOUT_PAIR;
         let pair = node.place.offset - within;
-        let segment = &self.segments[node.segment];
-        let random = mix(segment.salt.rotate_left(42), segment.grid.index(node.at(pair).place));
-        let cut = 1 + below(random, ROLLOUT_PAIR - 1);
+        let cut = 1 + below(self.pair_random(node), ROLLOUT_PAIR - 1);
         let (first, end) = if within < cut { (0, cut) } else { (cut, ROLLOUT_PAIR) };
         Rollout { first: node.at(pair + first), last: node.at(pair + end - 1) }
     }
 
     /// The rollout with this number in `cell`'s cell.
-    fn rollout(&self, cell: Node, number: u64) -> Rollout {
+    pub(super) fn rollout(&self, cell: Node, number: u64) -> Rollout {
         self.rollout_of(cell.at(number / 2 * ROLLOUT_PAIR + number % 2 * (ROLLOUT_PAIR - 1)))
     }
 
     fn random_rollout(&self, cell: Node, random: u64) -> Rollout {
-        self.rollout(cell, below(random, self.grid(cell.segment).width / ROLLOUT_PAIR * 2))
+        let rollout = self.rollout(cell, below(random, self.grid(cell.segment).width / ROLLOUT_PAIR * 2));
+        if self.is_in_fan(rollout.first) { self.random_rollout(cell, mix(random, 0)) } else { rollout }
     }
 
     /// The cell of the generation before `node`'s, in the lane that `lane` picks among so many. Before a live
@@ -164,8 +197,7 @@ impl Tree {
     /// Each rollout has one child rollout. At a change of writer the lineages of a lane part ways.
     fn island_tip(&self, node: Node, random: u64) -> Option<Node> {
         let grid = self.grid(node.segment);
-        let offset = node.place.offset;
-        let number = offset / ROLLOUT_PAIR * 2 + u64::from(!offset.is_multiple_of(ROLLOUT_PAIR));
+        let number = node.rollout_number();
         let moves = node.place.generation.is_multiple_of(grid.turn);
         let cell =
             self.earlier_cell(node, random, moves.then(|| (node.place.lane + number + 1) % grid.lanes))?;
@@ -217,7 +249,7 @@ impl Tree {
         };
         let candidates = old + acknowledged * grid.lanes * grid.width;
         if candidates == 0 {
-            return self.at_index(0, self.grid(0).nodes() - 1);
+            return self.trunk_end();
         }
         let index = below(random, candidates);
         match index.checked_sub(old) {

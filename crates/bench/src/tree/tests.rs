@@ -70,6 +70,8 @@ fn full_size_paths_change_writer_often_and_touch_many_blocks() {
         (Shape::OldForks, 3900, 4000),
         (Shape::Backtracking, 240, 3000),
         (Shape::Wide, 3900, 4000),
+        (Shape::Rerun, 3900, 4000),
+        (Shape::Hubs, 4000, 22_000),
     ];
     for nodes in [300_000_000, 30_000_000_000] {
         for (shape, writer_changes, blocks) in least {
@@ -91,6 +93,71 @@ fn a_hub_has_a_million_children() {
     assert_eq!(children.count(), 1_000_000);
 }
 
+/// The nodes of these generations of the live segment.
+fn live_nodes(tree: &Tree, generations: Range<u64>) -> impl Iterator<Item = Node> {
+    let segment = tree.segments.len() - 1;
+    let each = tree.segments[segment].grid.lanes * tree.segments[segment].grid.width;
+    (generations.start * each..generations.end * each).map(move |index| tree.at_index(segment, index))
+}
+
+fn children(tree: &Tree, nodes: impl Iterator<Item = Node>) -> HashMap<Node, u64> {
+    let mut children = HashMap::new();
+    nodes.filter_map(|node| tree.parent(node)).for_each(|parent| *children.entry(parent).or_default() += 1);
+    children
+}
+
+#[test]
+fn lineages_neither_fork_nor_end() {
+    for shape in [Shape::Shuffle, Shape::Sleepers] {
+        let tree = Tree::example(shape, 400_000, 4096, 20);
+        let children = children(&tree, live_nodes(&tree, 0..60));
+        assert!(live_nodes(&tree, 0..30).all(|node| children.get(&node) == Some(&1)), "{shape:?}");
+    }
+}
+
+#[test]
+fn shuffled_lineages_change_writer_after_uneven_stays() {
+    let tree = Tree::example(Shape::Shuffle, 400_000, 2000, 20);
+    let leaf = live_nodes(&tree, 2000..2001).next().unwrap();
+    let path: Vec<_> = tree.ancestry(leaf).take_while(|node| node.segment == leaf.segment).collect();
+    let stays: HashSet<_> = path.chunk_by(|a, b| a.place.lane == b.place.lane).map(<[_]>::len).collect();
+    let lanes: HashSet<_> = path.iter().map(|node| node.place.lane).collect();
+    assert!((2700..3300).contains(&path.len()) && stays.len() >= 8 && lanes.len() == 20, "{stays:?}");
+}
+
+#[test]
+fn reruns_start_again_from_the_snapshot_and_fork_nowhere_else() {
+    let tree = Tree::example(Shape::Rerun, 400_000, 2000, 20);
+    let mut children = children(&tree, live_nodes(&tree, 10..110));
+    assert!((250..400).contains(&children.remove(&tree.trunk_end()).unwrap()));
+    assert!(children.values().all(|&count| count == 1));
+}
+
+#[test]
+fn each_doubling_of_a_pause_is_half_as_common() {
+    let tree = Tree::example(Shape::Sleepers, 400_000, 400_000, 20);
+    let pause = |node: Node| node.place.generation - tree.parent(node).unwrap().place.generation;
+    let pauses: Vec<_> = live_nodes(&tree, 1024..1536).map(pause).filter(|&pause| pause > 0).collect();
+    for length in [2, 16, 128, 512] {
+        assert_eq!(pauses.iter().filter(|&&pause| pause == length).count(), pauses.len() / length as usize);
+    }
+    assert_eq!(pauses.iter().max(), Some(&1024));
+}
+
+#[test]
+fn hubs_and_their_events_are_very_uneven() {
+    let tree = Tree::example(Shape::Hubs, 400_000, 2000, 20);
+    let nodes: Vec<_> = live_nodes(&tree, 2..300).collect();
+    let children = children(&tree, nodes.iter().copied());
+    let sizes: HashSet<_> = children.values().map(|count| count.ilog10()).collect();
+    assert!(sizes.len() >= 5, "{sizes:?}");
+    let payloads = tree.payloads(&nodes, Kinds::All);
+    let bodies = || payloads.iter().flat_map(|payload| payload.events()).map(|event| event.body.len());
+    assert_eq!(bodies().max(), Some(1 << 20));
+    let mean = bodies().sum::<usize>() as f64 / nodes.len() as f64;
+    assert!((mean / Shape::Hubs.mean_body_bytes() - 1.0).abs() < 0.15, "{mean}");
+}
+
 #[test]
 fn events_have_the_stated_size_mix_and_entropy() {
     let tree = Tree::example(Shape::Search, 400_000, 2000, 20);
@@ -99,7 +166,7 @@ fn events_have_the_stated_size_mix_and_entropy() {
     let events = || payloads.iter().flat_map(|payload| payload.events());
     let bodies: Vec<u8> = events().flat_map(|event| event.body).copied().collect();
     let mean = bodies.len() as f64 / 400_000.0;
-    assert!((mean - mean_body_bytes()).abs() < 0.3 && (66.5..68.5).contains(&mean), "{mean}");
+    assert!((mean - Shape::Search.mean_body_bytes()).abs() < 0.3 && (66.5..68.5).contains(&mean), "{mean}");
     assert!((3700..4300).contains(&events().filter(|event| event.kind == "fault").count()));
     assert_eq!(events().filter(|event| event.kind == "crash").count(), 4);
     assert_eq!(payloads.iter().filter_map(|payload| payload.key()).count(), 40);
