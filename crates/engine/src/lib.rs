@@ -20,7 +20,7 @@
 //! | `verify` | checking a whole tree |
 //! | `node` | one of each, behind the engine's public face |
 
-#![allow(dead_code, reason = "the levels' builder is about to use what packs used")]
+#![allow(dead_code, unused_imports, reason = "the levels' builder is about to use what packs used")]
 
 mod base;
 mod catalog;
@@ -37,7 +37,7 @@ mod skiptree;
 mod store;
 mod verify;
 
-pub use base::{Environment, Host, Peers, Settings};
+pub use base::{Environment, Host, Peers, Settings, TableSettings};
 pub use format::inspect::inspect;
 pub use ingest::Routed;
 pub use node::Node;

@@ -8,12 +8,14 @@ pub mod id;
 pub mod metrics;
 pub mod runtime;
 mod settings;
+#[cfg(test)]
+pub mod testing;
 mod trace;
 pub mod wire;
 
 pub use budget::{Budget, Reservation};
 pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};
-pub use settings::Settings;
 pub(crate) use settings::Shares;
+pub use settings::{Settings, TableSettings};
 pub use trace::Trace;

@@ -23,6 +23,7 @@ pub struct Settings {
     pub page_rows: usize,
     /// A file is written by one request, and one object serves only so many reads a second.
     pub file_bytes: usize,
+    pub table: TableSettings,
 
     /// The least time between two log slots, which bounds their number on a fast store.
     pub slot_interval: Duration,
@@ -69,6 +70,19 @@ pub struct Settings {
     pub query_deadline: Duration,
 }
 
+/// The sizes of a table of rows.
+#[derive(Clone, Copy, Debug)]
+pub struct TableSettings {
+    /// A lookup reads and decodes one page: about 10 KB.
+    pub page_rows: usize,
+    /// A cold lookup reads a file's whole filter, of up to 3 bytes a row.
+    pub file_rows: usize,
+    /// A cold lookup reads a whole list, of about 30 bytes an entry.
+    pub list_entries: usize,
+    /// How many files or lists of one level the root names. At least 4.
+    pub root_segments: usize,
+}
+
 /// How a role divides [`Settings::memory_bytes`]. What is left over is slack for the allocator.
 pub(crate) struct Shares {
     pub heads: u64,
@@ -94,6 +108,12 @@ impl Settings {
             block_topology_bytes: 8 << 10,
             page_rows: 1024,
             file_bytes: 16 << 20,
+            table: TableSettings {
+                page_rows: 256,
+                file_rows: 1 << 17,
+                list_entries: 8192,
+                root_segments: 48,
+            },
             slot_interval: Duration::from_millis(4),
             slot_bytes: 8 << 20,
             gap_wait: Duration::from_secs(2),
@@ -128,6 +148,7 @@ impl Settings {
             block_topology_bytes: 256,
             page_rows: 8,
             file_bytes: 2048,
+            table: TableSettings { page_rows: 4, file_rows: 16, list_entries: 8, root_segments: 4 },
             slot_bytes: 2048,
             idle_after: Duration::from_secs(10),
             merge_interval: Duration::from_millis(300),

@@ -16,6 +16,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
     let described = (Descriptor::decode(&object).map(|descriptor| format!("{descriptor:#?}\n")))
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
+        .or_else(|| super::table::describe(&object))
         .or_else(|| describe_file(&object));
     described.ok_or_else(|| {
         Code::Corrupt.error("this is not a Rootline object of this version, or its start is damaged")

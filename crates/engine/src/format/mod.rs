@@ -5,11 +5,13 @@ pub mod contents;
 pub mod descriptor;
 pub mod file;
 pub mod inspect;
+pub mod jobs;
 pub mod manifest;
 pub mod names;
 pub mod record;
 pub mod rows;
 pub mod span;
+pub mod table;
 pub mod tally;
 
 /// The format that this program writes.

@@ -8,6 +8,9 @@ use crate::base::id::mix;
 const DATA_DIRECTORIES: u64 = 32;
 const FILE_NUMBER_BITS: u32 = 20;
 
+/// How many files a job may have numbered but not yet written.
+pub const FILES_IN_FLIGHT: usize = 8;
+
 pub const CATALOG: &str = "catalog";
 pub const MEMBERS: &str = "members";
 pub const PROBES: &str = "probes";
@@ -23,9 +26,17 @@ pub struct PartitionKey {
     pub number: u16,
 }
 
+/// A root record, and the files that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Folder {
+    Partition(PartitionKey),
+    /// The stored levels of a tree's incarnation.
+    Levels(u64),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FileKey {
-    pub partition: PartitionKey,
+    pub folder: Folder,
     pub name: FileName,
 }
 
@@ -44,21 +55,54 @@ pub fn job_of(data_file: u64) -> u64 {
     data_file >> FILE_NUMBER_BITS
 }
 
+/// All that an incarnation of a tree stores.
+pub fn tree_folder(tree: u64) -> Path {
+    format!("trees/{tree:016x}").into()
+}
+
 impl PartitionKey {
-    pub fn folder(self) -> Path {
-        format!("trees/{:016x}/{}", self.tree, self.number).into()
+    pub fn folder(self) -> Folder {
+        Folder::Partition(self)
     }
 
     pub fn manifest(self) -> Path {
-        self.folder().join("manifest")
+        self.folder().manifest()
     }
 
     pub fn slot(self, number: u64) -> FileKey {
-        FileKey { partition: self, name: FileName::Slot(number) }
+        self.folder().slot(number)
     }
 
     pub fn data(self, file: u64) -> FileKey {
-        FileKey { partition: self, name: FileName::Data(file) }
+        self.folder().data(file)
+    }
+}
+
+impl Folder {
+    pub fn tree(self) -> u64 {
+        match self {
+            Folder::Partition(PartitionKey { tree, .. }) | Folder::Levels(tree) => tree,
+        }
+    }
+
+    pub fn path(self) -> Path {
+        match self {
+            Folder::Partition(key) => tree_folder(key.tree).join(key.number.to_string()),
+            Folder::Levels(tree) => tree_folder(tree).join("levels"),
+        }
+    }
+
+    /// Its root record.
+    pub fn manifest(self) -> Path {
+        self.path().join("manifest")
+    }
+
+    pub fn slot(self, number: u64) -> FileKey {
+        FileKey { folder: self, name: FileName::Slot(number) }
+    }
+
+    pub fn data(self, file: u64) -> FileKey {
+        FileKey { folder: self, name: FileName::Data(file) }
     }
 
     /// The file that a listed path stands for.
@@ -68,9 +112,15 @@ impl PartitionKey {
     }
 }
 
+impl std::fmt::Display for Folder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.path().fmt(formatter)
+    }
+}
+
 impl FileKey {
     pub fn path(self) -> Path {
-        let folder = self.partition.folder();
+        let folder = self.folder.path();
         let spread = |file| format!("{:02x}/{file:016x}", mix(file) % DATA_DIRECTORIES);
         match self.name {
             FileName::Slot(number) => format!("{folder}/log/{number:016x}"),

@@ -21,7 +21,7 @@ use crate::format::file::{Extent, Index, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, FileName, PartitionKey};
 use crate::lsm::Storage;
-use crate::store::Fetched;
+use crate::store::{Fetched, PAGE_OBJECTS};
 
 /// No fence is this big, so larger slots are deleted unread.
 const FENCE_BYTES: u32 = 96;
@@ -82,6 +82,21 @@ pub async fn collect_dropped(storage: &Arc<Storage>, key: PartitionKey) -> Resul
     collect_until_clean(storage.clone(), key).await
 }
 
+/// Deletes all of a dropped tree that is not in a partition: its levels, or the packs of earlier formats.
+pub async fn collect_derived(storage: &Storage, tree: u64) -> Result<()> {
+    let folder = names::tree_folder(tree);
+    // A partition's folder is a number, and every other sorts after this.
+    let mut after = folder.clone().join("A");
+    loop {
+        let listed = storage.store.list_page(&folder, &after, PAGE_OBJECTS).await?;
+        let doomed: Vec<_> = listed.into_iter().map(|object| object.location).collect();
+        let Some(last) = doomed.last() else { return Ok(()) };
+        storage.store.delete(&doomed).await?;
+        storage.metrics.collected_objects.inc_by(doomed.len() as u64);
+        after = last.clone();
+    }
+}
+
 /// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.
 pub async fn collect_stragglers(storage: Arc<Storage>, key: PartitionKey) -> Result<()> {
     sleep(storage.settings.store_deadline).await;
@@ -93,7 +108,7 @@ async fn collect_until_clean(storage: Arc<Storage>, key: PartitionKey) -> Result
     // When each file was first seen to be garbage; `None` for a fence, which stays.
     let mut garbage_since = BTreeMap::<FileName, Option<Instant>>::new();
     loop {
-        let listed = store.list(&key.folder()).await?;
+        let listed = store.list(&key.folder().path()).await?;
         let manifest: Manifest = store.load(&key.manifest(), &Trace::default()).await?;
         let (storage, known) = (&storage, &garbage_since);
         let classify = |(file, bytes): (FileKey, u64)| async move {
@@ -111,7 +126,7 @@ async fn collect_until_clean(storage: Arc<Storage>, key: PartitionKey) -> Result
 
         let due =
             garbage_since.extract_if(.., |_, since| since.is_some_and(|since| since.elapsed() >= grace));
-        let doomed: Vec<_> = due.map(|(name, _)| FileKey { partition: key, name }.path()).collect();
+        let doomed: Vec<_> = due.map(|(name, _)| FileKey { folder: key.folder(), name }.path()).collect();
         store.delete(&doomed).await?;
         storage.metrics.collected_objects.inc_by(doomed.len() as u64);
         sleep(SHORTEST_PAUSE.max(grace / 4)).await;
@@ -125,7 +140,8 @@ fn unneeded(
     manifest: &Manifest,
 ) -> impl Iterator<Item = (FileKey, u64)> {
     let live: BTreeSet<u64> = manifest.runs.iter().flat_map(|run| &run.files).map(|file| file.name).collect();
-    let files = listed.iter().filter_map(move |object| Some((key.file_at(&object.location)?, object.size)));
+    let files =
+        listed.iter().filter_map(move |object| Some((key.folder().file_at(&object.location)?, object.size)));
     files.filter(move |(file, _)| match file.name {
         FileName::Slot(number) => manifest.closed || number < manifest.floor,
         FileName::Data(name) => {

@@ -1,9 +1,14 @@
-//! Background work of any kind: hearing of it (`nudger`), running it (`chores`), and deleting what it
-//! leaves behind (`collect`).
+//! Background work of any kind: hearing of it (`nudger`), keeping at it (`chores`), claiming and
+//! publishing it (`worker`), and deleting what it leaves behind (`garbage`, `collect`).
 
 mod chores;
 pub mod collect;
+mod garbage;
 mod nudger;
+#[cfg(test)]
+mod tests;
+mod worker;
 
 pub use chores::Chores;
 pub use nudger::Nudger;
+pub use worker::{Root, Worker, holder};

@@ -159,7 +159,7 @@ impl Partition {
                 let decode =
                     |read: Fetched| Head::decode(&read.bytes).filter(|head| head.ids() == entry.ids());
                 let head = Arc::new(storage.store.read(&file.path(), entry.head, &trace, decode).await?);
-                storage.heads.insert(file.partition.tree, head.clone());
+                storage.heads.insert(file.folder.tree(), head.clone());
                 Ok(head)
             }
         };

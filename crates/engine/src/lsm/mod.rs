@@ -11,6 +11,7 @@ mod rows;
 pub mod run_writer;
 pub mod scan;
 mod storage;
+pub mod table;
 mod view;
 
 pub use blocks::BlockPayloads;

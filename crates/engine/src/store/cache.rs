@@ -90,6 +90,12 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
         self.values.get(key).map(downcast)
     }
 
+    pub fn insert<T: Cached>(&self, key: K, value: T) -> Arc<T> {
+        let value = Arc::new(value);
+        self.values.insert(key, value.clone());
+        value
+    }
+
     pub async fn get_or_load<T: Cached, F>(
         &self,
         key: K,

@@ -8,7 +8,7 @@ mod race;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use cache::{Cache, Stored};
+pub use cache::{Cache, Cached, Stored};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -30,7 +30,7 @@ const READS_BEFORE_DAMAGED: usize = 10;
 /// A swap that loses this many times in a row reports `unavailable`.
 const SWAP_ATTEMPTS: usize = 32;
 /// S3's limit for one page of a listing.
-const PAGE_OBJECTS: usize = 1000;
+pub const PAGE_OBJECTS: usize = 1000;
 /// Of one caller. With all 512 partitions of a dropped tree at it, each still gets its turn in seconds.
 const DELETES_IN_FLIGHT: usize = 16;
 /// A slot this large means that appends are queueing, and its copy would take the network from them.
@@ -209,6 +209,16 @@ impl Store {
             }
             *open_listing.lock() = Some(rest);
         }
+    }
+
+    /// The first objects under `prefix` whose keys follow `after`. Fewer than asked for are the last.
+    pub async fn list_page(&self, prefix: &Path, after: &Path, most: usize) -> Result<Vec<ObjectMeta>> {
+        let attempt = || {
+            self.0.metrics.store_reads.inc();
+            let listing = self.0.objects.list_with_offset(Some(prefix), after);
+            async move { Ok(listing.take(most).try_collect().await?) }
+        };
+        self.0.racer.run(&self.0.control, 8 << 20, attempt).await
     }
 
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.

@@ -66,12 +66,12 @@ type Checked = Result<(u64, Sum), String>;
 
 async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<Verification> {
     let (storage, trace) = (&tree.storage, Trace::default());
-    let listed = storage.store.list(&partition.key.folder()).await?;
+    let listed = storage.store.list(&partition.key.folder().path()).await?;
     let mut view = partition.prove(&trace).await?;
     let mut problems = Vec::new();
     if listed
         .iter()
-        .filter_map(|object| partition.key.file_at(&object.location))
+        .filter_map(|object| partition.key.folder().file_at(&object.location))
         .any(|file| matches!(file.name, FileName::Slot(number) if number >= view.end()))
     {
         problems.push(Fault::Missing(partition.key.slot(view.end()).path().into()).to_string());

@@ -1,0 +1,109 @@
+//! What a root record keeps of its jobs: who may publish files, and which files wait to be deleted.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+/// At about 7 bytes each, these keep a root small when deletes fail for long.
+const MOST_GARBAGE: usize = 2048;
+
+/// `W` describes a job's work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Jobs<W> {
+    /// Numbers are never used twice, since files are named after them.
+    pub next: u64,
+    pub claims: Vec<Claim<W>>,
+    /// Oldest first.
+    pub garbage: Vec<Garbage>,
+    /// How many entries have left the front of `garbage`.
+    pub collected: u64,
+    /// How many of those were pushed out undeleted. Only a listing finds their files.
+    pub overflowed: u64,
+}
+
+/// The right to publish files named after `job`. Whoever removes a claim unpublished makes them garbage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim<W> {
+    pub job: u64,
+    /// Random, so that a claimant whose reply was lost can recognise its claim.
+    pub token: u64,
+    /// A hash of the URL of the member that runs the job.
+    pub holder: u64,
+    pub work: W,
+}
+
+/// Files that no later root can name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Garbage {
+    Files {
+        first: u64,
+        count: u32,
+    },
+    /// Log slots, none of them a fence.
+    Slots {
+        first: u64,
+        count: u32,
+    },
+    /// Whatever a job wrote that will never publish.
+    Job(u64),
+}
+
+impl<W> Default for Jobs<W> {
+    fn default() -> Self {
+        Jobs { next: 0, claims: Vec::new(), garbage: Vec::new(), collected: 0, overflowed: 0 }
+    }
+}
+
+impl<W> Jobs<W> {
+    pub fn claim(&mut self, token: u64, holder: u64, work: W) {
+        self.claims.push(Claim { job: self.next, token, holder, work });
+        self.next += 1;
+    }
+
+    /// Removes the job's claim so that its files can be published, and says whether it was there.
+    pub fn release(&mut self, job: u64) -> bool {
+        self.claims.extract_if(.., |claim| claim.job == job).count() > 0
+    }
+
+    pub fn revoke(&mut self, mut is_lost: impl FnMut(&Claim<W>) -> bool) {
+        let revoked = self.claims.extract_if(.., |claim| is_lost(claim)).collect_vec();
+        revoked.iter().for_each(|claim| self.discard(Garbage::Job(claim.job)));
+    }
+
+    /// Records data files that the root no longer names.
+    pub fn discard_files(&mut self, names: impl IntoIterator<Item = u64>) {
+        spans(names).for_each(|(first, count)| self.discard(Garbage::Files { first, count }));
+    }
+
+    pub fn discard_slots(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        spans(numbers).for_each(|(first, count)| self.discard(Garbage::Slots { first, count }));
+    }
+
+    pub fn discard(&mut self, garbage: Garbage) {
+        self.garbage.push(garbage);
+        if self.garbage.len() > MOST_GARBAGE {
+            self.forget_garbage_before(self.collected + 1);
+            self.overflowed += 1;
+        }
+    }
+
+    /// Where the entries of `garbage` stand among all that there have been.
+    pub fn garbage_positions(&self) -> Range<u64> {
+        self.collected..self.collected + self.garbage.len() as u64
+    }
+
+    pub fn forget_garbage_before(&mut self, position: u64) {
+        let deleted = position.min(self.garbage_positions().end).saturating_sub(self.collected);
+        self.garbage.drain(..deleted as usize);
+        self.collected += deleted;
+    }
+}
+
+/// The first number and the length of each stretch of consecutive ones.
+fn spans(numbers: impl IntoIterator<Item = u64>) -> impl Iterator<Item = (u64, u32)> {
+    let join = |(first, count): (u64, u32), next: (u64, u32)| {
+        if first + u64::from(count) == next.0 { Ok((first, count + 1)) } else { Err(((first, count), next)) }
+    };
+    numbers.into_iter().sorted_unstable().map(|number| (number, 1)).coalesce(join)
+}

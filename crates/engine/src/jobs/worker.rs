@@ -1,0 +1,212 @@
+//! One node's jobs in one root record: claims them there, runs them, and publishes their results.
+//!
+//! The races, and why each is harmless:
+//! 1. A claim is revoked while its job runs. A job publishes only by a swap that finds its claim, so no
+//!    input is replaced twice.
+//! 2. A swap's reply is lost. Claims carry a token and publishing removes the claim, so repeating either
+//!    changes nothing.
+//! 3. A revoked job goes on uploading after its files were collected. Its worker records them as garbage
+//!    again, unless a swap of its own may have published them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{RemoteHandle, select_all};
+use rootline_protocol::Result;
+use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::garbage::Collector;
+use crate::base::Settings;
+use crate::format::jobs::{Claim, Garbage, Jobs};
+use crate::format::names::Folder;
+use crate::format::record::Versioned;
+use crate::lsm::Storage;
+
+/// After a failed job, so that a damaged input is not reread in a tight loop.
+const FAILURE_DELAY: Duration = Duration::from_secs(1);
+
+/// A swapped record that names files, which claimed jobs write.
+pub trait Root: Versioned + Send + Sync + 'static {
+    type Work: Clone + Send + Sync + 'static;
+    type Output: Send + Sync + 'static;
+
+    fn jobs(&self) -> &Jobs<Self::Work>;
+    fn jobs_mut(&mut self) -> &mut Jobs<Self::Work>;
+    /// Takes in the result of a job whose claim has stood, and discards the files that it replaces.
+    fn publish(&mut self, work: &Self::Work, output: &Self::Output, settings: &Settings);
+}
+
+/// How claims name the member at `url`.
+pub fn holder(url: &str) -> u64 {
+    xxh3_64(url.as_bytes())
+}
+
+/// A member must have only one for each root: it revokes the member's claims that are not its own.
+pub struct Worker<T: Root> {
+    storage: Arc<Storage>,
+    folder: Folder,
+    holder: u64,
+    /// By job number.
+    jobs: BTreeMap<u64, Job<T>>,
+    /// When each claim was first seen.
+    seen: BTreeMap<u64, Instant>,
+    collector: Collector,
+}
+
+enum Job<T: Root> {
+    Running(RemoteHandle<Result<T::Output>>),
+    Finished {
+        output: T::Output,
+        may_be_published: bool,
+    },
+    /// It failed or was revoked, and writes no more.
+    Abandoned,
+}
+
+impl<T: Root> Worker<T> {
+    pub fn new(storage: Arc<Storage>, folder: Folder, holder: u64) -> Self {
+        let collector = Collector::new(storage.clone(), folder);
+        Worker { storage, folder, holder, jobs: BTreeMap::new(), seen: BTreeMap::new(), collector }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    pub fn has_results(&self) -> bool {
+        self.jobs.values().any(|job| matches!(job, Job::Finished { .. }))
+    }
+
+    /// Deletes in the background the garbage that is due. A later [`Self::update`] strikes it from the root.
+    /// One member is enough for a root, and more do no harm. Says whether there is none.
+    pub fn collect(&mut self, known: &T) -> bool {
+        self.collector.collect(known.jobs());
+        known.jobs().garbage.is_empty()
+    }
+
+    /// Publishes what is finished, revokes what is lost, and claims and starts what is due, in one swap.
+    /// Returns the root after it, or `None` if there was nothing to do to the `known` one.
+    ///
+    /// - `is_lost` is asked about each claim of another member, with how long it has been seen.
+    /// - `next` is asked for work until it has none, and sees each claim that it has made.
+    /// - `start` makes the job for a claim that stands in the root that it is given.
+    pub async fn update<F>(
+        &mut self,
+        known: &T,
+        is_lost: impl Fn(&Claim<T::Work>, Duration) -> bool,
+        next: impl Fn(&T) -> Option<T::Work>,
+        start: impl Fn(&T, Claim<T::Work>) -> F,
+    ) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<T::Output>> + Send + 'static,
+    {
+        self.note_ended();
+        self.note_claims(known);
+        let (storage, deleted) = (self.storage.clone(), self.collector.deleted());
+        let (holder, seen, mine, mut tokens) = (self.holder, &self.seen, &mut self.jobs, Vec::new());
+        let mut change = |root: &mut T, is_rehearsal: bool| {
+            root.jobs_mut().forget_garbage_before(deleted);
+            for (&number, job) in mine.iter_mut() {
+                let claim = root.jobs().claims.iter().find(|claim| claim.job == number).cloned();
+                match (job, claim) {
+                    (Job::Finished { output, may_be_published }, Some(claim)) => {
+                        *may_be_published |= !is_rehearsal;
+                        root.jobs_mut().release(number);
+                        root.publish(&claim.work, output, &storage.settings);
+                    }
+                    (Job::Finished { may_be_published: false, .. } | Job::Abandoned, _) => {
+                        let jobs = root.jobs_mut();
+                        jobs.release(number);
+                        jobs.discard(Garbage::Job(number));
+                    }
+                    _ => {}
+                }
+            }
+            root.jobs_mut().revoke(|claim| match claim.holder == holder {
+                true => !mine.contains_key(&claim.job) && !tokens.contains(&claim.token),
+                false => is_lost(claim, seen.get(&claim.job).map_or(Duration::ZERO, Instant::elapsed)),
+            });
+            while let Some(work) = next(root) {
+                tokens.push(storage.runtime.random());
+                root.jobs_mut().claim(tokens[tokens.len() - 1], holder, work);
+            }
+        };
+        let mut rehearsal = known.clone();
+        change(&mut rehearsal, true);
+        let change = |root: &mut T| {
+            change(root, false);
+            Ok(())
+        };
+        let root = match rehearsal == *known {
+            true => None,
+            false => Some(storage.store.swap(&self.folder.manifest(), change).await?),
+        };
+
+        self.jobs.retain(|_, job| matches!(job, Job::Running(_)));
+        let Some(root) = root else { return Ok(None) };
+        self.note_claims(&root);
+        for claim in root.jobs().claims.iter().filter(|claim| tokens.contains(&claim.token)) {
+            let job = storage.runtime.spawn_child(start(&root, claim.clone()));
+            self.jobs.insert(claim.job, Job::Running(job));
+        }
+        Ok(Some(root))
+    }
+
+    /// Waits until a job ends, or for `longest`.
+    pub async fn wait(&mut self, longest: Duration) {
+        let running = self.jobs.iter_mut().filter_map(|(&number, job)| match job {
+            Job::Running(handle) => Some(handle.map(move |result| (number, result))),
+            _ => None,
+        });
+        let running: Vec<_> = running.collect();
+        if running.is_empty() {
+            return sleep(longest).await;
+        }
+        let ended = timeout(longest, select_all(running)).await.map(|(ended, ..)| ended);
+        if let Ok((number, result)) = ended {
+            let failed = result.is_err();
+            self.end(number, result);
+            if failed {
+                sleep(FAILURE_DELAY).await;
+            }
+        }
+    }
+
+    /// Takes the results that are ready, so that one swap publishes them all.
+    fn note_ended(&mut self) {
+        let ended = self.jobs.iter_mut().filter_map(|(&number, job)| match job {
+            Job::Running(handle) => Some((number, handle.now_or_never()?)),
+            _ => None,
+        });
+        for (number, result) in ended.collect::<Vec<_>>() {
+            self.end(number, result);
+        }
+    }
+
+    fn end(&mut self, number: u64, result: Result<T::Output>) {
+        let job = match result {
+            Ok(output) => Job::Finished { output, may_be_published: false },
+            Err(error) => {
+                tracing::warn!(folder = %self.folder, %error, "a compaction job failed");
+                self.storage.metrics.job_failures.inc();
+                Job::Abandoned
+            }
+        };
+        self.jobs.insert(number, job);
+    }
+
+    /// Notes when claims appear, and stops the running jobs whose claims are gone.
+    fn note_claims(&mut self, root: &T) {
+        let jobs = root.jobs();
+        let since = |job| self.seen.get(&job).copied().unwrap_or_else(Instant::now);
+        self.seen = jobs.claims.iter().map(|claim| (claim.job, since(claim.job))).collect();
+        for (number, job) in self.jobs.range_mut(..jobs.next) {
+            if matches!(job, Job::Running(_)) && !self.seen.contains_key(number) {
+                *job = Job::Abandoned;
+            }
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Does a table's merges, and publishes them.
+//!
+//! Moving rows down is a batched insert into a B-tree: each file that owns some of them is rewritten, and
+//! so is each list above it. Files that get no row are left alone.
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::plan::{REWRITES_IN_FLIGHT, RIPE_FILES};
+use super::{Merge, Row, Segment, Table, Writer, owner};
+use crate::base::fault::Outcome;
+use crate::base::{TableSettings, Trace};
+use crate::format::table::Body;
+
+/// Bounds a merge whose rows are spread thinly over the level below. Rows that are left stay where they were.
+const MOST_REWRITES: usize = 64;
+
+type Segments<R> = Vec<Segment<<R as Row>::Key>>;
+
+/// What a merge wrote.
+pub struct Merged<R: Row> {
+    /// Takes the place of the sources of a move down.
+    left: Segments<R>,
+    /// Takes the place of the other inputs.
+    output: Segments<R>,
+    /// The files that are garbage once this is published.
+    pub replaced: Vec<u64>,
+}
+
+impl<R: Row> Table<R> {
+    /// Does a merge that was claimed in this state of the table.
+    pub async fn merge(&self, merge: &Merge, writer: &Writer) -> Outcome<Merged<R>> {
+        let named = |names: &[u64]| -> Segments<R> {
+            self.segments().filter(|segment| names.contains(&segment.name)).cloned().collect()
+        };
+        let job = Job { writer, replaced: Mutex::default(), rewrites: Semaphore::new(REWRITES_IN_FLIGHT) };
+        let (left, output) = match merge {
+            Merge::Young { files } => {
+                (Vec::new(), writer.run(job.take_rows::<R>(&named(files)).await?).await?)
+            }
+            Merge::Group { segments, .. } => (Vec::new(), job.group::<R>(named(segments)).await?),
+            Merge::Down { sources, targets, .. } => {
+                job.move_down::<R>(named(sources), &named(targets)).await?
+            }
+        };
+        Ok(Merged { left, output, replaced: job.replaced.into_inner() })
+    }
+
+    /// The merge's claim must have stood since it was planned.
+    pub fn publish(&mut self, merge: &Merge, merged: &Merged<R>, settings: &TableSettings) {
+        match merge {
+            Merge::Young { files } => {
+                self.young.retain(|run| !files.contains(&run[0].name));
+                self.add_run(merged.output.clone(), settings);
+            }
+            Merge::Group { level, segments } => replace(&mut self.levels[*level], segments, &merged.output),
+            Merge::Down { level, sources, targets } => {
+                self.levels.resize(self.levels.len().max(level + 1), Vec::new());
+                replace(&mut self.levels[*level], targets, &merged.output);
+                let above = level.checked_sub(1).map_or(&mut self.ripe, |above| &mut self.levels[above]);
+                replace(above, sources, &merged.left);
+            }
+        }
+    }
+}
+
+fn replace<K: Clone>(run: &mut Vec<Segment<K>>, old: &[u64], new: &[Segment<K>]) {
+    let at = run.iter().position(|segment| old.contains(&segment.name)).unwrap_or(0);
+    run.retain(|segment| !old.contains(&segment.name));
+    run.splice(at..at, new.iter().cloned());
+}
+
+struct Job<'a> {
+    writer: &'a Writer,
+    replaced: Mutex<Vec<u64>>,
+    rewrites: Semaphore,
+}
+
+impl Job<'_> {
+    /// The rows of files that this job replaces, in order.
+    async fn take_rows<R: Row>(&self, files: &[Segment<R::Key>]) -> Outcome<Vec<R>> {
+        self.replaced.lock().extend(files.iter().map(|file| file.name));
+        self.join(try_join_all(files.iter().map(|file| self.writer.files.all_rows::<R>(file))).await?).await
+    }
+
+    async fn join<R: Row>(&self, runs: Vec<Vec<R>>) -> Outcome<Vec<R>> {
+        if runs.len() == 1 {
+            return Ok(runs.into_iter().next().unwrap_or_default());
+        }
+        let count = runs.iter().map(Vec::len).sum();
+        let join = move || {
+            let mut rows = Vec::with_capacity(count);
+            let merged = runs.into_iter().kmerge_by(|a, b| a.key() < b.key());
+            rows.extend(merged.dedup_by(|a, b| a.key() == b.key()));
+            rows
+        };
+        Ok(self.writer.files.storage.runtime.compute(count * size_of::<R>(), join).await)
+    }
+
+    /// The entries of a list that this job replaces.
+    async fn take_list<R: Row>(&self, list: &Segment<R::Key>) -> Outcome<Segments<R>> {
+        self.replaced.lock().push(list.name);
+        Ok(self.writer.files.list(list, &Trace::default()).await?.0.clone())
+    }
+
+    /// One list of the segments' own entries if they fit, and otherwise of the segments.
+    async fn group<R: Row>(&self, segments: Segments<R>) -> Outcome<Segments<R>> {
+        let entries = |segment: &Segment<_>| match segment.body {
+            Body::List { entries, .. } => entries as usize,
+            Body::Rows { .. } => 1,
+        };
+        let fit = segments.iter().map(entries).sum::<usize>()
+            <= self.writer.files.storage.settings.table.list_entries;
+        let open = async |segment: Segment<R::Key>| {
+            if fit && segment.is_list() { self.take_list::<R>(&segment).await } else { Ok(vec![segment]) }
+        };
+        Ok(self.writer.lists(try_join_all(segments.into_iter().map(open)).await?.concat()).await?)
+    }
+
+    /// What is left of the sources, and what the targets become.
+    fn move_down<'a, R: Row>(
+        &'a self,
+        sources: Segments<R>,
+        targets: &'a [Segment<R::Key>],
+    ) -> BoxFuture<'a, Outcome<(Segments<R>, Segments<R>)>> {
+        async move {
+            if let [list] = &sources[..]
+                && list.is_list()
+            {
+                let mut entries = self.take_list::<R>(list).await?;
+                let oldest = entries.iter().position_min_by_key(|entry| entry.name).unwrap_or(0);
+                let files = entries[oldest..].iter().take(RIPE_FILES).take_while(|entry| !entry.is_list());
+                let moving = oldest..oldest + files.count().max(1);
+                let (left, output) = self.move_down::<R>(entries[moving.clone()].to_vec(), targets).await?;
+                entries.splice(moving, left);
+                return Ok((self.writer.lists(entries).await?, output));
+            }
+            let mut rows = self.take_rows::<R>(&sources).await?;
+            if targets.is_empty() {
+                return Ok((Vec::new(), self.writer.run(rows).await?));
+            }
+            let left = rows.split_off(self.rows_within(targets, &rows, &mut { MOST_REWRITES }).await?);
+            let output = self.insert(targets, &rows).await?;
+            Ok((self.writer.run(left).await?, output))
+        }
+        .boxed()
+    }
+
+    /// How many of the first `rows` go to no more than `files` files of `run`.
+    fn rows_within<'a, R: Row>(
+        &'a self,
+        run: &'a [Segment<R::Key>],
+        rows: &'a [R],
+        files: &'a mut usize,
+    ) -> BoxFuture<'a, Outcome<usize>> {
+        async move {
+            let mut taken = 0;
+            for (segment, owned) in by_owner(run, rows).filter(|(_, owned)| !owned.is_empty()) {
+                if *files == 0 {
+                    break;
+                } else if segment.is_list() {
+                    let list = self.writer.files.list(segment, &Trace::default()).await?;
+                    taken += self.rows_within(&list.0, owned, files).await?;
+                } else {
+                    *files -= 1;
+                    taken += owned.len();
+                }
+            }
+            Ok(taken)
+        }
+        .boxed()
+    }
+
+    fn insert<'a, R: Row>(
+        &'a self,
+        run: &'a [Segment<R::Key>],
+        rows: &'a [R],
+    ) -> BoxFuture<'a, Outcome<Segments<R>>> {
+        let into = move |(segment, owned): (&'a Segment<R::Key>, &'a [R])| async move {
+            if owned.is_empty() {
+                Ok(vec![segment.clone()])
+            } else if segment.is_list() {
+                let entries = self.insert(&self.take_list::<R>(segment).await?, owned).await?;
+                Ok(self.writer.lists(entries).await?)
+            } else {
+                let _turn = self.rewrites.acquire().await;
+                let old = self.take_rows(std::slice::from_ref(segment)).await?;
+                Outcome::Ok(self.writer.run(self.join(vec![old, owned.to_vec()]).await?).await?)
+            }
+        };
+        let parts = try_join_all(by_owner(run, rows).map(into).collect_vec());
+        async move { Ok(parts.await?.concat()) }.boxed()
+    }
+}
+
+/// Each segment with the rows that it owns.
+fn by_owner<'a, R: Row>(
+    run: &'a [Segment<R::Key>],
+    mut rows: &'a [R],
+) -> impl Iterator<Item = (&'a Segment<R::Key>, &'a [R])> {
+    run.iter().enumerate().map(move |(at, segment)| {
+        let is_owned = |row: &R| run.get(at + 1).is_none_or(|next| row.key() < next.first);
+        let owned;
+        (owned, rows) = rows.split_at(rows.partition_point(is_owned));
+        debug_assert!(owned.iter().all(|row| owner(run, &row.key()) == at));
+        (segment, owned)
+    })
+}

@@ -1,0 +1,139 @@
+//! Picks a table's next merge. Does no I/O.
+
+use itertools::Itertools;
+use rustc_hash::FxHashSet;
+
+use super::{Merge, Row, Segment, Table, owner, rows_of};
+use crate::base::TableSettings;
+
+/// Young runs of one size tier that are merged into one.
+const FAN_IN: usize = 4;
+/// A merge that has fallen behind takes up to this many young runs.
+const MOST_YOUNG_INPUTS: usize = 32;
+/// A run of this many full files is ripe. One merge moves up to as many down.
+pub const RIPE_FILES: usize = 4;
+/// Each level may hold this many times the rows of the one before.
+const GROWTH: u64 = 8;
+/// The segments that become one list.
+const GROUPED: usize = 4;
+/// The files that a merge rewrites at once.
+pub const REWRITES_IN_FLIGHT: usize = 2;
+
+pub fn ripe_rows(settings: &TableSettings) -> u64 {
+    (RIPE_FILES * settings.file_rows) as u64
+}
+
+struct Planner<'a, R: Row> {
+    table: &'a Table<R>,
+    claimed: Vec<&'a Merge>,
+    busy: FxHashSet<u64>,
+    settings: &'a TableSettings,
+}
+
+impl<R: Row> Table<R> {
+    /// A merge that is due, and that shares no input with the `claimed` ones.
+    pub fn next_merge<'a>(
+        &'a self,
+        claimed: impl IntoIterator<Item = &'a Merge>,
+        settings: &'a TableSettings,
+    ) -> Option<Merge> {
+        let claimed = claimed.into_iter().collect_vec();
+        let busy = claimed.iter().flat_map(|merge| merge.inputs()).collect();
+        let planner = Planner { table: self, claimed, busy, settings };
+        // Deep levels go first, so that a backlog gathers at the top, where it shows and makes merges cheaper.
+        (planner.young())
+            .or_else(|| (0..self.levels.len()).find_map(|level| planner.group(level)))
+            .or_else(|| (0..self.levels.len()).rev().find_map(|level| planner.out_of(level)))
+            .or_else(|| planner.ripe())
+    }
+
+    /// About the most that the merge holds at once.
+    pub fn merge_memory_bytes(&self, merge: &Merge, settings: &TableSettings) -> u64 {
+        let rows = match merge {
+            Merge::Young { files } => 2 * rows_of(self.segments().filter(|file| files.contains(&file.name))),
+            Merge::Down { .. } => {
+                2 * ripe_rows(settings) + (2 * REWRITES_IN_FLIGHT * settings.file_rows) as u64
+            }
+            Merge::Group { .. } => (GROUPED * settings.list_entries) as u64,
+        };
+        rows * size_of::<R>() as u64
+    }
+}
+
+impl<R: Row> Planner<'_, R> {
+    fn are_free(&self, segments: &[Segment<R::Key>]) -> bool {
+        segments.iter().all(|segment| !self.busy.contains(&segment.name))
+    }
+
+    /// The lowest tier that is full, with the smaller runs taken along.
+    fn young(&self) -> Option<Merge> {
+        let smallest = (self.settings.file_rows as u64 / 16).max(1);
+        let tier = |rows: u64| (rows / smallest).checked_ilog(FAN_IN as u64);
+        let free = self.table.young.iter().filter(|run| self.are_free(run));
+        let runs = free.map(|run| (rows_of(run), run)).sorted_by_key(|(rows, _)| *rows).collect_vec();
+        let full = runs.windows(FAN_IN).find(|some| tier(some[0].0) == tier(some[FAN_IN - 1].0))?;
+        let mut rows = 0;
+        let inputs = runs.iter().take(MOST_YOUNG_INPUTS).take_while(|(more, _)| {
+            let had_room = rows < ripe_rows(self.settings);
+            rows += more;
+            had_room && tier(*more) <= tier(full[0].0)
+        });
+        Some(Merge::Young { files: inputs.flat_map(|(_, run)| names(run)).collect() })
+    }
+
+    /// The neighbours with the fewest files, if the level has too many segments for the root.
+    fn group(&self, level: usize) -> Option<Merge> {
+        let run = &self.table.levels[level];
+        let is_grouping = |merge: &&&Merge| matches!(merge, Merge::Group { level: at, .. } if *at == level);
+        let leaving = (GROUPED - 1) * self.claimed.iter().filter(is_grouping).count();
+        if run.len() <= self.settings.root_segments + leaving {
+            return None;
+        }
+        let free = run.windows(GROUPED).filter(|some| self.are_free(some));
+        let fewest = free.min_by_key(|some| some.iter().map(|segment| segment.files).sum::<u64>())?;
+        Some(Merge::Group { level, segments: names(fewest) })
+    }
+
+    /// Moves down the part of an overfull level that has gone longest without a merge.
+    fn out_of(&self, level: usize) -> Option<Merge> {
+        let (run, ripe_rows) = (&self.table.levels[level], ripe_rows(self.settings));
+        let is_leaving = |merge: &&&Merge| matches!(merge, Merge::Down { level: to, .. } if *to == level + 1);
+        let leaving = ripe_rows * self.claimed.iter().filter(is_leaving).count() as u64;
+        if rows_of(run) <= ripe_rows.saturating_mul(GROWTH.pow(level as u32 + 1)) + leaving {
+            return None;
+        }
+        (0..run.len()).sorted_by_key(|&at| run[at].name).find_map(|at| {
+            let is_free_file = |next: &&Segment<_>| !next.is_list() && !self.busy.contains(&next.name);
+            let files = run[at..].iter().take(RIPE_FILES).take_while(is_free_file).count();
+            self.down(level + 1, run[at..at + files.max(1)].iter().collect())
+        })
+    }
+
+    /// The oldest ripe file that can move, with others whose rows go to much the same place.
+    fn ripe(&self) -> Option<Merge> {
+        let free = self.table.ripe.iter().filter(|file| !self.busy.contains(&file.name)).collect_vec();
+        free.iter().enumerate().find_map(|(at, file)| {
+            let overlapping =
+                free[at..].iter().filter(|other| other.first <= file.last && file.first <= other.last);
+            self.down(0, overlapping.copied().take(RIPE_FILES).collect()).or_else(|| self.down(0, vec![file]))
+        })
+    }
+
+    fn down(&self, level: usize, sources: Vec<&Segment<R::Key>>) -> Option<Merge> {
+        let first = sources.iter().map(|source| &source.first).min()?;
+        let last = sources.iter().map(|source| &source.last).max()?;
+        let run = self.table.levels.get(level).map_or(&[][..], Vec::as_slice);
+        let targets = run.get(owner(run, first)..=owner(run, last)).unwrap_or_default();
+        // An empty level has no segment to claim, so it takes one merge at a time.
+        let is_filling = |merge: &&Merge| matches!(merge, Merge::Down { level: to, .. } if *to == level);
+        let is_free = self.are_free(targets)
+            && sources.iter().all(|source| !self.busy.contains(&source.name))
+            && !(run.is_empty() && self.claimed.iter().any(is_filling));
+        let sources = sources.iter().map(|source| source.name).collect();
+        is_free.then(|| Merge::Down { level, sources, targets: names(targets) })
+    }
+}
+
+fn names<K>(segments: &[Segment<K>]) -> Vec<u64> {
+    segments.iter().map(|segment| segment.name).collect()
+}

@@ -1,0 +1,277 @@
+//! Finds a table's rows. Lists, indexes and pages are cached decoded.
+//!
+//! A file that a merge has replaced gives [`Fault::Missing`]: read the root again, and ask the new table.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use itertools::Itertools;
+use serde::de::DeserializeOwned;
+
+use super::{Files, Row, Segment, Table, owner};
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::format::file::Extent;
+use crate::format::table::{Body, FileIndex, decode_file, decode_list, decode_page, is_sound};
+use crate::store::{Cached, Fetched, Stored};
+
+/// Reading this much takes a millisecond or two longer than its index alone, and saves a round.
+const WHOLE_FILE_BYTES: u64 = 128 << 10;
+
+pub struct Scanned<R: Row> {
+    /// Every row of the range before `rest`, in order. With a hash, rows that lack it may be left out.
+    pub rows: Vec<R>,
+    /// Where to go on, if the pages ran out before the range did.
+    pub rest: Option<R::Key>,
+}
+
+/// A key with its hash for the filters, and its place in the caller's list.
+type Sought<'a, K> = (usize, &'a (K, Option<u64>));
+
+impl<R: Row> Table<R> {
+    /// The row with each key. A hash must be one that the row would have.
+    pub async fn get(
+        &self,
+        files: &Files,
+        keys: &[(R::Key, Option<u64>)],
+        trace: &Trace,
+    ) -> Outcome<Vec<Option<R>>> {
+        let sought = keys.iter().enumerate().sorted_by(|a, b| a.1.0.cmp(&b.1.0)).collect_vec();
+        let lookups = self.runs().map(|run| files.get_in::<R>(run, &sought, trace.fork())).collect_vec();
+        let mut rows = vec![None; keys.len()];
+        for (place, row) in try_join_all(lookups).await?.into_iter().flatten() {
+            rows[place] = Some(row);
+        }
+        Ok(rows)
+    }
+
+    /// The rows in `range`, from up to `most_pages` pages of each run. Runs whose filters lack `hash` are skipped.
+    pub async fn scan(
+        &self,
+        files: &Files,
+        range: &RangeInclusive<R::Key>,
+        hash: Option<u64>,
+        most_pages: usize,
+        trace: &Trace,
+    ) -> Outcome<Scanned<R>> {
+        let in_run = async |run, trace| {
+            let mut scan = Scan { range, hash, room: most_pages.max(1), pages: Vec::new(), rest: None };
+            files.plan_scan(run, &mut scan, &trace).await?;
+            let read = |(file, page): (Arc<Opened<_>>, _)| files.page::<R>(file, page, trace.fork());
+            Outcome::Ok((try_join_all(scan.pages.into_iter().map(read).collect_vec()).await?, scan.rest))
+        };
+        let runs = try_join_all(self.runs().map(|run| in_run(run, trace.fork())).collect_vec()).await?;
+        let rest = runs.iter().filter_map(|(_, rest)| rest.clone()).min();
+        let is_before_end =
+            |row: &R| row.key() <= *range.end() && rest.as_ref().is_none_or(|rest| row.key() < *rest);
+        let rows = runs.iter().map(|(pages, _)| {
+            pages.iter().flat_map(|page| {
+                let from_start = &page.0[page.0.partition_point(|row| row.key() < *range.start())..];
+                &from_start[..from_start.partition_point(is_before_end)]
+            })
+        });
+        let rows = rows.kmerge_by(|a, b| a.key() < b.key()).dedup_by(|a, b| a.key() == b.key());
+        Ok(Scanned { rows: rows.cloned().collect(), rest })
+    }
+
+    /// Every file and list. It reads all the lists, so it is for checks and rare sweeps.
+    pub async fn all_segments(&self, files: &Files) -> Outcome<Vec<Segment<R::Key>>> {
+        let (mut all, mut opened) = (self.segments().cloned().collect_vec(), 0);
+        while let Some(segment) = all.get(opened) {
+            if segment.is_list() {
+                let list = files.list(segment, &Trace::default()).await?;
+                all.extend_from_slice(&list.0);
+            }
+            opened += 1;
+        }
+        Ok(all)
+    }
+}
+
+struct Scan<'a, K> {
+    range: &'a RangeInclusive<K>,
+    hash: Option<u64>,
+    room: usize,
+    pages: Vec<(Arc<Opened<K>>, usize)>,
+    rest: Option<K>,
+}
+
+pub(super) struct List<K>(pub Vec<Segment<K>>);
+
+struct Page<R>(Vec<R>);
+
+struct Opened<K> {
+    name: u64,
+    index: FileIndex<K>,
+    /// Of a small file.
+    whole: Option<Bytes>,
+}
+
+impl<K: Send + Sync + 'static> Cached for List<K> {
+    fn weight(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+}
+
+impl<R: Row> Cached for Page<R> {
+    fn weight(&self) -> usize {
+        self.0.iter().map(R::memory_bytes).sum()
+    }
+}
+
+impl<K: DeserializeOwned + Send + Sync + 'static> Cached for Opened<K> {
+    fn weight(&self) -> usize {
+        self.index.memory_bytes() + self.whole.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+impl<K: Ord> Opened<K> {
+    fn page_of(&self, key: &K) -> usize {
+        self.index.first_keys.partition_point(|first| first <= key).saturating_sub(1)
+    }
+}
+
+impl Files {
+    /// All the rows of a file, checked and not cached.
+    pub async fn all_rows<R: Row>(&self, file: &Segment<R::Key>) -> Outcome<Vec<R>> {
+        let (key, rows) = (self.folder.data(file.name), file.rows);
+        let Body::Rows { index_end } = file.body else { return Ok(Vec::new()) };
+        let verify = |bytes: Bytes| is_sound(&bytes).then_some(bytes);
+        let read =
+            self.storage.store.read_frames(key, vec![Extent::first(file.bytes as u32)], verify).await?;
+        let decode =
+            move || decode_file::<R>(read.first()?, index_end).filter(|all| all.len() as u64 == rows);
+        let decoded = self.storage.runtime.compute(rows as usize * size_of::<R>(), decode).await;
+        decoded.ok_or_else(|| Fault::Damaged(key.path().into()))
+    }
+
+    pub(super) async fn list<K>(&self, list: &Segment<K>, trace: &Trace) -> Outcome<Arc<List<K>>>
+    where
+        K: DeserializeOwned + Send + Sync + 'static,
+    {
+        let Body::List { bytes, .. } = list.body else { unreachable!("the caller has checked") };
+        self.cached(list.name, Extent::first(bytes), trace, |read| decode_list(&read.bytes).map(List)).await
+    }
+
+    async fn open<K>(&self, file: &Segment<K>, trace: &Trace) -> Outcome<Arc<Opened<K>>>
+    where
+        K: DeserializeOwned + Send + Sync + 'static,
+    {
+        let Body::Rows { index_end } = file.body else { unreachable!("the caller has checked") };
+        let (name, is_small) = (file.name, file.bytes <= WHOLE_FILE_BYTES);
+        let decode = move |read: Fetched| {
+            // Copied, because what was read may be a slice of a much larger buffer.
+            let whole = is_small.then(|| Bytes::copy_from_slice(&read.bytes));
+            Some(Opened { name, index: FileIndex::decode(&read.bytes, index_end)?, whole })
+        };
+        self.cached(name, Extent::first(if is_small { file.bytes as u32 } else { index_end }), trace, decode)
+            .await
+    }
+
+    async fn page<R: Row>(
+        &self,
+        file: Arc<Opened<R::Key>>,
+        page: usize,
+        trace: Trace,
+    ) -> Outcome<Arc<Page<R>>> {
+        let extent = file.index.pages[page];
+        let (indexes, key) = (&self.storage.indexes, Stored(self.folder.data(file.name), extent.start));
+        if let Some(page) = indexes.get(&key) {
+            return Ok(page);
+        }
+        match file.whole.as_ref().and_then(|whole| decode_page(&extent.within(whole, 0)?)) {
+            Some(rows) => Ok(indexes.insert(key, Page(rows))),
+            None => self.cached(file.name, extent, &trace, |read| decode_page(&read.bytes).map(Page)).await,
+        }
+    }
+
+    async fn cached<T: Cached>(
+        &self,
+        name: u64,
+        extent: Extent,
+        trace: &Trace,
+        decode: impl Fn(Fetched) -> Option<T> + Send + Sync + 'static,
+    ) -> Outcome<Arc<T>> {
+        self.storage.indexes.read(&self.storage.store, self.folder.data(name), extent, trace, decode).await
+    }
+
+    /// `sought` is in order.
+    fn get_in<'a, R: Row>(
+        &'a self,
+        run: &'a [Segment<R::Key>],
+        mut sought: &'a [Sought<'a, R::Key>],
+        trace: Trace,
+    ) -> BoxFuture<'a, Outcome<Vec<(usize, R)>>> {
+        let mut lookups = Vec::new();
+        while let Some((_, (key, _))) = sought.first()
+            && let Some(segment) = run.get(run.partition_point(|segment| segment.last < *key))
+        {
+            let (up_to_last, rest) = sought.split_at(sought.partition_point(|at| at.1.0 <= segment.last));
+            let inside = &up_to_last[up_to_last.partition_point(|at| at.1.0 < segment.first)..];
+            if !inside.is_empty() {
+                lookups.push(self.get_in_segment(segment, inside, trace.fork()));
+            }
+            sought = rest;
+        }
+        async move { Ok(try_join_all(lookups).await?.concat()) }.boxed()
+    }
+
+    async fn get_in_segment<R: Row>(
+        &self,
+        segment: &Segment<R::Key>,
+        sought: &[Sought<'_, R::Key>],
+        trace: Trace,
+    ) -> Outcome<Vec<(usize, R)>> {
+        if segment.is_list() {
+            let list = self.list(segment, &trace).await?;
+            return self.get_in(&list.0, sought, trace).await;
+        }
+        let file = self.open(segment, &trace).await?;
+        let likely = sought.iter().filter(|(_, (_, hash))| file.index.may_hold(*hash));
+        let likely = likely.map(|(place, (key, _))| (file.page_of(key), *place, key)).collect_vec();
+        let pages = likely.chunk_by(|a, b| a.0 == b.0).collect_vec();
+        let reads = pages.iter().map(|keys| self.page::<R>(file.clone(), keys[0].0, trace.fork()));
+        let read = try_join_all(reads.collect_vec()).await?;
+        let found = pages.iter().zip(&read).flat_map(|(keys, page)| {
+            keys.iter().filter_map(|&(_, place, key)| {
+                Some((place, page.0[page.0.binary_search_by(|row| row.key().cmp(key)).ok()?].clone()))
+            })
+        });
+        Ok(found.collect())
+    }
+
+    /// Adds the pages of `run` that the scan must read.
+    fn plan_scan<'a, K: Ord + Clone + DeserializeOwned + Send + Sync + 'static>(
+        &'a self,
+        run: &'a [Segment<K>],
+        scan: &'a mut Scan<'_, K>,
+        trace: &'a Trace,
+    ) -> BoxFuture<'a, Outcome<()>> {
+        let (start, end) = (scan.range.start().clone(), scan.range.end().clone());
+        async move {
+            let from_start = run[owner(run, &start)..].iter().skip_while(|segment| segment.last < start);
+            for segment in from_start.take_while(|segment| segment.first <= end).collect_vec() {
+                if scan.room == 0 {
+                    scan.rest.get_or_insert_with(|| segment.first.clone());
+                    break;
+                } else if segment.is_list() {
+                    self.plan_scan(&self.list(segment, trace).await?.0, scan, trace).await?;
+                    continue;
+                }
+                let file = self.open(segment, trace).await?;
+                if file.index.may_hold(scan.hash) {
+                    let mut pages = file.page_of(&start)..file.page_of(&end) + 1;
+                    let taken = pages.len().min(scan.room);
+                    scan.pages.extend(pages.by_ref().take(taken).map(|page| (file.clone(), page)));
+                    scan.room -= taken;
+                    scan.rest = pages.next().map(|page| file.index.first_keys[page].clone());
+                }
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+}

@@ -1,0 +1,86 @@
+//! Writes the files of one job.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rootline_protocol::Result;
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use super::{Files, Row, Segment, Table, plan, rows_of};
+use crate::base::TableSettings;
+use crate::format::names::{self, FILES_IN_FLIGHT};
+use crate::format::table::{encode_file, encode_list};
+
+/// Numbers a job's files from zero and leaves few gaps, so that those of a revoked job can be found.
+pub struct Writer {
+    pub files: Files,
+    job: u64,
+    numbered: AtomicUsize,
+    turns: Semaphore,
+}
+
+impl Writer {
+    /// The job must have been claimed. All its files must go through this one writer.
+    pub fn new(files: Files, job: u64) -> Self {
+        Writer { files, job, numbered: 0.into(), turns: Semaphore::new(FILES_IN_FLIGHT) }
+    }
+
+    /// Writes the bytes that `encode` makes for a new file's name, which is about `bytes` of work.
+    pub async fn file<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        encode: impl FnOnce(u64) -> (T, Bytes) + Send + 'static,
+    ) -> Result<T> {
+        let Files { storage, folder } = &self.files;
+        let _turn = self.turns.acquire().await;
+        let name = names::data_file(self.job, self.numbered.fetch_add(1, Ordering::Relaxed));
+        let (value, file) = storage.runtime.compute(bytes, move || encode(name)).await;
+        storage.store.upload(&folder.data(name).path(), file).await?;
+        Ok(value)
+    }
+
+    /// Writes rows, whose keys must rise, as a run for [`Table::add_run`].
+    pub async fn run<R: Row>(&self, rows: Vec<R>) -> Result<Vec<Segment<R::Key>>> {
+        debug_assert!(rows.is_sorted_by(|a, b| a.key() < b.key()));
+        let TableSettings { page_rows, file_rows, .. } = self.files.storage.settings.table;
+        let (count, rows) = (rows.len(), Arc::new(rows));
+        let write = |part: std::ops::Range<usize>| {
+            let rows = rows.clone();
+            self.file(size_of_val(&rows[part.clone()]), move |name| encode_file(name, &rows[part], page_rows))
+        };
+        try_join_all(even_parts(count, file_rows).map(write)).await
+    }
+
+    /// The fewest segments that stand for these.
+    pub(super) async fn lists<K>(&self, entries: Vec<Segment<K>>) -> Result<Vec<Segment<K>>>
+    where
+        K: Clone + Serialize + Send + 'static,
+    {
+        if entries.len() <= 1 {
+            return Ok(entries);
+        }
+        let parts = even_parts(entries.len(), self.files.storage.settings.table.list_entries);
+        let parts = parts.map(|part| entries[part].to_vec()).collect_vec();
+        let write = |part: Vec<_>| self.file(size_of_val(&part[..]), move |name| encode_list(name, &part));
+        try_join_all(parts.into_iter().map(write)).await
+    }
+}
+
+impl<R: Row> Table<R> {
+    pub fn add_run(&mut self, run: Vec<Segment<R::Key>>, settings: &TableSettings) {
+        if rows_of(&run) >= plan::ripe_rows(settings) {
+            self.ripe.extend(run);
+        } else if !run.is_empty() {
+            self.young.push(run);
+        }
+    }
+}
+
+fn even_parts(count: usize, most: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
+    let parts = count.div_ceil(most);
+    (0..parts).map(move |part| count * part / parts..count * (part + 1) / parts)
+}
