@@ -91,6 +91,9 @@ pub struct Args {
     /// Each node's memory budget, such as 4GiB
     #[arg(long, conflicts_with = "url", help_heading = LOCAL)]
     pub(crate) memory: Option<String>,
+    /// The stand-in stores' profile once the history is loaded, such as new-bucket
+    #[arg(long, value_name = "PROFILE", default_value = "s3")]
+    pub(crate) store_profile: String,
     /// The `rootline` program that the cluster runs, to compare builds [default: this one]
     #[arg(long, conflicts_with = "url", help_heading = LOCAL)]
     pub(crate) program: Option<PathBuf>,

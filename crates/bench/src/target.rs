@@ -58,7 +58,7 @@ impl Target {
         let watched = if args.url.is_empty() { &ingest_urls } else { &args.url };
         let watcher = Client::with_options(&watched.join(","), options.clone())?;
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(30));
-        let stores = Stores { http: http.build()?, urls: store_urls };
+        let stores = Stores { http: http.build()?, urls: store_urls, profile: args.store_profile.clone() };
         let tree = args.tree_name();
         let board = Board::open(ingest.fork(), &tree, args.shard).await?;
         Ok(Target {
@@ -170,6 +170,8 @@ async fn discover(urls: &[String], options: &Options) -> Result<[Vec<String>; 2]
 /// The stand-in stores; none if the cluster runs on another store.
 #[derive(Clone)]
 pub struct Stores {
+    /// For all but the load.
+    pub profile: String,
     http: reqwest::Client,
     urls: Vec<String>,
 }

@@ -96,6 +96,13 @@ impl Node {
         self.0.storage.metrics.register(registry);
     }
 
+    /// Changes whenever a request to the store fails, other than by throttling.
+    pub fn store_failures(&self) -> u64 {
+        let metrics = &self.0.storage.metrics;
+        metrics.store_errors.get().saturating_sub(metrics.store_throttled.get())
+            + metrics.store_timeouts.get()
+    }
+
     pub fn cluster_status(&self) -> ClusterStatus {
         ClusterStatus { members: self.0.membership.roster().members.clone() }
     }

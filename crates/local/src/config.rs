@@ -20,7 +20,7 @@ pub struct Config {
     pub compact: usize,
     /// The port of the first node that serves clients; the others follow it. 0 picks free ports.
     pub port: u16,
-    /// The stand-in store's profile: `s3` or `instant`.
+    /// The stand-in store's profile, such as `s3` or `instant`.
     pub store_profile: String,
     /// A bucket to use in place of the stand-in store, which is then not started.
     pub bucket: Option<Bucket>,

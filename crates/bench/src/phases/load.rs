@@ -40,7 +40,7 @@ pub async fn load(args: &Args, target: &Target) -> Result<(Tree, Vec<PhaseReport
         let monitor = Monitor { target, shape: args.shape, phase: "load".into(), prices_nodes: true };
         reports.push(monitor.watch(write(args, target, &tree)).await?);
     }
-    target.stores.behave("s3", 0.0).await?;
+    target.stores.behave(&target.stores.profile, 0.0).await?;
     Ok((Arc::unwrap_or_clone(tree), reports))
 }
 

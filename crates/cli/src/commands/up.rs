@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use clap::ValueEnum;
 use rootline_local::{Cluster, Config};
 use rootline_server::output::print;
+use rootline_standin::Profile;
 
 use crate::exit::interruption;
 
@@ -26,9 +28,9 @@ pub struct Args {
     /// The port for clients; the other processes take the ports after it. 0 picks free ports
     #[arg(long, default_value_t = 7400)]
     port: u16,
-    /// Whether the stand-in object store has S3's delays and limits, or none
-    #[arg(long, value_name = "PROFILE", default_value = "s3", value_parser = ["s3", "instant"])]
-    store_profile: String,
+    /// The delays and limits of the stand-in object store
+    #[arg(long, value_name = "PROFILE", value_enum, default_value_t)]
+    store_profile: Profile,
     /// Each node's memory budget [default: 4GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<String>,
@@ -40,7 +42,7 @@ pub async fn run(args: Args) -> Result<()> {
         query: args.query.into(),
         compact: args.compact.into(),
         port: args.port,
-        store_profile: args.store_profile,
+        store_profile: args.store_profile.to_possible_value().expect("none is skipped").get_name().into(),
         memory: args.memory,
         node_env: node_settings(),
         ..Config::new(std::env::current_exe()?, args.dir)

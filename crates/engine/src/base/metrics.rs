@@ -1,8 +1,12 @@
 //! The engine's counters.
 
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+
+/// Counters or gauges that one label tells apart.
+type By<Value, Metric> = Family<[(&'static str, Value); 1], Metric>;
 
 macro_rules! metrics {
     ($($name:ident: $kind:ty = $help:literal,)*) => {
@@ -20,12 +24,17 @@ macro_rules! metrics {
 }
 
 metrics! {
+    store_requests: By<&'static str, Counter> = "Requests sent to the object store",
     store_reads: Counter = "GET and LIST requests sent to the object store",
     store_read_bytes: Counter = "Bytes read from the object store",
     store_writes: Counter = "PUT and DELETE requests sent to the object store",
     store_written_bytes: Counter = "Bytes sent to the object store",
     store_hedges: Counter = "Second copies of slow store requests",
     store_errors: Counter = "Store requests that failed or were throttled",
+    store_throttled: Counter = "Store requests that were told to slow down",
+    store_timeouts: Counter = "Store requests that were given up, after their retries",
+    failed_heartbeats: Counter = "Heartbeats that could not be written",
+    failed_listings: Counter = "Listings that were given up",
     store_damaged_reads: Counter = "Reads whose checksum did not match",
     appended_nodes: Counter = "Nodes committed by this node",
     parents_cached: Counter = "Parents of appended nodes that this node had in memory",
@@ -43,4 +52,25 @@ metrics! {
     merge_lag_milliseconds: Gauge = "Age of the oldest unmerged append in this compact node's partitions",
     pack_lag_milliseconds: Gauge = "Age of the oldest append that this compact node's packer has not seen",
     live_members: Gauge = "Nodes whose heartbeat this node sees",
+}
+
+#[derive(Clone, Copy)]
+pub enum Verb {
+    Get,
+    List,
+    Put,
+    Delete,
+}
+
+impl Metrics {
+    pub fn count_request(&self, verb: Verb) {
+        let (name, total) = match verb {
+            Verb::Get => ("get", &self.store_reads),
+            Verb::List => ("list", &self.store_reads),
+            Verb::Put => ("put", &self.store_writes),
+            Verb::Delete => ("delete", &self.store_writes),
+        };
+        total.inc();
+        self.store_requests.get_or_create(&[("verb", name)]).inc();
+    }
 }

@@ -63,6 +63,8 @@ pub struct Settings {
     /// A store request is retried for this long. It outlasts one stall of 5 s.
     pub store_deadline: Duration,
     pub store_reads_in_flight: usize,
+    /// The store is known to take one write a second to a name. Otherwise its first 429 tells.
+    pub one_write_a_second: bool,
     /// Of one query, so that a path with no spans leaves reads to the others.
     pub lookups_in_flight: usize,
     /// An append is offered to whichever node owns its partition for this long.
@@ -133,6 +135,7 @@ impl Settings {
             dead_after: Duration::from_millis(2200),
             store_deadline: Duration::from_secs(7),
             store_reads_in_flight: 2048,
+            one_write_a_second: false,
             lookups_in_flight: 256,
             route_deadline: Duration::from_secs(5),
             query_deadline: Duration::from_secs(120),

@@ -2,8 +2,13 @@
 //! whether they won, and swaps.
 
 mod cache;
+mod pace;
 mod probe;
 mod race;
+#[cfg(test)]
+mod tests;
+mod throttling;
+mod window;
 
 use std::sync::Arc;
 
@@ -13,12 +18,13 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
+use pace::Pacer;
 use parking_lot::Mutex;
 use race::{Lane, Racer};
 use rootline_protocol::{Error, Result};
 
 use crate::base::fault::{Fault, Outcome};
-use crate::base::metrics::Metrics;
+use crate::base::metrics::{Metrics, Verb};
 use crate::base::runtime::Runtime;
 use crate::base::{Settings, Trace};
 use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
@@ -65,9 +71,10 @@ impl Store {
         metrics: Metrics,
         settings: &Settings,
     ) -> Self {
+        let pacer = Pacer::new(settings.one_write_a_second);
         Store(Arc::new(Inner {
             objects,
-            racer: Racer::new(runtime, metrics.clone(), settings.store_deadline),
+            racer: Racer::new(runtime, metrics.clone(), settings.store_deadline, pacer),
             metrics,
             reads: Lane::new(settings.store_reads_in_flight, 0.9),
             bulk_reads: Lane::patient(settings.store_reads_in_flight),
@@ -136,10 +143,13 @@ impl Store {
             if after == before {
                 return Ok(after);
             }
+            if !self.0.racer.pacer.take_turn(path).await {
+                continue;
+            }
             *after.version() += 1;
             let bytes = after.encode();
             let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
-            if self.0.racer.run(&self.0.commits, bytes.len(), write).await? {
+            if self.0.racer.race(&self.0.commits, Some(path), bytes.len(), write).await? {
                 return Ok(after);
             }
         }
@@ -167,7 +177,7 @@ impl Store {
             }
         };
         let lane = if file.bytes.len() < LARGE_SLOT_BYTES { &self.0.commits } else { &self.0.large_commits };
-        self.0.racer.run(lane, file.bytes.len(), attempt).await
+        self.0.racer.write(lane, path, file.bytes.len(), attempt).await
     }
 
     /// Writes an object whose name nobody else uses.
@@ -176,13 +186,23 @@ impl Store {
             let write = self.clone().put(path.clone(), bytes.clone(), PutMode::Overwrite);
             async { if write.await? { Ok(()) } else { Err("the write clashed with another".into()) } }
         };
-        self.0.racer.run(&self.0.uploads, bytes.len(), attempt).await
+        self.0.racer.write(&self.0.uploads, path, bytes.len(), attempt).await
     }
 
-    /// One attempt at a write that the next one will replace anyway.
+    /// One attempt at a heartbeat, which the next one will replace anyway.
     pub async fn upload_once(&self, path: Path, bytes: Bytes) {
-        let write = self.clone().put(path, bytes, PutMode::Overwrite);
-        drop(tokio::time::timeout(self.0.racer.deadline, write).await);
+        let Inner { racer, metrics, .. } = &*self.0;
+        // If another takes the turn that this one waited for, that one has replaced it.
+        if !racer.pacer.take_turn(&path).await && !racer.pacer.take_turn(&path).await {
+            return;
+        }
+        let write = self.clone().put(path.clone(), bytes, PutMode::Overwrite);
+        let outcome = tokio::time::timeout(racer.deadline, write).await;
+        if let Err(error) = outcome.unwrap_or_else(|_| Err("no reply".into())) {
+            racer.note_failure(&error, Some(&path));
+            metrics.failed_heartbeats.inc();
+            tracing::warn!(%error, "cannot write this node's heartbeat");
+        }
     }
 
     /// Not a snapshot: it may miss what is written meanwhile.
@@ -193,7 +213,7 @@ impl Store {
             (&self.0.objects, Mutex::new(None), Vec::<ObjectMeta>::new());
         loop {
             let attempt = || {
-                self.0.metrics.store_reads.inc();
+                self.0.metrics.count_request(Verb::List);
                 let mut listing = open_listing.lock().take().unwrap_or_else(|| match listed.last() {
                     Some(last) => objects.list_with_offset(Some(prefix), &last.location),
                     None => objects.list(Some(prefix)),
@@ -201,7 +221,11 @@ impl Store {
                 async { Ok((listing.by_ref().take(PAGE_OBJECTS).try_collect::<Vec<_>>().await?, listing)) }
             };
             // A page is slow without being stuck, so it is hedged as late as a big read.
-            let (page, rest) = self.0.racer.run(&self.0.control, 8 << 20, attempt).await?;
+            let (page, rest) =
+                self.0.racer.run(&self.0.control, 8 << 20, attempt).await.inspect_err(|error| {
+                    self.0.metrics.failed_listings.inc();
+                    tracing::warn!(%prefix, %error, "cannot list the object store");
+                })?;
             let is_last = page.len() < PAGE_OBJECTS;
             listed.extend(page);
             if is_last {
@@ -223,13 +247,13 @@ impl Store {
 
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.
     pub async fn delete(&self, paths: &[Path]) -> Result<()> {
-        let delete = |path: Path| {
-            let attempt = move || {
-                self.0.metrics.store_writes.inc();
+        let delete = |path: Path| async move {
+            let attempt = || {
+                self.0.metrics.count_request(Verb::Delete);
                 let (objects, path) = (self.0.objects.clone(), path.clone());
                 async move { Ok(found(objects.delete(&path).await).map(drop)?) }
             };
-            self.0.racer.run(&self.0.deletes, 0, attempt)
+            self.0.racer.write(&self.0.deletes, &path, 0, attempt).await
         };
         futures::stream::iter(paths.to_vec())
             .map(delete)
@@ -274,7 +298,7 @@ impl Store {
 
     /// One request. `None` if there is no such object.
     async fn get(self, path: Path, extent: Option<Extent>, trace: Trace) -> race::Attempt<Option<Fetched>> {
-        self.0.metrics.store_reads.inc();
+        self.0.metrics.count_request(Verb::Get);
         trace.count_read();
         let range = extent.map(|extent| GetRange::Bounded(extent.start.into()..extent.end().into()));
         let reply =
@@ -309,7 +333,7 @@ impl Store {
 
     /// One request. False if its condition failed, or if it clashed with another write.
     async fn put(self, path: Path, bytes: Bytes, mode: PutMode) -> race::Attempt<bool> {
-        self.0.metrics.store_writes.inc();
+        self.0.metrics.count_request(Verb::Put);
         self.0.metrics.store_written_bytes.inc_by(bytes.len() as u64);
         match self.0.objects.put_opts(&path, bytes.into(), mode.into()).await {
             Ok(_) => Ok(true),

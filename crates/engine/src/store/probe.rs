@@ -23,16 +23,18 @@ impl Store {
     }
 
     async fn race_writers(&self, path: &Path, mode: PutMode, header: &str) -> Result<UpdateVersion> {
-        let writers = (0..RACERS).map(|_| {
+        // Writers that must take turns cannot race, and each takes a second.
+        let racers = if self.0.racer.pacer.interval().is_zero() { RACERS } else { 2 };
+        let writers = (0..racers).map(|_| {
             let (bytes, mode) = (Beat(self.0.racer.runtime().random()).encode(), mode.clone());
-            self.0
-                .racer
-                .run(&self.0.commits, 0, move || self.clone().put(path.clone(), bytes.clone(), mode.clone()))
+            self.0.racer.write(&self.0.commits, path, 0, move || {
+                self.clone().put(path.clone(), bytes.clone(), mode.clone())
+            })
         });
         let winners = try_join_all(writers).await?.into_iter().filter(|&won| won).count();
         if winners > 1 {
             return Err(Code::BadRequest.error(format!(
-                "the object store lacks conditional writes: {winners} of {RACERS} racing writes with {header} succeeded"
+                "the object store lacks conditional writes: {winners} of {racers} racing writes with {header} succeeded"
             )));
         }
         // A winner whose reply was lost thinks that it lost, so the store says what is there.

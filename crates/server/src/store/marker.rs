@@ -102,11 +102,12 @@ impl Striped {
 
     /// Writes the marker unless one is there, and returns the one that stands.
     async fn create(&self, index: usize, key: &str, marker: Marker) -> Result<Marker> {
-        self.put_if_absent(index, key, marker).await?;
+        let created = self.put_if_absent(index, key, marker).await?;
         let stored = self.read(index, key).await?;
         let stored = stored.ok_or_else(|| Error::unavailable("the store refused a write for now"))?;
-        // The engine's own probe reaches only the stores that its keys hash to.
-        if self.put_if_absent(index, key, stored).await? {
+        // The engine's own probe reaches only the stores that its keys hash to. A store that throttles this
+        // second write is tested by the first write of the next attempt.
+        if created && self.put_if_absent(index, key, stored).await? {
             return Err(lacks_conditional_writes(format!("store {} ignores If-None-Match", index + 1)));
         }
         Ok(stored)

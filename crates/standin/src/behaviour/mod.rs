@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use faults::{Faults, Hold, HoldPoint};
 pub use profile::Profile;
-use quotas::Quotas;
+use quotas::{Quotas, Rewrites};
 
 const STALL: Duration = Duration::from_secs(5);
 const MAX_LATENESS: Duration = Duration::from_secs(5);
@@ -48,6 +48,7 @@ impl Verb {
 pub enum Refusal {
     Outage,
     Throttled,
+    RewrittenTooSoon,
     Error,
     Conflict,
 }
@@ -129,12 +130,19 @@ pub struct Behaviour {
     starting_profile: Profile,
     started: Instant,
     quotas: Quotas,
+    rewrites: Rewrites,
     injected: RwLock<Injected>,
 }
 
 impl Behaviour {
     pub fn new(starting_profile: Profile) -> Self {
-        Self { starting_profile, started: Instant::now(), quotas: Quotas::new(), injected: RwLock::default() }
+        Self {
+            starting_profile,
+            started: Instant::now(),
+            quotas: Quotas::new(),
+            rewrites: Rewrites::default(),
+            injected: RwLock::default(),
+        }
     }
 
     pub fn faults(&self) -> Faults {
@@ -162,13 +170,17 @@ impl Behaviour {
         let Injected { faults, hold } = &*self.injected.read();
         let profile = faults.profile.unwrap_or(self.starting_profile);
         let now = Instant::now();
-        let second = (now - self.started).as_secs();
+        let age = now - self.started;
+        let in_quota = |key: &String| self.quotas.admit(profile, verb, key, age.as_secs());
+        let paces = profile == Profile::OneWriteASecond && verb.writes();
         let mut rng = rand::rng();
 
         let refusal = if faults.outage {
             Some(Refusal::Outage)
-        } else if profile == Profile::S3 && !keys.iter().all(|key| self.quotas.admit(verb, key, second)) {
+        } else if profile != Profile::Instant && !keys.iter().all(in_quota) {
             Some(Refusal::Throttled)
+        } else if paces && !keys.iter().all(|key| self.rewrites.admit(key, age)) {
+            Some(Refusal::RewrittenTooSoon)
         } else if rng.random_bool(faults.error_rate) {
             Some(Refusal::Error)
         } else if conditional && rng.random_bool(faults.conflict_rate) {

@@ -12,11 +12,15 @@ const Z_P99: f64 = 2.326_348;
 
 /// The latency and limits to imitate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Profile {
     /// S3's latency, bandwidth and request quotas.
     #[default]
     S3,
+    /// As `s3`, but the whole bucket has one quota, as before S3 has split it.
+    NewBucket,
+    /// As `s3`, but a name takes one write a second, as on Google Cloud Storage and R2.
+    OneWriteASecond,
     /// No delay or limit.
     Instant,
 }
@@ -26,8 +30,8 @@ impl Profile {
     pub(crate) fn latency(self, writes: bool, rng: &mut impl Rng) -> Duration {
         let (median_s, p99_s): (f64, f64) = match (self, writes) {
             (Self::Instant, _) => return Duration::ZERO,
-            (Self::S3, false) => (0.020, 0.100),
-            (Self::S3, true) => (0.040, 0.200),
+            (_, false) => (0.020, 0.100),
+            (_, true) => (0.040, 0.200),
         };
         let z: f64 = rng.sample(StandardNormal);
         Duration::from_secs_f64(median_s * (p99_s / median_s).powf(z / Z_P99))
@@ -36,8 +40,8 @@ impl Profile {
     /// How long one request takes to move `bytes`.
     pub(crate) fn transfer(self, bytes: u64) -> Duration {
         match self {
-            Self::S3 => Duration::from_secs_f64(bytes as f64 / S3_BYTES_PER_SECOND),
             Self::Instant => Duration::ZERO,
+            _ => Duration::from_secs_f64(bytes as f64 / S3_BYTES_PER_SECOND),
         }
     }
 }

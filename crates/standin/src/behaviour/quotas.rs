@@ -1,11 +1,12 @@
-//! S3's request quotas, counted second by second.
+//! S3's request quotas, counted second by second, and other stores' limit on rewriting a name.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Verb;
+use super::{Profile, Verb};
 
 /// Directories share this many quotas, so that making more of them does not buy endless capacity.
 const QUOTAS: usize = 64;
@@ -29,9 +30,10 @@ impl Quotas {
         Self(std::array::from_fn(|_| Mutex::default()))
     }
 
-    /// Charges one request to the directory of `key`, if its quota for this `second` allows.
-    pub fn admit(&self, verb: Verb, key: &str, second: u64) -> bool {
-        let directory = key.rsplit_once('/').map_or("", |(directory, _)| directory);
+    /// Charges one request to the directory of `key`, or to its new bucket, if the quota for this `second` allows.
+    pub fn admit(&self, profile: Profile, verb: Verb, key: &str, second: u64) -> bool {
+        let parts = if profile == Profile::NewBucket { key.split_once('/') } else { key.rsplit_once('/') };
+        let directory = parts.map_or("", |(directory, _)| directory);
         let spent = &mut *self.0[xxh3_64(directory.as_bytes()) as usize % QUOTAS].lock();
         if second > spent.second {
             *spent = Spent { second, ..Spent::default() };
@@ -49,6 +51,25 @@ impl Quotas {
     }
 }
 
+/// When each name was last written or deleted, whether or not the condition held.
+#[derive(Default)]
+pub struct Rewrites(Mutex<HashMap<String, Duration>>);
+
+impl Rewrites {
+    pub fn admit(&self, key: &str, now: Duration) -> bool {
+        let (mut written, is_recent) =
+            (self.0.lock(), |last: &Duration| now < *last + Duration::from_secs(1));
+        if written.len() == written.capacity() {
+            written.retain(|_, last| is_recent(last));
+        }
+        let allowed = !written.get(key).is_some_and(is_recent);
+        if allowed {
+            written.insert(key.to_owned(), now);
+        }
+        allowed
+    }
+}
+
 fn spend(spent: &mut u32, limit: u32) -> bool {
     let allowed = *spent < limit;
     *spent += u32::from(allowed);
@@ -60,7 +81,7 @@ mod tests {
     use super::*;
 
     fn admitted(quotas: &Quotas, verb: Verb, second: u64, tries: usize, key: fn(usize) -> String) -> usize {
-        (0..tries).filter(|&i| quotas.admit(verb, &key(i), second)).count()
+        (0..tries).filter(|&i| quotas.admit(Profile::S3, verb, &key(i), second)).count()
     }
 
     #[test]
@@ -80,6 +101,21 @@ mod tests {
         let quotas = Quotas::new();
         assert_eq!(admitted(&quotas, Verb::Get, 0, 9000, |_| "b/dir/hot".into()), 1000);
         assert_eq!(admitted(&quotas, Verb::Get, 0, 9000, |i| format!("b/dir/{i}")), 4500);
+    }
+
+    #[test]
+    fn a_new_bucket_has_one_quota_for_all_its_directories() {
+        let quotas = Quotas::new();
+        let admit = |i: &usize| quotas.admit(Profile::NewBucket, Verb::Get, &format!("b/{i}/key"), 0);
+        assert_eq!((0..20_000).filter(admit).count(), 5500);
+    }
+
+    #[test]
+    fn a_name_is_rewritten_a_second_after_the_last_write_that_was_let_in() {
+        let rewrites = Rewrites::default();
+        let writes = [("a", 500), ("b", 600), ("a", 1499), ("a", 1500), ("b", 1550), ("a", 2400)];
+        let admitted = writes.map(|(key, ms)| rewrites.admit(key, Duration::from_millis(ms)));
+        assert_eq!(admitted, [true, true, false, true, false, false]);
     }
 
     #[test]

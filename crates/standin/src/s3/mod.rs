@@ -77,7 +77,7 @@ fn admit(state: &State, call: &Call) -> Option<Fate> {
         Call::Put { condition, .. } | Call::Delete { condition, .. } if *condition != Condition::None
     );
     let fate = state.behaviour.decide(verb, keys, conditional);
-    if fate.refusal == Some(Refusal::Throttled) {
+    if matches!(fate.refusal, Some(Refusal::Throttled | Refusal::RewrittenTooSoon)) {
         counters.throttled.add(1);
     }
     Some(fate)

@@ -94,6 +94,11 @@ impl From<Refusal> for S3Error {
         match refusal {
             Refusal::Outage => Self::new(unavailable, "ServiceUnavailable", "An injected outage."),
             Refusal::Throttled => Self::new(unavailable, "SlowDown", "Please reduce your request rate."),
+            Refusal::RewrittenTooSoon => Self::new(
+                StatusCode::TOO_MANY_REQUESTS,
+                "TooManyRequests",
+                "A name takes one write a second.",
+            ),
             Refusal::Error => Self::injected(),
             Refusal::Conflict => {
                 Self::new(StatusCode::CONFLICT, "ConditionalRequestConflict", "An injected conflict.")
