@@ -145,14 +145,14 @@ impl Node {
     }
 
     pub async fn open_stream(&self, tree: &str) -> Result<Routed<NodeId>> {
-        self.command(tree, |tree| self.0.ingest.open_command(tree)).await
+        let open = |tree| self.0.ingest.open_stream(tree);
+        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), open).await
     }
 
     /// Success means that the batch is durable.
     pub async fn append(&self, tree: &str, batch: Batch) -> Result<Routed<()>> {
         debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");
-        let command = Command::Append(Arc::new(batch));
-        self.command(tree, |_| command.clone()).await.map(|routed| Routed {
+        self.command(tree, Command::Append(Arc::new(batch))).await.map(|routed| Routed {
             value: (),
             owner: routed.owner,
             tree: routed.tree,
@@ -161,7 +161,7 @@ impl Node {
 
     /// Ends a stream for good, and returns the id after its last saved node.
     pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
-        Ok(self.command(tree, |_| Command::Seal { first_id }).await?.value)
+        Ok(self.command(tree, Command::Seal { first_id }).await?.value)
     }
 
     pub async fn path(
@@ -248,8 +248,8 @@ impl Node {
         }
     }
 
-    async fn command(&self, tree: &str, command: impl Fn(&Tree) -> Command) -> Result<Routed<NodeId>> {
-        let route = |tree: Arc<Tree>| self.0.ingest.route(tree.clone(), command(&tree));
+    async fn command(&self, tree: &str, command: Command) -> Result<Routed<NodeId>> {
+        let route = |tree| self.0.ingest.route(tree, command.clone());
         self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), route).await
     }
 

@@ -1,5 +1,7 @@
 //! What an object is, from its key. docs/formats.md has the layout.
 
+use rootline_protocol::NodeId;
+
 use crate::world::{Request, Verb, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +65,14 @@ impl World {
     pub fn inspect(&self, key: &str) -> String {
         let (_, bytes) = self.store.bucket.lock().get(key).expect("the object exists");
         rootline_engine::inspect(bytes).unwrap_or_else(|error| panic!("{key}: {error}"))
+    }
+
+    /// By the banks in the tree's descriptor.
+    pub fn partition_of(&self, tree: &str, id: NodeId) -> u64 {
+        let descriptor = self.inspect(&format!("catalog/{tree}"));
+        let (_, banks) = descriptor.split_once("banks:").expect("a descriptor has banks");
+        let numbers: Vec<u64> = banks.split([' ', ',']).filter_map(|word| word.parse().ok()).collect();
+        numbers[1 + ((id >> 54) + 512 - numbers[0]) as usize % 512]
     }
 
     pub fn is_in_dropped_tree(&self, key: &str) -> bool {

@@ -39,6 +39,10 @@ pub fn stream_start(id: NodeId) -> NodeId {
     id - u64::from(sequence(id))
 }
 
+pub fn stream_end(id: NodeId) -> NodeId {
+    id | u64::from(u32::MAX)
+}
+
 pub fn same_stream(a: NodeId, b: NodeId) -> bool {
     stream_start(a) == stream_start(b)
 }

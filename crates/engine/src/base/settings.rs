@@ -14,6 +14,12 @@ pub struct Settings {
     pub most_cache_bytes: u64,
     /// Partitions of a new tree, unless twice the number of ingest nodes is more.
     pub partitions: u16,
+    /// A tree gains partitions when their average work in a second passes this: about 450,000 nodes of 67
+    /// bytes, which is half of what one can take. It is measured over `growth_period`.
+    pub partition_work: u64,
+    pub growth_period: Duration,
+    /// How many of a bank's stream numbers are given out. The lowest are not, so that no id looks like a key.
+    pub bank_streams: u32,
 
     /// A block is the unit of a read: about 25 KB of events at 67 bytes a node.
     pub block_nodes: usize,
@@ -105,6 +111,9 @@ impl Settings {
             memory_bytes: bytes / 4 * 3,
             most_cache_bytes: u64::MAX,
             partitions: 8,
+            partition_work: 128 * MIB,
+            growth_period: Duration::from_secs(15),
+            bank_streams: super::id::STREAMS - 1024,
             block_nodes: 1024,
             block_bytes: 96 << 10,
             block_topology_bytes: 8 << 10,
@@ -146,6 +155,7 @@ impl Settings {
     pub fn tiny() -> Self {
         Settings {
             partitions: 2,
+            bank_streams: 16,
             block_nodes: 8,
             block_bytes: 1024,
             block_topology_bytes: 256,

@@ -31,8 +31,7 @@ pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<Vi
             return Err(Error::unavailable("another node keeps writing to the partition's log"));
         }
         let written_ms = partition.storage.runtime.unix_ms();
-        let header =
-            SlotHeader { number, kind, streams: view.streams(), written_ms, tally: Tally::default() };
+        let header = SlotHeader { number, kind, streams: 0, written_ms, tally: Tally::default() };
         let won = partition
             .write_slot(FileWriter::default().finish(Some(header), partition.storage.runtime.random()))
             .await?;

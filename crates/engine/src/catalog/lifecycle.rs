@@ -3,8 +3,8 @@
 //! A drop has three steps, and anyone may finish one that was interrupted:
 //! 1. The descriptor says `Dropping`: reads end once nodes reread it.
 //! 2. Each log gets a closing fence: no append can commit, not even a stalled owner's.
-//! 3. The descriptor says `Absent`, and records how many streams were opened, so that a new tree of the
-//!    same name starts above them. The old incarnation is left to the collector.
+//! 3. The descriptor says `Absent`. It keeps the banks and the count of streams, so that a new tree of the
+//!    same name starts after them. The old incarnation is left to the collector.
 
 use std::sync::Arc;
 
@@ -13,7 +13,8 @@ use rootline_protocol::{Code, Result, limits};
 
 use super::{Tree, fence, unknown_tree};
 use crate::base::Trace;
-use crate::format::descriptor::{Banks, Descriptor, Incarnation, State};
+use crate::base::id::BANKS;
+use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::SlotKind;
 use crate::format::names;
 use crate::lsm::Storage;
@@ -34,7 +35,10 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
             if descriptor.state == State::Absent {
                 descriptor.state = State::Live;
                 descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
-                descriptor.banks = Banks::default();
+                descriptor.banks = descriptor.banks.successor();
+                if descriptor.version == 0 {
+                    descriptor.banks.first = storage.runtime.random() as u16 % BANKS;
+                }
                 descriptor.grow_to(wanted.unwrap_or(default));
             } else if descriptor.state == State::Live {
                 descriptor.grow_to(wanted.unwrap_or(0));
@@ -42,11 +46,47 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
             Ok(())
         };
         let descriptor = storage.store.swap(&names::descriptor(name), change).await?;
-        if descriptor.state == State::Live {
+        if descriptor.state != State::Live {
+            finish_drop(storage, name, &descriptor).await?;
+        } else if let Some(partitions) = Some(descriptor.current.partitions).filter(|&has| Some(has) < wanted)
+        {
+            let message = format!("partitions: this tree's streams leave ids for only {partitions}");
+            return Err(Code::TooLarge.error(message));
+        } else {
             return Ok(());
         }
-        finish_drop(storage, name, &descriptor).await?;
     }
+}
+
+/// Gives a tree `wanted` partitions, or as many as there are banks for.
+pub async fn grow(tree: &Tree, wanted: u16) -> Result<()> {
+    change_live(tree, |descriptor| descriptor.grow_to(wanted)).await
+}
+
+/// Makes sure that the partition has a newer bank than the `full` one.
+pub async fn add_bank(tree: &Tree, partition: u16, full: u16) -> Result<()> {
+    let add = |Descriptor { banks, .. }: &mut Descriptor| {
+        if banks.newest_of(partition) == Some(full) && banks.unused() > 0 {
+            banks.partitions.push(partition);
+        }
+    };
+    change_live(tree, add).await?;
+    if tree.newest_bank(partition) == full {
+        return Err(Code::TooLarge.error("the tree has used all its streams; go on in another tree"));
+    }
+    Ok(())
+}
+
+async fn change_live(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()> {
+    let change = |descriptor: &mut Descriptor| {
+        if descriptor.state != State::Live || descriptor.current.id != tree.id {
+            return Err(unknown_tree(&tree.name));
+        }
+        change(descriptor);
+        Ok(())
+    };
+    tree.learn(&tree.storage.store.swap(&names::descriptor(&tree.name), change).await?);
+    Ok(())
 }
 
 /// Step 1. Returns the descriptor for [`finish_drop`]. With `only`, any other incarnation is as good as absent.

@@ -78,6 +78,10 @@ impl Tree {
         banks.map(|(bank, partition)| (id::in_bank(bank), partition)).collect()
     }
 
+    pub fn newest_bank(&self, partition: u16) -> u16 {
+        self.size.read().banks.newest_of(partition).expect("every partition has a bank")
+    }
+
     /// Takes in a descriptor, and says whether it shows this incarnation live.
     pub(super) fn learn(&self, descriptor: &Descriptor) -> bool {
         let is_live = descriptor.state == State::Live && descriptor.current.id == self.id;

@@ -82,6 +82,13 @@ impl Membership {
         self.roster.lock().clone()
     }
 
+    /// A number that the nodes which see the same members share, and that none had before this one started.
+    pub fn digest(&self) -> u64 {
+        let roster = self.roster();
+        let starts = roster.heartbeats.iter().chain([&self.heartbeat]).sorted().dedup();
+        xxhash_rust::xxh3::xxh3_64(starts.format(" ").to_string().as_bytes())
+    }
+
     /// Stops the heartbeat and deletes it, so that the others take this node's work at once.
     pub async fn leave(&self) -> Result<()> {
         self.leaving.store(true, Ordering::SeqCst);

@@ -13,7 +13,7 @@ pub struct Descriptor {
     pub version: u64,
     pub state: State,
     pub current: Incarnation,
-    /// Streams numbered below this belong to earlier incarnations.
+    /// Streams that formats 1 and 2 numbered below this belong to earlier incarnations.
     pub first_stream: u32,
     /// Dropped incarnations whose files are still to be collected.
     pub retired: Vec<Incarnation>,
@@ -53,6 +53,16 @@ impl Banks {
     /// Each bank with its partition, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (u16, u16)> {
         (self.first..).map(|bank| bank % BANKS).zip(self.partitions.iter().copied())
+    }
+
+    /// None yet, for the name's next tree. It goes on after these, so that it gives out other ids.
+    pub fn successor(&self) -> Banks {
+        Banks { first: (self.first + self.partitions.len() as u16) % BANKS, partitions: Vec::new() }
+    }
+
+    /// The one that the partition opens its streams in.
+    pub fn newest_of(&self, partition: u16) -> Option<u16> {
+        self.iter().filter(|&(_, owner)| owner == partition).map(|(bank, _)| bank).last()
     }
 
     pub fn unused(&self) -> u16 {

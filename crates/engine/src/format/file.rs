@@ -107,7 +107,7 @@ pub struct PageEntry {
 pub struct SlotHeader {
     pub number: u64,
     pub kind: SlotKind,
-    /// Streams numbered below this have been opened.
+    /// In formats 1 and 2, streams numbered below this have been opened. Since then it is 0.
     pub streams: u32,
     pub written_ms: u64,
     pub tally: Tally,

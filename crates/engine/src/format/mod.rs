@@ -15,7 +15,7 @@ pub mod table;
 pub mod tally;
 
 /// The format that this program writes.
-pub const LATEST: u16 = 2;
+pub const LATEST: u16 = 3;
 /// The version of the objects and messages that no later format has changed.
 pub const VERSION: u16 = 1;
 

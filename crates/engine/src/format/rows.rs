@@ -6,6 +6,7 @@
 //! |---|---|
 //! | a kind, or "any event" | the last node of an appended block that has such an event |
 //! | a key | a node with that key |
+//! | "stream" | the first id of a stream that was opened |
 //! | "mark", and a depth | an anchor at that depth that is on a trunk |
 //!
 //! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text.
@@ -27,6 +28,8 @@ pub struct Term([u64; 2]);
 
 impl Term {
     pub const ANY_EVENT: Term = Term([0, 0]);
+    /// The last of all, so that the bounds of a file in which no stream was opened rule it out.
+    pub const STREAM: Term = Term([u64::MAX, u64::MAX]);
 
     pub fn kind(salt: u64, kind: &str) -> Term {
         Term::hashed(1, salt, kind)

@@ -7,11 +7,10 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 
 use crate::base::Reservation;
-use crate::base::id;
 use crate::format::file::{FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
@@ -51,7 +50,6 @@ pub struct Log {
 
 struct State {
     next_slot: u64,
-    streams: u32,
     waiting: VecDeque<Group>,
     writing: bool,
     /// A write lost its slot or may still land, so this log may never write again.
@@ -66,35 +64,13 @@ struct Group {
 }
 
 impl Log {
-    pub fn after_fence(
-        partition: Arc<Partition>,
-        fence: u64,
-        streams: u32,
-        nudger: Arc<Nudger>,
-    ) -> Arc<Self> {
-        let state =
-            State { next_slot: fence + 1, streams, waiting: VecDeque::new(), writing: false, failed: false };
+    pub fn after_fence(partition: Arc<Partition>, fence: u64, nudger: Arc<Nudger>) -> Arc<Self> {
+        let state = State { next_slot: fence + 1, waiting: VecDeque::new(), writing: false, failed: false };
         Arc::new(Log { partition, nudger, state: Mutex::new(state) })
     }
 
     pub fn has_failed(&self) -> bool {
         self.state.lock().failed
-    }
-
-    /// Streams numbered below this are open, or will be by the next commit.
-    pub fn streams(&self) -> u32 {
-        self.state.lock().streams
-    }
-
-    /// Takes the next stream number. Every slot records the count, so any later commit makes it durable.
-    pub fn take_stream_number(&self) -> Result<u32> {
-        let mut state = self.state.lock();
-        if state.streams >= id::STREAMS {
-            return Err(Code::TooLarge
-                .error("a partition has used all its streams; add partitions or use another tree name"));
-        }
-        state.streams += 1;
-        Ok(state.streams - 1)
     }
 
     /// Queues an entry of about `bytes`, which may still be in the making, behind all earlier ones. If one of
@@ -133,9 +109,9 @@ impl Log {
     }
 
     async fn write_waiting(self: Arc<Self>) {
-        while let Some((group, number, streams)) = self.next_group() {
+        while let Some((group, number)) = self.next_group() {
             let pace = sleep(self.partition.storage.settings.slot_interval);
-            if let Err(error) = self.write(group.entries, group.bytes, number, streams).await {
+            if let Err(error) = self.write(group.entries, group.bytes, number).await {
                 tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
                 // The slot may have landed all the same.
                 self.nudger.nudge();
@@ -149,21 +125,15 @@ impl Log {
         }
     }
 
-    fn next_group(&self) -> Option<(Group, u64, u32)> {
+    fn next_group(&self) -> Option<(Group, u64)> {
         let mut state = self.state.lock();
         let group = state.waiting.pop_front();
         state.writing = group.is_some();
         state.next_slot += u64::from(state.writing);
-        Some((group?, state.next_slot - 1, state.streams))
+        Some((group?, state.next_slot - 1))
     }
 
-    async fn write(
-        &self,
-        entries: Vec<BoxFuture<'_, Entry>>,
-        bytes: usize,
-        number: u64,
-        streams: u32,
-    ) -> Result<()> {
+    async fn write(&self, entries: Vec<BoxFuture<'_, Entry>>, bytes: usize, number: u64) -> Result<()> {
         let storage = &self.partition.storage;
         let (mut items, mut rows, mut tally, mut memory) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
@@ -179,7 +149,7 @@ impl Log {
         let header = SlotHeader {
             number,
             kind: SlotKind::Commit,
-            streams,
+            streams: 0,
             written_ms: storage.runtime.unix_ms(),
             tally,
         };

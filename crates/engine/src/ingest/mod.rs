@@ -1,10 +1,13 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
 //! `Ingest` routes a command. At the `owner` the batches of a `stream` take turns, `parents` looks up their
-//! parents, `build` turns them into blocks, and the `log` commits them in groups.
+//! parents, `build` turns them into blocks, and the `log` commits them in groups. `numbering` opens streams,
+//! and `growth` adds partitions.
 
 mod build;
+mod growth;
 mod log;
+mod numbering;
 mod owner;
 mod parents;
 mod stream;
@@ -14,13 +17,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
+use growth::Growth;
 use owner::Owner;
 use parents::Parents;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::base::id;
 use crate::base::{Budget, Flights, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Command, Membership, Messenger, REROUTE_INTERVAL, Reply, Request};
@@ -71,10 +74,17 @@ impl Ingest {
         })
     }
 
-    /// New streams go to each partition in turn.
-    pub fn open_command(&self, tree: &Tree) -> Command {
-        Command::Open {
-            partition: self.next_partition.fetch_add(1, Ordering::Relaxed) % tree.partition_count(),
+    /// New streams go to each partition in turn, passing over those that have no numbers left.
+    pub async fn open_stream(self: &Arc<Self>, tree: Arc<Tree>) -> Result<Routed<NodeId>> {
+        let partitions = tree.partition_count();
+        let first = self.next_partition.fetch_add(1, Ordering::Relaxed) % partitions;
+        let mut partition = first;
+        loop {
+            let opened = self.route(tree.clone(), Command::Open { partition }).await;
+            partition = (partition + 1) % partitions;
+            if partition == first || !opened.as_ref().is_err_and(|error| error.code == Code::TooLarge) {
+                return opened;
+            }
         }
     }
 
@@ -115,7 +125,7 @@ impl Ingest {
         let run = async {
             let owner = self.owner(tree, partition).await?;
             match command {
-                Command::Open { .. } => owner.open_stream().await,
+                Command::Open { .. } => owner.open_stream(self.membership.digest()).await,
                 Command::Append(batch) => {
                     owner.append(&batch, &self.parents, &self.budget).await.map(|()| batch.end_id())
                 }
@@ -165,7 +175,8 @@ impl Ingest {
             }
             let nudger =
                 Nudger::new(ingest.membership.clone(), ingest.messenger.clone(), tree.clone(), Some(number));
-            let owner = Arc::new(Owner::take_over(tree, number, nudger).await?);
+            let growth = Growth::new(tree.clone(), ingest.membership.clone());
+            let owner = Arc::new(Owner::take_over(tree, number, nudger, growth).await?);
             ingest.owners.lock().insert(key, owner.clone());
             Ok(owner)
         };
@@ -183,10 +194,13 @@ impl Ingest {
 }
 
 fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {
-    let first_id = match command {
-        Command::Open { partition } => id::new(*partition, 0, 0),
-        Command::Append(batch) => batch.first_id,
-        Command::Seal { first_id } => *first_id,
+    let first_id = match *command {
+        Command::Open { partition } if partition < tree.partition_count() => return Ok(partition),
+        Command::Open { partition } => {
+            return Err(Code::BadRequest.error(format!("the tree has no partition {partition}")));
+        }
+        Command::Append(ref batch) => batch.first_id,
+        Command::Seal { first_id } => first_id,
     };
     tree.known_partition_of(first_id).ok_or_else(|| owner::unopened(first_id))
 }

@@ -13,9 +13,11 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::build::{build, memory_bytes, work_bytes};
+use super::growth::Growth;
 use super::log::{Entry, Log};
+use super::numbering::Numbering;
 use super::parents::{Parents, outside_parents};
-use super::stream::{Stream, Turn};
+use super::stream::{Stream, Turn, Waited};
 use crate::base::fault::broken_links;
 use crate::base::id;
 use crate::base::{Budget, Trace};
@@ -31,7 +33,9 @@ pub struct Owner {
     pub tree: Arc<Tree>,
     partition: Arc<Partition>,
     log: Arc<Log>,
-    /// By first id. Only streams in use: the others' progress is read from the partition's files.
+    numbering: Numbering,
+    growth: Arc<Growth>,
+    /// By [`id::stream_start`]. Only streams in use: the others' progress is read from the partition's files.
     streams: Mutex<FxHashMap<NodeId, (Arc<Stream>, Instant)>>,
     last_used: Mutex<Instant>,
 }
@@ -45,7 +49,12 @@ pub fn too_many_appends() -> Error {
 }
 
 impl Owner {
-    pub async fn take_over(tree: Arc<Tree>, number: u16, nudger: Arc<Nudger>) -> Result<Owner> {
+    pub async fn take_over(
+        tree: Arc<Tree>,
+        number: u16,
+        nudger: Arc<Nudger>,
+        growth: Arc<Growth>,
+    ) -> Result<Owner> {
         let partition = tree.partition(number);
         let fenced = fence(&partition, SlotKind::Fence).await;
         // Even a takeover that failed may have left a fence to merge.
@@ -56,8 +65,17 @@ impl Owner {
         }
         tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, slot, "took a partition over");
-        let log = Log::after_fence(partition.clone(), slot, view.streams().max(tree.first_stream), nudger);
-        Ok(Owner { tree, partition, log, streams: Mutex::default(), last_used: Mutex::new(Instant::now()) })
+        let log = Log::after_fence(partition.clone(), slot, nudger);
+        let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
+        Ok(Owner {
+            tree,
+            partition,
+            log,
+            numbering,
+            growth,
+            streams: Mutex::default(),
+            last_used: Mutex::new(Instant::now()),
+        })
     }
 
     pub fn is_working(&self) -> bool {
@@ -81,20 +99,21 @@ impl Owner {
         !self.log.has_failed() && self.last_used.lock().elapsed() < 10 * idle_after
     }
 
-    pub async fn open_stream(&self) -> Result<NodeId> {
-        let first_id = id::new(self.partition.key.number, self.log.take_stream_number()?, 0);
+    /// [`Numbering::open`] says what `seed` must be.
+    pub async fn open_stream(&self, seed: u64) -> Result<NodeId> {
+        let (first_id, commit) = self.numbering.open(&self.log, seed).await?;
         let stream = Arc::new(Stream::opened(first_id));
-        self.streams.lock().entry(first_id).or_insert((stream, Instant::now()));
-        self.log.barrier().await.map(|()| first_id)
+        self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream, Instant::now()));
+        commit.wait().await.map(|()| first_id)
     }
 
     /// Returns the id after the stream's last saved node.
     pub async fn seal(&self, first_id: NodeId) -> Result<NodeId> {
-        if id::sequence(first_id) != 0 {
+        if self.first_id_of(first_id).await? != first_id {
             return Err(Code::BadRequest.error(format!("{first_id} is not the first id of a stream")));
         }
-        let stream = self.stream(first_id).await?;
-        let mut turn = stream.turn(&self.partition, first_id).await?;
+        let stream = self.stream(first_id);
+        let mut turn = stream.turn(&self.numbering, first_id).await?.ok_or_else(|| broken_links(first_id))?;
         let next_id = turn.next_id;
         let items =
             if std::mem::replace(&mut turn.sealed, true) { Vec::new() } else { vec![Item::Seal(next_id)] };
@@ -104,12 +123,8 @@ impl Owner {
 
     pub async fn append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, budget: &Budget) -> Result<()> {
         let (storage, trace) = (&self.tree.storage, Trace::default());
-        let stream = self.stream(batch.first_id).await?;
-        if u64::from(id::sequence(batch.first_id)) + batch.len() as u64 > limits::STREAM_IDS {
-            return Err(
-                Code::TooLarge.error(format!("a stream has {} ids; open another", limits::STREAM_IDS))
-            );
-        }
+        let stream = self.stream(batch.first_id);
+        self.check_stream_limit(batch).await?;
         self.check_backlog().await?;
         let reserve = || budget.try_reserve(2 * memory_bytes(batch)).ok_or_else(too_many_appends);
         let memory = reserve()?;
@@ -158,29 +173,53 @@ impl Owner {
         let (tree, new) = (self.tree.id, batch.clone());
         let encode = move || Entry { memory: Some(memory), ..draft.encode(tree, &new) };
         let commit = self.log.push(bytes, storage.runtime.start_computing(size, encode));
+        self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
     }
 
-    async fn stream(&self, id: NodeId) -> Result<Arc<Stream>> {
-        if !(self.tree.first_stream..self.log.streams()).contains(&id::stream(id)) {
-            self.log.barrier().await?;
-            return Err(unopened(id));
+    /// The first id of the opened stream that holds `id`.
+    async fn first_id_of(&self, id: NodeId) -> Result<NodeId> {
+        let first_id = match self.stream(id).first_id {
+            None => self.numbering.first_id(id).await?,
+            known => known,
+        };
+        match first_id {
+            Some(first_id) if first_id <= id => Ok(first_id),
+            _ => self.log.barrier().await.and(Err(unopened(id))),
         }
+    }
+
+    async fn check_stream_limit(&self, batch: &Batch) -> Result<()> {
+        let is_too_far_from = |id: NodeId| batch.first_id - id + batch.len() as u64 > limits::STREAM_IDS;
+        if is_too_far_from(id::stream_start(batch.first_id))
+            && is_too_far_from(self.first_id_of(batch.first_id).await?)
+        {
+            return Err(
+                Code::TooLarge.error(format!("a stream has {} ids; open another", limits::STREAM_IDS))
+            );
+        }
+        Ok(())
+    }
+
+    /// It may not have been opened.
+    fn stream(&self, id: NodeId) -> Arc<Stream> {
         let mut streams = self.streams.lock();
         let (stream, used) =
             streams.entry(id::stream_start(id)).or_insert_with(|| (Arc::default(), Instant::now()));
         *used = Instant::now();
-        Ok(stream.clone())
+        stream.clone()
     }
 
     async fn wait_for_turn<'a>(&self, stream: &'a Stream, first_id: NodeId) -> Result<Turn<'a>> {
-        let next_id = match stream.turn_of(&self.partition, first_id).await? {
-            Ok(turn) => return Ok(turn),
-            Err(next_id) => next_id,
+        let refusal = match stream.turn_of(&self.numbering, first_id).await? {
+            Waited::Turn(turn) => return Ok(turn),
+            Waited::Unopened => unopened(first_id),
+            Waited::Gap { next_id } => {
+                let message = format!("the stream is saved only up to id {next_id}, exclusive");
+                Error { next_id: Some(next_id), ..Code::SequenceGap.error(message) }
+            }
         };
-        self.log.barrier().await?;
-        let gap = Code::SequenceGap.error(format!("the stream is saved only up to id {next_id}, exclusive"));
-        Err(Error { next_id: Some(next_id), ..gap })
+        self.log.barrier().await.and(Err(refusal))
     }
 
     /// Succeeds if these `ids` of the batch, which are saved or queued, are saved with the same content.
@@ -188,7 +227,10 @@ impl Owner {
         self.log.barrier().await?;
         let mut id = ids.start;
         while id < ids.end {
-            let head = self.partition.head(id, trace).await?.ok_or_else(|| broken_links(id))?;
+            let Some(head) = self.partition.head(id, trace).await? else {
+                // Ids before a stream's first are not its own.
+                return self.first_id_of(id).await.and(Err(broken_links(id)));
+            };
             let parents = head.topology.parents().ok_or_else(|| broken_links(id))?;
             let saved = self.partition.payloads(id, &head, None, trace).await?;
             for position in saved.positions(id..ids.end.min(head.ids().end)) {

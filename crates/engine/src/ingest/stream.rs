@@ -10,13 +10,15 @@ use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
 use super::log::Commit;
+use super::numbering::Numbering;
 use crate::base::Trace;
 use crate::base::id;
-use crate::lsm::Partition;
 use crate::skiptree::Topology;
 
 #[derive(Default)]
 pub struct Stream {
+    /// If this owner opened it.
+    pub first_id: Option<NodeId>,
     /// Held by the batch whose turn it is. `None` until it is read.
     progress: Mutex<Option<Progress>>,
     advanced: Notify,
@@ -33,6 +35,15 @@ pub struct Progress {
 
 pub type Turn<'a> = MappedMutexGuard<'a, Progress>;
 
+pub enum Waited<'a> {
+    Turn(Turn<'a>),
+    /// The batches from `next_id` on did not come.
+    Gap {
+        next_id: NodeId,
+    },
+    Unopened,
+}
+
 impl Progress {
     /// In order.
     pub fn pending_blocks(&mut self) -> Vec<Arc<Topology>> {
@@ -44,7 +55,7 @@ impl Progress {
 impl Stream {
     pub fn opened(first_id: NodeId) -> Self {
         let progress = Progress { next_id: first_id, sealed: false, pending: Vec::new() };
-        Stream { progress: Some(progress).into(), ..Stream::default() }
+        Stream { first_id: Some(first_id), progress: Some(progress).into(), ..Stream::default() }
     }
 
     /// Its ids below this are committed. More may be.
@@ -58,39 +69,35 @@ impl Stream {
         self.progress.try_lock().is_ok_and(|progress| progress.iter().all(committed))
     }
 
-    /// `id` is any of the stream's ids.
-    pub async fn turn(&self, partition: &Arc<Partition>, id: NodeId) -> Result<Turn<'_>> {
+    /// `id` is any of the stream's ids. `None` if the partition's files do not show it opened.
+    pub async fn turn(&self, numbering: &Numbering, id: NodeId) -> Result<Option<Turn<'_>>> {
         let mut progress = self.progress.lock().await;
         if progress.is_none() {
-            let (first_id, trace) = (id::stream_start(id), Trace::default());
-            let last_id = first_id + u64::from(u32::MAX);
+            let (partition, last_id, trace) = (&numbering.partition, id::stream_end(id), Trace::default());
             let read =
                 || async { partition.entry_up_to(&*partition.view(&trace).await?, last_id, &trace).await };
-            let last = partition.despite_compaction(&trace, read).await?.map(|location| location.entry);
-            let (next_id, sealed) =
-                last.map_or((first_id, false), |entry| (entry.ids().end, entry.is_seal()));
-            *progress = Some(Progress { next_id, sealed, pending: Vec::new() });
+            let found = match partition.despite_compaction(&trace, read).await? {
+                Some(last) => Some((last.entry.ids().end, last.entry.is_seal())),
+                None => numbering.first_id(id).await?.map(|first_id| (first_id, false)),
+            };
+            *progress = found.map(|(next_id, sealed)| Progress { next_id, sealed, pending: Vec::new() });
         }
-        Ok(MutexGuard::map(progress, |progress| progress.as_mut().expect("the progress was just read")))
+        Ok(MutexGuard::try_map(progress, Option::as_mut).ok())
     }
 
-    /// Waits briefly for the batches before `first_id`. If they do not come, gives the first id that is missing.
-    pub async fn turn_of(
-        &self,
-        partition: &Arc<Partition>,
-        first_id: NodeId,
-    ) -> Result<Result<Turn<'_>, NodeId>> {
-        let deadline = Instant::now() + partition.storage.settings.gap_wait;
+    /// Waits briefly for the batches before `first_id`.
+    pub async fn turn_of(&self, numbering: &Numbering, first_id: NodeId) -> Result<Waited<'_>> {
+        let deadline = Instant::now() + numbering.partition.storage.settings.gap_wait;
         loop {
-            let turn = self.turn(partition, first_id).await?;
+            let Some(turn) = self.turn(numbering, first_id).await? else { return Ok(Waited::Unopened) };
             let next_id = turn.next_id;
             if first_id <= next_id || turn.sealed {
-                return Ok(Ok(turn));
+                return Ok(Waited::Turn(turn));
             }
             let advanced = pin!(self.advanced.notified());
             drop(turn);
             if timeout_at(deadline, advanced).await.is_err() {
-                return Ok(Err(next_id));
+                return Ok(Waited::Gap { next_id });
             }
         }
     }

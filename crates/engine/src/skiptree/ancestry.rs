@@ -163,7 +163,8 @@ fn encode_links(links: &[Link], mut below: Link, out: &mut Vec<u8>) {
     }
 }
 
-/// The distance in depth, and in its low two bits the cheapest of three ways to give the id.
+/// The distance in depth, and in its low two bits the cheapest of three ways to give the id. Formats 1 and 2
+/// had a fourth, which gives its parts in full.
 fn encode_link(link: Link, below: Link, out: &mut Vec<u8>) {
     let distance = u64::from(below.depth - link.depth);
     if link.id.wrapping_add(distance) == below.id {
@@ -172,10 +173,10 @@ fn encode_link(link: Link, below: Link, out: &mut Vec<u8>) {
         out.number(distance << 2 | 1);
         out.number(below.id.wrapping_sub(link.id));
     } else {
-        out.number(distance << 2 | 2);
-        out.number(id::bank(link.id));
-        out.number(id::stream(link.id));
-        out.number(id::sequence(link.id));
+        out.number(distance << 2 | 3);
+        out.number(i64::from(id::bank(link.id)) - i64::from(id::bank(below.id)));
+        out.number(i64::from(id::stream(link.id)) - i64::from(id::stream(below.id)));
+        out.number(i64::from(id::sequence(link.id)) - i64::from(id::sequence(below.id)));
     }
 }
 
@@ -186,7 +187,12 @@ fn decode_link(below: Link, reader: &mut Reader) -> Option<Link> {
     let id = match tagged & 3 {
         0 => below.id.wrapping_sub(distance.into()),
         1 => below.id.wrapping_sub(reader.number()?),
-        _ => id::new(reader.number()?, reader.number()?, reader.number()?),
+        2 => id::new(reader.number()?, reader.number()?, reader.number()?),
+        _ => {
+            let mut step = |unit| Some(reader.number::<i64>()?.cast_unsigned().wrapping_mul(unit));
+            let (banks, streams) = (step(id::new(1, 0, 0))?, step(id::new(0, 1, 0))?);
+            below.id.wrapping_add(banks).wrapping_add(streams).wrapping_add(step(1)?)
+        }
     };
     Some(Link { depth: below.depth.checked_sub(distance)?, id })
 }

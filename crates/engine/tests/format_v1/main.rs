@@ -76,9 +76,16 @@ async fn writing_and_compaction_go_on_where_they_stopped() {
         tip = batch.first_id;
         node.append(TREE, batch).await.unwrap();
     }
+    // Its new streams get ids that are as hard to hit as a new tree's, and the old ones stay as they were.
+    let first_id = node.open_stream(TREE).await.unwrap().value;
+    assert!(first_id >> 32 & 0x3f_ffff >= 1024 && first_id as u32 != 0, "{first_id:x}");
+    let batch = model.add(first_id, &[Some(tip)]);
+    node.append(TREE, batch).await.unwrap();
+    let refusal = node.append(TREE, Model::new().add(9 << 32, &[None])).await.err().unwrap();
+    assert_eq!(refusal.code, Code::BadRequest);
     for dropped in ["collected", "dropped"] {
         node.create_tree(dropped, Some(1)).await.unwrap();
-        assert_eq!(node.open_stream(dropped).await.unwrap().value, 1 << 32, "stream 0 is not used again");
+        assert_eq!(node.open_stream(dropped).await.unwrap().value >> 54, 1, "bank 0 is not used again");
         node.drop_tree(dropped, None).await.unwrap();
     }
     tokio::time::sleep(Duration::from_secs(10)).await;

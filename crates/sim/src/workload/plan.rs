@@ -64,6 +64,7 @@ pub fn random_settings(dice: &Dice) -> Settings {
         // At the least, one query at a time has memory.
         memory_bytes: dice.pick(&[1 << 20, 8 << 20, 64 << 20]),
         most_cache_bytes: dice.pick(&[0, 20_000, 20_000, u64::MAX, u64::MAX, u64::MAX]),
+        bank_streams: dice.pick(&[2, 16, Settings::for_memory(0).bank_streams]),
         block_nodes: dice.pick(&[2, 2, 3, 4, 8, 64]),
         block_bytes: dice.pick(&[200, 1024, 8192]),
         block_topology_bytes: dice.pick(&[64, 256, 4096]),

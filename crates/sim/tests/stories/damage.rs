@@ -118,7 +118,8 @@ fn verify_names_a_slot_that_is_missing_from_the_middle_of_the_log() {
     });
 }
 
-/// Sibling roots whose sequence numbers are bytes that stand nowhere else in a small block's head.
+/// Sibling roots. A link stores twice their place in the stream, in a byte that stands nowhere else in a small
+/// block's topology.
 const TRUE_ROOT: u8 = 77;
 const FALSE_ROOT: u8 = 78;
 
@@ -158,9 +159,10 @@ async fn head_of(tree: &Tree, id: NodeId) -> (String, Range<usize>) {
 /// Points a head's links at the false root and mends its checksum, as a bug or bad memory would.
 fn forge_links(head: &mut [u8]) {
     let (content, checksum) = head.split_last_chunk_mut().unwrap();
-    let after_the_sum = &mut content[8..];
-    assert!(after_the_sum.contains(&TRUE_ROOT));
-    after_the_sum.iter_mut().filter(|byte| **byte == TRUE_ROOT).for_each(|byte| *byte = FALSE_ROOT);
+    let end_of_the_first_id = 8 + content[8..].iter().position(|&byte| byte < 0x80).unwrap();
+    let links = &mut content[end_of_the_first_id..];
+    assert!(links.contains(&(2 * TRUE_ROOT)));
+    links.iter_mut().filter(|byte| **byte == 2 * TRUE_ROOT).for_each(|byte| *byte = 2 * FALSE_ROOT);
     *checksum = crc32c::crc32c(content).to_le_bytes();
 }
 

@@ -159,7 +159,7 @@ impl Pen {
 pub async fn pen_in(tree: &Arc<Tree>, partition: u64) -> Pen {
     for _ in 0..100 {
         let pen = Pen::open(tree, "query-0").await;
-        if pen.stream >> 54 == partition {
+        if tree.world().partition_of(tree.name, pen.stream) == partition {
             return pen;
         }
         wait(0.1).await;

@@ -7,6 +7,7 @@ mod commits;
 mod damage;
 mod fencing;
 mod freshness;
+mod ids;
 mod kit;
 mod lifecycle;
 mod properties;

@@ -1,0 +1,110 @@
+//! Gives each new stream its first id.
+//!
+//! An owner starts at a random stream number in its partition's newest bank, and counts up to the next number
+//! that is taken. Its streams all start at one random sequence number. So nothing that the store remembers
+//! predicts the next id: not another tree's, and not this tree's own after it was put back to a backup.
+//!
+//! Each opened stream is an index row, which is how a taken number is known. Formats 1 and 2 **counted** a
+//! partition's streams instead, in the bank of its own number, and began each at sequence 0.
+
+use std::future::ready;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use rootline_protocol::{NodeId, Result, limits};
+use tokio::sync::Mutex;
+
+use super::log::{Commit, Entry, Log};
+use crate::base::Trace;
+use crate::base::id::{self, STREAMS, mix};
+use crate::catalog::{Tree, lifecycle};
+use crate::format::rows::Term;
+use crate::lsm::Partition;
+
+/// A stream starts below this sequence number, which leaves it all its ids.
+const FIRST_SEQUENCES: u64 = 1 << 28;
+const _: () = assert!(FIRST_SEQUENCES + limits::STREAM_IDS + limits::BATCH_NODES as u64 <= 1 << 32);
+/// A bank is full once this many random numbers in a row are taken. At two thirds that is 1 in 17,000.
+const TRIES: usize = 24;
+
+pub struct Numbering {
+    tree: Arc<Tree>,
+    pub partition: Arc<Partition>,
+    counted: Range<u32>,
+    free: Mutex<Free>,
+}
+
+#[derive(Default)]
+struct Free {
+    /// From the next stream's first id to the next stream that is taken.
+    ids: Range<NodeId>,
+    /// Of the last opening. Until then its row is in no file.
+    commit: Option<Commit>,
+}
+
+impl Numbering {
+    /// Streams numbered below `counted` were opened by format 1 or 2.
+    pub fn new(tree: Arc<Tree>, partition: Arc<Partition>, counted: u32) -> Self {
+        Numbering { counted: tree.first_stream..counted, tree, partition, free: Mutex::default() }
+    }
+
+    /// Queues the opening of a stream, and returns its first id.
+    ///
+    /// `seed` must be new since this node started. Owners with the same one give out ids that are close
+    /// together, which keeps the links between their streams short.
+    pub async fn open(&self, log: &Arc<Log>, seed: u64) -> Result<(NodeId, Commit)> {
+        let mut free = self.free.lock().await;
+        if free.ids.is_empty() {
+            if let Some(commit) = free.commit.clone() {
+                commit.wait().await?;
+            }
+            free.ids = self.find_free(mix(seed ^ self.tree.id)).await?;
+        }
+        let first_id = free.ids.start;
+        free.ids.start += id::new(0, 1, 0);
+        let commit = log.push(0, ready(Entry { rows: vec![Term::STREAM.row(first_id)], ..Entry::default() }));
+        free.commit = Some(commit.clone());
+        Ok((first_id, commit))
+    }
+
+    /// The first id of the stream with `id`'s bank and number, if its opening is committed.
+    pub async fn first_id(&self, id: NodeId) -> Result<Option<NodeId>> {
+        if id::bank(id) == self.partition.key.number && self.counted.contains(&id::stream(id)) {
+            return Ok(Some(id::stream_start(id)));
+        }
+        self.first_opened(id::stream_start(id)..=id::stream_end(id)).await
+    }
+
+    async fn find_free(&self, seed: u64) -> Result<Range<NodeId>> {
+        let (number, sequence) = (self.partition.key.number, (mix(seed) % FIRST_SEQUENCES) as u32);
+        let mut random = seed;
+        loop {
+            let bank = self.tree.newest_bank(number);
+            let (streams, last) = (self.streams_of(bank), *id::in_bank(bank).end());
+            for _ in (0..TRIES).take_while(|_| !streams.is_empty()) {
+                let first_id =
+                    id::new(bank, streams.start + (random % streams.len() as u64) as u32, sequence);
+                let taken = self.first_opened(id::stream_start(first_id)..=last).await?;
+                let free = first_id..taken.map_or(last + 1, id::stream_start);
+                if !free.is_empty() {
+                    return Ok(free);
+                }
+                random = self.tree.storage.runtime.random();
+            }
+            lifecycle::add_bank(&self.tree, number, bank).await?;
+        }
+    }
+
+    /// The numbers that a bank may give out.
+    fn streams_of(&self, bank: u16) -> Range<u32> {
+        // The name's earlier trees keep their counted streams, in every bank, unless that leaves too few.
+        let earlier = self.tree.first_stream.min(STREAMS / 2);
+        let counted = if bank == self.partition.key.number { self.counted.end } else { 0 };
+        (STREAMS - self.tree.storage.settings.bank_streams).max(earlier).max(counted)..STREAMS
+    }
+
+    async fn first_opened(&self, ids: RangeInclusive<NodeId>) -> Result<Option<NodeId>> {
+        let rows = Term::STREAM.row(*ids.start())..=Term::STREAM.row(*ids.end());
+        Ok(self.partition.rows(&rows, 1, &Trace::default()).await?.first().map(|&[_, _, id]| id))
+    }
+}
