@@ -133,6 +133,8 @@ def test_diff_shows_what_each_path_saw_after_they_part(tree: Tree) -> None:
         stranger = w.append(None)
     fork = rootline.CommonAncestor(trunk[-1], 499)
     assert tree.common_ancestor([a[-1], b[-1], a[7]]) == fork
+    assert tree.common_ancestor([*a] * 20 + [b[0]]) == fork
+    assert tree.common_ancestor([*a] * 20 + [stranger]) is None
 
     diff = tree.diff(a[-1], b[-1])
     assert (diff.ancestor, diff.a["id"].to_pylist(), diff.b["id"].to_pylist()) == (fork, a, b)

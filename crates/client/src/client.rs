@@ -15,6 +15,9 @@ use crate::Options;
 use crate::decoding::{BatchCache, DEFAULT_CACHE_BYTES};
 use crate::transport::{Outcome, Reply, Request, Transport, unreadable};
 
+/// This many ids fit the 8 KB that proxies allow a URL.
+const ANCESTOR_GROUP: usize = 300;
+
 /// Calls retry by themselves, across the given URLs, until the deadline. Clones share connections.
 #[derive(Clone)]
 pub struct Client {
@@ -112,6 +115,13 @@ impl Client {
         Ok(self.json::<json::StreamOpened>(on_tree(Method::POST, tree, "/streams")?).await?.first_id.0)
     }
 
+    /// Every call with this `name`, from any client, gets the same stream. All must send it the same nodes.
+    pub async fn open_named_stream(&self, tree: &str, name: &str) -> Result<NodeId> {
+        let request =
+            on_tree(Method::POST, tree, "/streams")?.with_query(&query_string::format_stream_name(name));
+        Ok(self.json::<json::StreamOpened>(request).await?.first_id.0)
+    }
+
     /// After a retryable error the batch may or may not be saved: send it again unchanged, or seal.
     pub async fn append(&self, tree: &str, batch: &Batch) -> Result<Appended> {
         batch.validate()?;
@@ -146,10 +156,24 @@ impl Client {
         self.transport.call(&request, read).await.result
     }
 
-    /// `None` if the nodes share no root.
+    /// `None` if the nodes share no root. There may be any number of them: many are asked about in groups, and
+    /// then the groups' ancestors.
     pub async fn common_ancestor(&self, tree: &str, ids: &[NodeId]) -> Result<Option<CommonAncestor>> {
-        let request = on_tree(Method::GET, tree, "/common-ancestor")?;
-        Ok(self.json::<json::Ancestor>(request.with_query(&query_string::format_ids(ids))).await?.into())
+        let ask = async |ids: &[NodeId]| -> Result<Option<CommonAncestor>> {
+            let request = on_tree(Method::GET, tree, "/common-ancestor")?;
+            Ok(self.json::<json::Ancestor>(request.with_query(&query_string::format_ids(ids))).await?.into())
+        };
+        let mut ids = ids.to_vec();
+        while ids.len() > ANCESTOR_GROUP {
+            // Every group is asked about, so that an unknown id is always an error.
+            let mut ancestors = Vec::new();
+            for group in ids.chunks(ANCESTOR_GROUP) {
+                ancestors.push(ask(group).await?.map(|found| found.id));
+            }
+            let Some(ancestors) = ancestors.into_iter().collect() else { return Ok(None) };
+            ids = ancestors;
+        }
+        ask(&ids).await
     }
 
     /// Those of `kinds` that the tree has never seen, each with the nearest ones that it has.

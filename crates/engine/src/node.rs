@@ -149,6 +149,13 @@ impl Node {
         self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), open).await
     }
 
+    /// Every call with this `name`, which is spelled like a tree's, gets the same stream.
+    pub async fn open_named_stream(&self, tree: &str, name: &str) -> Result<Routed<NodeId>> {
+        validate_tree_name(name).map_err(|error| error.at("name"))?;
+        let open = |tree| self.0.ingest.open_named(tree, name);
+        self.0.catalog.with_tree(tree, Freshness::All, &Trace::default(), open).await
+    }
+
     /// Success means that the batch is durable.
     pub async fn append(&self, tree: &str, batch: Batch) -> Result<Routed<()>> {
         debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");

@@ -77,6 +77,16 @@ pub fn format_key(key: &str) -> String {
     pair("key", key)
 }
 
+/// `name=N`, which is optional.
+pub fn parse_stream_name(query: &str) -> Result<Option<String>> {
+    let [name] = parameters(query, ["name"])?;
+    name.read(|name| Ok(name.to_owned()))
+}
+
+pub fn format_stream_name(name: &str) -> String {
+    pair("name", name)
+}
+
 /// `ids=a,b`
 pub fn parse_ids(query: &str) -> Result<Vec<NodeId>> {
     only(query, "ids", |ids| {

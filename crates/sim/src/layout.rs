@@ -9,6 +9,7 @@ pub enum Object {
     Heartbeat,
     Probe,
     Descriptor,
+    StreamName,
     Manifest,
     Slot,
     /// A file of a run.
@@ -25,6 +26,7 @@ impl Object {
             ["members", ..] => Some(Object::Heartbeat),
             ["probes", ..] => Some(Object::Probe),
             ["catalog", _] => Some(Object::Descriptor),
+            ["trees", _, "streams", _] => Some(Object::StreamName),
             ["trees", _, "pack-index", "manifest"] => Some(Object::PackManifest),
             ["trees", _, "pack-index", _, ..] => Some(Object::PackIndex),
             ["trees", _, "packs", _, ..] => Some(Object::Pack),

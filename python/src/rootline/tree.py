@@ -28,6 +28,9 @@ from rootline.writer import Writer
 #: One kind, several joined by commas, or a collection. `None` keeps every event, an empty list none.
 Kinds = str | Iterable[str] | None
 
+#: This many ids fit the 8 KB that proxies allow a URL.
+ANCESTOR_GROUP = 300
+
 
 class Tree:
     """One named tree; `Client.tree` and `Client.create_tree` return it. Safe to share between threads."""
@@ -133,8 +136,12 @@ class Tree:
 
     def common_ancestor(self, nodes: Iterable[SupportsIndex]) -> CommonAncestor | None:
         """The deepest node on the paths of all `nodes`; `None` if they share no root."""
-        ids = ",".join(str(check_id(node)) for node in nodes)
-        found = self._transport.json("GET", f"{self._path}/common-ancestor", ids=ids)
+        ids = [check_id(node) for node in nodes]
+        if len(ids) > ANCESTOR_GROUP:
+            starts = range(0, len(ids), ANCESTOR_GROUP)
+            groups = [self.common_ancestor(ids[start : start + ANCESTOR_GROUP]) for start in starts]
+            return None if None in groups else self.common_ancestor(group.id for group in groups if group)
+        found = self._transport.json("GET", f"{self._path}/common-ancestor", ids=",".join(map(str, ids)))
         return None if found["id"] is None else CommonAncestor(int(found["id"]), found["depth"])
 
     def diff(

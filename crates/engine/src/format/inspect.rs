@@ -10,11 +10,13 @@ use super::file::{BlockEntry, Index, Prelude};
 use super::manifest::Manifest;
 use super::record::{Beat, Record};
 use super::rows::decode_page;
+use super::stream_name::StreamName;
 
 /// Describes any object that Rootline stores, and checks its checksums on the way.
 pub fn inspect(object: Bytes) -> Result<String> {
     let described = (Descriptor::decode(&object).map(|descriptor| format!("{descriptor:#?}\n")))
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
+        .or_else(|| StreamName::decode(&object).map(|name| format!("{name:?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
         .or_else(|| super::table::describe(&object))
         .or_else(|| describe_file(&object));

@@ -11,6 +11,7 @@ pub mod names;
 pub mod record;
 pub mod rows;
 pub mod span;
+pub mod stream_name;
 pub mod table;
 pub mod tally;
 

@@ -19,6 +19,11 @@ pub fn descriptor(tree: &str) -> Path {
     Path::from_iter([CATALOG, tree])
 }
 
+/// A dropped tree's are collected with all else that is not in a partition's folder.
+pub fn stream_name(tree: u64, name: &str) -> Path {
+    tree_folder(tree).join("streams").join(name)
+}
+
 /// One partition of one incarnation of a tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PartitionKey {

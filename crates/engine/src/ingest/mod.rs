@@ -7,6 +7,7 @@
 mod build;
 mod growth;
 mod log;
+mod named;
 mod numbering;
 mod owner;
 mod parents;

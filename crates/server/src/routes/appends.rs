@@ -15,7 +15,8 @@ use crate::tokens::Right;
 
 /// Opens a stream: one writer's range of node ids
 #[utoipa::path(
-    post, path = "/v1/trees/{tree}/streams", tag = "appending", params(TreeName),
+    post, path = "/v1/trees/{tree}/streams", tag = "appending",
+    params(TreeName, ("name" = Option<String>, Query, description = "Every call with this name gets the same stream")),
     responses((
         status = 200, body = StreamOpened,
         headers(("Rootline-Route" = String, description = "Where to send this stream's appends"))
@@ -23,8 +24,10 @@ use crate::tokens::Right;
 )]
 pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
     let node = call.node(Right::Append)?;
-    query_string::parse_nothing(call.query())?;
-    let opened = node.open_stream(call.tree()?).await?;
+    let opened = match query_string::parse_stream_name(call.query())? {
+        Some(name) => node.open_named_stream(call.tree()?, &name).await?,
+        None => node.open_stream(call.tree()?).await?,
+    };
     Ok(([(headers::ROUTE, opened.owner)], Json(StreamOpened { first_id: Id(opened.value) })))
 }
 

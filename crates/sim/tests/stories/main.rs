@@ -10,5 +10,6 @@ mod freshness;
 mod ids;
 mod kit;
 mod lifecycle;
+mod named_streams;
 mod properties;
 mod reads;
