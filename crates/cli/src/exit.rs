@@ -6,7 +6,6 @@ use std::process::ExitCode;
 use rootline_protocol::{Code, Error};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::import::Collision;
 use crate::output::note;
 
 pub const HELP: &str = "Exit codes: 0 done, 1 failed for good, 2 bad usage, 75 failed for now (the same command may succeed later).";
@@ -27,7 +26,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
 }
 
 pub fn is_retryable(error: &anyhow::Error) -> bool {
-    error.is::<Collision>() || error.downcast_ref().is_some_and(Error::is_retryable)
+    error.downcast_ref().is_some_and(Error::is_retryable)
 }
 
 fn advice(code: Code) -> Option<&'static str> {
@@ -37,9 +36,7 @@ fn advice(code: Code) -> Option<&'static str> {
         }
         Code::Forbidden => "Use a token that allows this: read, append or admin.",
         Code::UnknownTree => "`rootline trees` lists the trees.",
-        Code::UnknownNode => {
-            "`rootline search` finds ids. If the number is a key, say so with --key or --keys."
-        }
+        Code::UnknownNode => "`rootline search` finds ids.",
         Code::Corrupt => "`rootline verify` checks the whole tree.",
         Code::Overloaded => "The cluster is busy. Try again, or raise --retry-for.",
         Code::Unavailable => {

@@ -107,8 +107,13 @@ fn main() -> ExitCode {
     if let Command::Serve(args) = &command {
         args.set_priority();
     }
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Command::Import(_) = &command {
+        // It needs no more, and each thread's stack counts against a limit on memory.
+        runtime.worker_threads(2);
+    }
     let runtime = rootline_local::take_own_session()
-        .and_then(|()| tokio::runtime::Runtime::new())
+        .and_then(|()| runtime.enable_all().build())
         .map_err(anyhow::Error::from);
     let is_server = matches!(command, Command::Serve(_) | Command::Store(_) | Command::Up(_));
     exit::report(runtime.and_then(|runtime| match runtime.block_on(command.run(leading)) {

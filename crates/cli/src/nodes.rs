@@ -1,26 +1,90 @@
 //! Nodes as the user names them: by id or by key.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::{Code, EventFilter, NodeId, PathQuery, Rows};
 
 const IDS_LISTED: usize = 100;
+const LOOKUPS_IN_FLIGHT: usize = 32;
 
-/// A number is an id, unless `is_key`; anything else is a key.
-pub async fn resolve(client: &Client, tree: &str, name: &str, is_key: bool) -> Result<NodeId> {
-    if let Ok(id) = rootline_protocol::parse_id("id", name)
-        && !is_key
-    {
-        return Ok(id);
+/// What a name that is a number stands for. Any other name is a key.
+#[derive(Clone, Copy)]
+pub enum Numbers {
+    Ids,
+    Keys,
+    /// Ids, but one that is also another node's key is refused. With the options that say which is meant.
+    Unsaid {
+        for_id: &'static str,
+        for_key: &'static str,
+    },
+}
+
+/// For a command that takes several nodes.
+#[derive(clap::Args)]
+pub struct NumberArgs {
+    /// Take numbers as keys too
+    #[arg(long)]
+    keys: bool,
+    /// Take numbers as ids, even those that are also keys
+    #[arg(long, conflicts_with = "keys")]
+    ids: bool,
+}
+
+impl NumberArgs {
+    pub fn numbers(&self) -> Numbers {
+        match (self.ids, self.keys) {
+            (true, _) => Numbers::Ids,
+            (_, true) => Numbers::Keys,
+            _ => Numbers::Unsaid { for_id: "--ids", for_key: "--keys" },
+        }
     }
-    match with_key(client, tree, name).await?[..] {
+}
+
+/// Runs `query` on the ids of the named nodes. Meanwhile it checks that no number was meant as a key.
+pub async fn with_ids<T>(
+    client: &Client,
+    tree: &str,
+    names: &[String],
+    numbers: Numbers,
+    query: impl AsyncFnOnce(&[NodeId]) -> Result<T>,
+) -> Result<T> {
+    let as_id =
+        |name| rootline_protocol::parse_id("id", name).ok().filter(|_| !matches!(numbers, Numbers::Keys));
+    let resolve = async |name| match as_id(name) {
+        Some(id) => Ok(id),
+        None => only_one_with_key(client, tree, name).await,
+    };
+    let names = || stream::iter(names.iter().map(String::as_str));
+    let ids: Vec<_> = names().map(resolve).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
+    let check = async |name| {
+        let (Some(id), Numbers::Unsaid { for_id, for_key }) = (as_id(name), numbers) else { return Ok(()) };
+        let Some(other) = client.find_key(tree, name).await?.into_iter().find(|&other| other != id) else {
+            return Ok(());
+        };
+        ensure!(
+            exists(client, tree, id).await?,
+            "no node has the id {name}, but it is a key; say so with {for_key}"
+        );
+        bail!(
+            "{name} is one node's id and the key of another, whose id is {other}; say which with {for_id} or {for_key}"
+        )
+    };
+    let checks = names().map(check).buffered(LOOKUPS_IN_FLIGHT).try_collect();
+    // A failed check explains more than the query's `unknown_node`.
+    let ((), answer) = tokio::try_join!(checks, async { Ok(query(&ids).await) })?;
+    answer
+}
+
+async fn only_one_with_key(client: &Client, tree: &str, key: &str) -> Result<NodeId> {
+    match with_key(client, tree, key).await?[..] {
         [id] => Ok(id),
         ref ids => {
             let mut listed: Vec<_> = ids.iter().take(IDS_LISTED).map(NodeId::to_string).collect();
             if ids.len() > IDS_LISTED {
                 listed.push("... (`rootline key` lists them all)".into());
             }
-            bail!("{} nodes have the key {name:?}; name one by its id:\n{}", ids.len(), listed.join("\n"))
+            bail!("{} nodes have the key {key:?}; name one by its id:\n{}", ids.len(), listed.join("\n"))
         }
     }
 }

@@ -10,7 +10,7 @@ use rootline_protocol::json::Ancestor;
 use rootline_protocol::{CommonAncestor, NodeId, PathQuery};
 
 use crate::filter::{FilterArgs, check_kinds};
-use crate::nodes::{resolve, summary};
+use crate::nodes::{NumberArgs, summary, with_ids};
 use crate::output::{Escaped, EventLines, ReportFormat, count, print, print_json, write_json_nodes};
 
 #[derive(clap::Args)]
@@ -19,19 +19,18 @@ pub struct AncestorArgs {
     /// Ids or keys
     #[arg(required = true, value_name = "NODE")]
     nodes: Vec<String>,
-    /// Take numbers as keys too
-    #[arg(long)]
-    keys: bool,
+    #[command(flatten)]
+    numbers: NumberArgs,
     #[arg(short, long, default_value = "text")]
     format: ReportFormat,
 }
 
 pub async fn ancestor(
     client: Client,
-    AncestorArgs { tree, nodes, keys, format }: AncestorArgs,
+    AncestorArgs { tree, nodes, numbers, format }: AncestorArgs,
 ) -> Result<()> {
-    let ids = resolve_all(&client, &tree, &nodes, keys).await?;
-    match (format, client.common_ancestor(&tree, &ids).await?) {
+    let find = async |ids: &[NodeId]| Ok(client.common_ancestor(&tree, ids).await?);
+    match (format, with_ids(&client, &tree, &nodes, numbers.numbers(), find).await?) {
         (ReportFormat::Json, found) => print_json(&Ancestor::from(found)),
         (ReportFormat::Text, Some(found)) => print(describe(&client, &tree, found).await?),
         (ReportFormat::Text, None) => print("The nodes share no root."),
@@ -45,9 +44,8 @@ pub struct DiffArgs {
     a: String,
     /// An id or a key
     b: String,
-    /// Take numbers as keys too
-    #[arg(long)]
-    keys: bool,
+    #[command(flatten)]
+    numbers: NumberArgs,
     #[command(flatten)]
     events: FilterArgs,
     /// Keep the last N nodes of each side
@@ -59,8 +57,8 @@ pub struct DiffArgs {
 
 pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
     let (tree, names) = (&args.tree, [args.a, args.b]);
-    let ids = resolve_all(&client, tree, &names, args.keys).await?;
-    let fork = client.common_ancestor(tree, &ids).await?;
+    let find = async |ids: &[NodeId]| Ok((ids.to_vec(), client.common_ancestor(tree, ids).await?));
+    let (ids, fork) = with_ids(&client, tree, &names, args.numbers.numbers(), find).await?;
     let shared = fork.map_or(0, |fork| fork.depth + 1);
     let query = PathQuery {
         filter: args.events.filter(),
@@ -95,14 +93,6 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
         lines.write(&mut out, &side.rows)?;
     }
     Ok(out.flush()?)
-}
-
-async fn resolve_all(client: &Client, tree: &str, names: &[String], are_keys: bool) -> Result<Vec<NodeId>> {
-    let mut ids = Vec::new();
-    for names in names.chunks(16) {
-        ids.extend(try_join_all(names.iter().map(|name| resolve(client, tree, name, are_keys))).await?);
-    }
-    Ok(ids)
 }
 
 /// `7 at depth 3, key start`

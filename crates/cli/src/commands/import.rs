@@ -5,10 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use rootline_client::Client;
 use rootline_protocol::validate_tree_name;
-use sysinfo::System;
 
 use crate::exit::is_retryable;
-use crate::import::{Plan, Progress, upload};
+use crate::import::{Memory, Options, Plan, Progress, upload};
 use crate::output::{count, note, print};
 
 #[derive(clap::Args)]
@@ -18,14 +17,16 @@ pub struct Args {
     /// CSV, JSON Lines or Parquet with the columns key, parent_key, kind, time and body; plain, gzip or zstd.
     /// - reads standard input
     file: PathBuf,
+    #[command(flatten)]
+    options: Options,
 }
 
-pub async fn run(client: Client, Args { tree, file }: Args) -> Result<()> {
+pub async fn run(client: Client, Args { tree, file, options }: Args) -> Result<()> {
     validate_tree_name(&tree)?;
     // A large file takes a while to prepare; a wrong URL should not wait for that.
     client.healthy().await?;
     let (progress, name) = (Progress::new(), file.display());
-    let plan = tokio::task::block_in_place(|| Plan::new(&file, memory_bytes(), &progress))
+    let plan = tokio::task::block_in_place(|| Plan::new(&file, &options, Memory::of_machine(), &progress))
         .with_context(|| format!("nothing was imported from {name}"))?;
     let uploaded = upload(&client, &tree, &plan, &progress).await.map_err(|error| {
         let stopped = "the import stopped; the same command continues it";
@@ -34,7 +35,6 @@ pub async fn run(client: Client, Args { tree, file }: Args) -> Result<()> {
     })?;
     drop(progress);
 
-    plan.warnings.iter().for_each(|warning| note(format!("warning: {warning}")));
     if uploaded.shares_keys {
         note(format!("warning: {tree} also has other nodes with keys from {name}; name such nodes by id"));
     }
@@ -47,11 +47,4 @@ pub async fn run(client: Client, Args { tree, file }: Args) -> Result<()> {
             count(some.into(), "node")
         ),
     })
-}
-
-/// The machine's memory, or the container's.
-fn memory_bytes() -> u64 {
-    let mut system = System::new();
-    system.refresh_memory();
-    system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
 }

@@ -4,21 +4,24 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::PathQuery;
+use rootline_protocol::{NodeId, PathQuery};
 
 use crate::filter::{FilterArgs, check_kinds};
-use crate::nodes::resolve;
+use crate::nodes::{Numbers, with_ids};
 use crate::output::{NodeFormat, OutputArgs, count, note};
 
 #[derive(clap::Args)]
 pub struct Args {
     tree: String,
-    /// The path's last node
-    #[arg(required_unless_present = "key")]
-    id: Option<String>,
+    /// The path's last node: its id, or a key that is not a number
+    #[arg(required_unless_present_any = ["key", "id"])]
+    node: Option<String>,
     /// Name the last node by its key
-    #[arg(long, conflicts_with = "id", allow_hyphen_values = true)]
+    #[arg(long, conflicts_with = "node", allow_hyphen_values = true)]
     key: Option<String>,
+    /// Name the last node by its id, even if that is also a key
+    #[arg(long, conflicts_with_all = ["node", "key"])]
+    id: Option<NodeId>,
     #[command(flatten)]
     events: FilterArgs,
     /// Which nodes to keep [default: matching for text, all for the other formats]
@@ -55,9 +58,13 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let matching_only = args.nodes.map_or(shows_events, |nodes| nodes == Nodes::Matching);
     let query = PathQuery { filter, matching_only, from_depth, to_depth, last };
 
-    let is_key = args.key.is_some();
-    let leaf = resolve(&client, &tree, &args.key.or(args.id).unwrap_or_default(), is_key).await?;
-    let path = client.path(&tree, leaf, &query).await?;
+    let (leaf, numbers) = match (args.key, args.id) {
+        (Some(key), _) => (key, Numbers::Keys),
+        (_, Some(id)) => (id.to_string(), Numbers::Ids),
+        _ => (args.node.unwrap_or_default(), Numbers::Unsaid { for_id: "--id", for_key: "--key" }),
+    };
+    let read = async |ids: &[NodeId]| Ok(client.path(&tree, ids[0], &query).await?);
+    let path = with_ids(&client, &tree, &[leaf], numbers, read).await?;
     check_kinds(&client, &tree, &query.filter, &[&path.rows]).await?;
     output.write_nodes(&path.rows, args.ids || !matching_only)?;
     if is_text && (output.is_terminal() || path.rows.is_empty()) {

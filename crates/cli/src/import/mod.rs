@@ -1,14 +1,19 @@
 //! Imports an edge list: [`source`] reads its rows, [`Plan`] checks them and orders the nodes, and [`upload`]
 //! sends them. Nothing is sent until the whole file is known to be good.
 
+mod forest;
+mod memory;
+mod options;
 mod order;
 mod plan;
 mod progress;
 mod source;
+mod spelling;
 mod spill;
-mod turn;
 mod upload;
 
+pub use memory::Memory;
+pub use options::Options;
 pub use plan::Plan;
 pub use progress::Progress;
-pub use upload::{Collision, upload};
+pub use upload::upload;

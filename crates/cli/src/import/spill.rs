@@ -18,6 +18,8 @@ use anyhow::{Context, Result};
 const RUN_BYTES: usize = 32 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
 
+pub const DAMAGED: &str = "a temporary file is damaged";
+
 pub type Record<'a> = (&'a [u8], &'a [u8]);
 
 /// Keeps records in the order given.

@@ -30,12 +30,22 @@ fn acts(character: char) -> bool {
     character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
-/// Puts an apostrophe before text that a spreadsheet would run as a formula.
+/// Puts an apostrophe before text that a spreadsheet would run as a formula, and before text that looks as if it had
+/// been given one, so that [`from_spreadsheet_text`] can take it off again.
 pub fn spreadsheet_text(text: &str) -> Cow<'_, str> {
+    if needs_apostrophe(text) { format!("'{text}").into() } else { text.into() }
+}
+
+pub fn from_spreadsheet_text(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|text| needs_apostrophe(text)).unwrap_or(cell)
+}
+
+fn needs_apostrophe(text: &str) -> bool {
+    let text = text.trim_start_matches('\'');
     let is_formula = text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@']);
     let is_number =
         || text.strip_prefix('-').is_some_and(|rest| rest.bytes().all(|b| b.is_ascii_digit() || b == b'.'));
-    if is_formula && !is_number() { format!("'{text}").into() } else { text.into() }
+    is_formula && !is_number()
 }
 
 #[cfg(test)]
@@ -52,5 +62,12 @@ mod tests {
     fn formulas_become_text_and_numbers_stay() {
         let cells = ["=1+1", " @SUM(A1)", "-1+1", "\tx", "-1.5", "a=b"].map(spreadsheet_text);
         assert_eq!(cells, ["'=1+1", "' @SUM(A1)", "'-1+1", "'\tx", "-1.5", "a=b"]);
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn spreadsheet_text_can_be_undone(text in "['=\\-1 \ta]{0,5}") {
+            assert_eq!(from_spreadsheet_text(&spreadsheet_text(&text)), text);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Nodes in the formats that other programs read. Each holds every node that it is given.
 
+use std::borrow::Cow;
 use std::io::{self, Write};
 
 use anyhow::Result;
@@ -51,13 +52,13 @@ pub fn write_json_lines(out: &mut dyn Write, rows: &Rows) -> io::Result<()> {
 }
 
 pub fn write_csv(out: &mut dyn Write, rows: &Rows, is_terminal: bool) -> io::Result<()> {
-    let mut csv = csv::Writer::from_writer(out);
+    let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Never).from_writer(out);
     // The plain conversion would hide that the cause is a closed pipe.
     let mut write = |cells: [&str; 7]| {
         let written = if is_terminal {
-            csv.write_record(cells.map(|cell| Escaped(cell.as_bytes()).to_string()))
+            csv.write_record(cells.map(|cell| quoted(&Escaped(cell.as_bytes()).to_string()).into_owned()))
         } else {
-            csv.write_record(cells)
+            csv.write_record(cells.map(quoted))
         };
         written.map_err(|error| match error.kind() {
             csv::ErrorKind::Io(cause) => io::Error::new(cause.kind(), error),
@@ -82,6 +83,15 @@ pub fn write_csv(out: &mut dyn Write, rows: &Rows, is_terminal: bool) -> io::Res
         }
     }
     csv.flush()
+}
+
+/// A spreadsheet may also split at `;` or a tab, and run what follows as a formula. The library would not quote those.
+fn quoted(cell: &str) -> Cow<'_, [u8]> {
+    if cell.contains([',', ';', '\t', '"', '\r', '\n']) {
+        format!("\"{}\"", cell.replace('"', "\"\"")).into_bytes().into()
+    } else {
+        cell.as_bytes().into()
+    }
 }
 
 pub fn write_parquet(out: &mut dyn Write, rows: &Rows) -> Result<()> {

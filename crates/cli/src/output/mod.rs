@@ -12,7 +12,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 pub use destination::OutputArgs;
-pub use escape::Escaped;
+pub use escape::{Escaped, from_spreadsheet_text};
 pub use export::{NodeFormat, write_json_nodes};
 pub use text::EventLines;
 

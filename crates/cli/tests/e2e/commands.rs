@@ -196,6 +196,46 @@ async fn a_crash_is_found_and_compared_with_a_passing_run() {
 }
 
 #[tokio::test]
+async fn a_number_that_is_a_key_never_silently_means_another_node() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), world.http().open("t").await);
+    let [own, clash, absent] = [first, first + 1, first + 9].map(|id| id.to_string());
+    let mut nodes = chain(first..first + 4, None);
+    (nodes[0]["key"], nodes[2]["key"], nodes[3]["key"]) = (json!(own), json!(clash), json!(absent));
+    world.http().append("t", &nodes).await.assert_ok();
+
+    program.fails(&["path", "t", &clash], 1, &[&(first + 2).to_string(), "--id or --key"]).await;
+    program.fails(&["path", "t", &absent], 1, &["it is a key", "--key"]).await;
+    for command in ["ancestor", "diff"] {
+        program.fails(&[command, "t", &own, &clash], 1, &["--ids or --keys"]).await;
+    }
+    assert_eq!(ids_of(&program.json(&["path", "t", &own]).await).len(), 1);
+    for (one, many, depth) in [("--id", "--ids", 1), ("--key", "--keys", 2)] {
+        assert_eq!(ids_of(&program.json(&["path", "t", one, &clash]).await).len(), depth + 1);
+        assert_eq!(program.json(&["ancestor", "t", many, &clash]).await["depth"], depth);
+    }
+}
+
+#[tokio::test]
+async fn ancestor_takes_more_ids_than_fit_a_request() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), world.http().open("t").await);
+    let (branch, root) = (first + 5000, first + 5001);
+    let others = vec![node(branch, Some(first + 7), &[]), node(root, None, &[])];
+    world.http().append("t", &[chain(first..branch, None), others].concat()).await.assert_ok();
+    let run = async |extra: &[u64]| {
+        let ids = Vec::from_iter((first + 100..branch).chain(extra.iter().copied()).map(|id| id.to_string()));
+        let args = ["ancestor", "t", "--ids"].into_iter().chain(ids.iter().map(String::as_str));
+        let ended = program.run(&Vec::from_iter(args)).await;
+        ended.stdout + &ended.stderr
+    };
+    assert_eq!(run(&[]).await, format!("{} at depth 100\n", first + 100));
+    assert_eq!(run(&[branch]).await, format!("{} at depth 7\n", first + 7));
+    assert_eq!(run(&[root]).await, "The nodes share no root.\n");
+    assert!(run(&[&[root; 400][..], &[root + 1]].concat()).await.contains(&(root + 1).to_string()));
+}
+
+#[tokio::test]
 async fn an_operator_lists_describes_and_drops_trees() {
     let (world, program, _) = story().await;
     assert_eq!(program.json(&["trees"]).await, json!({"trees": ["t"]}));

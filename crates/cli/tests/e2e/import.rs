@@ -1,7 +1,7 @@
 //! `rootline import`: what is saved, and what happens when it runs again.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
-use std::sync::{Arc, Mutex};
 
 use axum::http::{HeaderMap, Method, Uri};
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rootline_local::{Role, Signal};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::sync::Barrier;
+use tokio::sync::watch;
 
 use crate::support::{Program, World, eventually, ids_of, node, on_each_store};
 
@@ -120,70 +120,102 @@ async fn an_interrupted_import_is_continued_and_no_other_file_takes_its_place() 
 }
 
 #[tokio::test]
-async fn imports_that_start_together_on_one_machine_save_the_file_once() {
+async fn imports_that_start_together_save_the_file_once() {
     let world = World::with(|config| config.store_profile = "s3".into()).await;
-    let program = world.program();
-    world.write("tree.csv", shuffled_csv(&parents(20_000), 1));
-    let said = join_all((0..4).map(|_| program.ok(&["import", "t", "tree.csv"]))).await;
-    assert_eq!(said.iter().filter(|line| line.starts_with("Nothing to add")).count(), 3, "{said:?}");
-    assert_eq!(nodes(&world).await, 20_000);
+    let parents = parents(40_000);
+    world.write("tree.csv", shuffled_csv(&parents, 1));
+    let machines =
+        Vec::from_iter(world.every_node().iter().map(|http| Program::new(&http.url, world.dir.path())));
+    join_all(machines.iter().cycle().take(6).map(|machine| machine.ok(&["import", "t", "tree.csv"]))).await;
+    assert_eq!(nodes(&world).await, 40_000);
+    assert_imported(&world.program(), &parents, 39_999).await;
 }
 
-/// A way to the node at `url` that holds the first append back: it passes the barrier twice before it goes on.
-async fn holding_first_append(url: &str, barrier: Arc<Barrier>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (own_url, url) = (format!("http://{}", listener.local_addr().unwrap()), url.to_owned());
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let barrier = Arc::new(Mutex::new(Some(barrier)));
-    let relay = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
-        let barrier = barrier.lock().unwrap().take_if(|_| uri.path().ends_with("/nodes"));
-        if let Some(barrier) = barrier {
-            barrier.wait().await;
-            barrier.wait().await;
-        }
-        let request = client.request(method, format!("{url}{uri}")).headers(headers);
-        let reply = request.body(body).send().await.unwrap();
-        let (status, mut headers) = (reply.status(), reply.headers().clone());
-        headers.remove("rootline-route");
-        headers.remove("transfer-encoding");
-        (status, headers, reply.bytes().await.unwrap())
-    };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(relay)).into_future());
-    own_url
+/// A way to the node at `url` that lets `passed` appends through, and holds the others until it is opened.
+struct Gate {
+    url: String,
+    appends: watch::Receiver<usize>,
+    is_open: watch::Sender<bool>,
+}
+
+impl Gate {
+    async fn before(url: &str, passed: usize) -> Gate {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (own_url, url) = (format!("http://{}", listener.local_addr().unwrap()), url.to_owned());
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let ((counter, appends), (is_open, opened)) = (watch::channel(0), watch::channel(false));
+        let relay = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+            if uri.path().ends_with("/nodes") {
+                counter.send_modify(|appends| *appends += 1);
+                if *counter.borrow() > passed {
+                    opened.clone().wait_for(|&is_open| is_open).await.unwrap();
+                }
+            }
+            let request = client.request(method, format!("{url}{uri}")).headers(headers);
+            let reply = request.body(body).send().await.unwrap();
+            let (status, mut headers) = (reply.status(), reply.headers().clone());
+            headers.remove("rootline-route");
+            headers.remove("transfer-encoding");
+            (status, headers, reply.bytes().await.unwrap())
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(relay)).into_future());
+        Gate { url: own_url, appends, is_open }
+    }
 }
 
 #[tokio::test]
-async fn an_import_that_meets_its_twin_from_another_machine_stops_after_one_batch() {
-    const BATCH: u64 = 16_384;
+async fn a_stalled_import_neither_doubles_nor_mixes_with_one_that_overtakes_it() {
     let world = World::start().await;
-    let rows = (1..40_000).map(|node| format!("k{node},k{}\n", node - 1));
-    world.write("chain.csv", format!("{HEADER}k0,\n{}", String::from_iter(rows)));
-
-    // The other machine's first batch is saved after this import has looked for it. Only the same nodes are a twin.
-    for (tree, is_twin) in [("same", true), ("other", false)] {
-        let (http, barrier) = (world.http(), Arc::new(Barrier::new(2)));
-        let url = holding_first_append(world.cluster.url(), barrier.clone()).await;
-        let (program, args) = (Program::new(&url, world.dir.path()), ["import", tree, "chain.csv"]);
-        let other_machine = async {
-            barrier.wait().await;
-            let first = http.open(tree).await;
-            let keyed = |n: u64| {
-                let mut node = node(first + n, n.checked_sub(1).map(|parent| first + parent), &[]);
-                node["key"] = if n == 9 && !is_twin { "odd".into() } else { format!("k{n}").into() };
-                node
-            };
-            http.append(tree, &Vec::from_iter((0..BATCH).map(keyed))).await.assert_ok();
-            barrier.wait().await;
-        };
-        let (ended, ()) = tokio::join!(program.run(&args), other_machine);
-        assert_eq!(ended.code, Some(if is_twin { 75 } else { 0 }), "{}", ended.stderr);
-        if is_twin {
-            assert!(ended.stderr.contains("the first 16,384 nodes twice"), "{}", ended.stderr);
-            assert_eq!(http.get(tree).await["nodes"], 2 * BATCH);
-            assert!(program.ok(&args).await.contains("an earlier run had saved"));
-        }
-        assert_eq!(http.get(tree).await["nodes"], 40_000 + BATCH);
+    // Three batches, of which the two files share the first.
+    for (file, body) in [("one.csv", "one"), ("other.csv", "other")] {
+        let row = |node| format!("k{node},k{},log,,{}\n", node - 1, if node < 20_000 { "" } else { body });
+        world.write(file, format!("{HEADER}k0,\n{}", String::from_iter((1..40_000).map(row))));
     }
+    for (passed, overtaking, copies) in [(0, "one", 1), (1, "one", 1), (0, "other", 2), (1, "other", 2)] {
+        let (tree, file) = (&format!("{overtaking}-{passed}"), &format!("{overtaking}.csv"));
+        let (mut gate, program) = (Gate::before(world.cluster.url(), passed).await, world.program());
+        let (stalled, args) = (Program::new(&gate.url, world.dir.path()), ["import", tree, "one.csv"]);
+        tokio::join!(stalled.ok(&args), async {
+            gate.appends.wait_for(|&appends| appends > passed).await.unwrap();
+            program.ok(&["import", tree, file]).await;
+            gate.is_open.send_replace(true);
+        });
+        assert_eq!(world.http().get(tree).await["nodes"], 40_000 * copies, "{tree}");
+        let mut found = Vec::new();
+        for leaf in program.ok(&["key", tree, "k39999"]).await.lines() {
+            let path = program.json(&["path", tree, leaf, "--from-depth", "20000"]).await;
+            let bodies =
+                path["nodes"].as_array().unwrap().iter().map(|node| node["events"][0]["body"].to_string());
+            found.push(String::from_iter(BTreeSet::from_iter(bodies)));
+        }
+        found.sort();
+        assert_eq!(found, ["\"one\"", "\"other\""][..copies], "{tree}");
+    }
+}
+
+#[tokio::test]
+async fn an_import_into_a_stream_without_a_name_is_recognised() {
+    let world = World::start().await;
+    let (http, first) = (world.http(), world.http().open("t").await);
+    let mut saved = [node(first, None, &[]), node(first + 1, Some(first), &[])];
+    (saved[0]["key"], saved[1]["key"]) = ("a".into(), "b".into());
+    http.append("t", &saved).await.assert_ok();
+    world.write("tree.csv", format!("{HEADER}b,a\na,\n"));
+    assert!(world.program().ok(&["import", "t", "tree.csv"]).await.starts_with("Nothing to add"));
+    assert_eq!(nodes(&world).await, 2);
+}
+
+#[tokio::test]
+async fn a_file_is_imported_anew_after_a_drop() {
+    let world = World::start().await;
+    world.write("tree.csv", format!("{HEADER}b,a\na,\n"));
+    for http in world.every_node() {
+        let said = Program::new(&http.url, world.dir.path()).ok(&["import", "t", "tree.csv"]).await;
+        assert_eq!((&*said, nodes(&world).await), ("Imported 2 nodes and 0 events into t.\n", 2.into()));
+        world.program().ok(&["drop", "t"]).await;
+    }
+    world.http().open("t").await;
+    world.http().call("POST", "/v1/trees/t/streams?name=../x").await.refused(400, "bad_request");
 }
 
 #[tokio::test]

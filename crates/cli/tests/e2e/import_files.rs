@@ -9,7 +9,7 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::{Value, json};
 
-use crate::support::{Ended, World, event};
+use crate::support::{Ended, PROGRAM, World, event};
 
 const CSV: &str = "key,parent_key,kind,time,body
 2,1,log,7,\"é, \"\"quoted\"\"\"
@@ -107,9 +107,6 @@ async fn every_spelling_of_a_file_is_the_same_tree() {
     let mut piped = program.command(&["import", "t", "-"]);
     piped.stdin(std::fs::File::open(world.dir.path().join("file")).unwrap());
     assert!(Ended::of(&mut piped).await.stdout.starts_with("Nothing to add"));
-
-    world.write("file", "key,parent_key,kind,time,text\na,,log,1,boot\n");
-    assert!(program.run(&["import", "t", "file"]).await.stderr.contains(r#"left out: ["text"]"#));
 }
 
 #[tokio::test]
@@ -122,7 +119,7 @@ async fn what_is_wrong_is_named_and_nothing_is_imported() {
         (csv("x,y\ny,z\nz,y\n"), &[r#"cycle: "y" -> "z" -> "y""#]),
         (csv("x,x\n"), &[r#"cycle: "x" -> "x""#]),
         (csv("x,lost\n"), &["line 6", r#"parent "lost" of "x" is missing"#]),
-        (csv("x,NULL\n"), &["leave parent_key empty for a root"]),
+        (csv("x,0,,1\n"), &["line 6", "--kind"]),
         (csv("1,2\n"), &["line 6", r#""1" has two parents: "0" on line 3, and "2""#]),
         (csv("0,2\n"), &["two parents: none on line 4"]),
         (csv(",0,log,1,x\n"), &["line 6", "key is empty"]),
@@ -166,4 +163,17 @@ async fn rows_at_the_limits_import() {
     let path = world.program().json(&["path", "t", "--key", "y"]).await;
     assert!(path["nodes"][1]["events"][2] == event(&kind, Some(1), &body));
     assert_eq!(path["nodes"][3]["events"].as_array().unwrap().len(), 65_536);
+}
+
+#[tokio::test]
+async fn too_little_memory_is_a_refusal_and_no_abort() {
+    let world = World::start().await;
+    world.write("file", format!("{CSV}{}", format!("x,0,log,1,{}\n", "b".repeat(4 << 20)).repeat(15)));
+    for kib in [100_000, 300_000] {
+        let mut limited = tokio::process::Command::new("sh");
+        limited.args(["-c", &format!("ulimit -d {kib}; exec \"$@\""), "sh", PROGRAM]);
+        limited.args(["import", "t", "file", "--url", world.cluster.url()]).current_dir(&world.dir);
+        let ended = Ended::of(&mut limited).await;
+        assert!(ended.code == Some(1) && ended.stderr.contains("of memory"), "{kib}: {}", ended.stderr);
+    }
 }

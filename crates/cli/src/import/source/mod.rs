@@ -1,9 +1,10 @@
 //! Reads an edge list, whatever its format, as rows. The format is told from the bytes, not the name.
 
-mod columns;
 mod csv;
-mod json_lines;
+mod header;
+mod json;
 mod parquet;
+mod rows;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
@@ -13,7 +14,8 @@ use anyhow::{Context, Result, bail};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::ProgressBar;
 
-pub use columns::{Row, is_null_word};
+pub use header::Naming;
+pub use rows::{Row, Rows};
 
 /// Room for the largest body with every byte escaped. It keeps a file without line ends out of memory.
 const ROW_BYTES: usize = 32 << 20;
@@ -24,36 +26,28 @@ const GZIP: &[u8] = b"\x1f\x8b";
 const PARQUET: &[u8] = b"PAR1";
 
 type Input = Box<dyn Read>;
-type Sink<'a> = &'a mut dyn FnMut(Row<'_>) -> Result<()>;
 
-/// What reading found out besides the rows.
-pub struct Summary {
-    /// What [`Row::place`] counts: `line` or `row`.
-    pub place: &'static str,
-    pub ignored_columns: Vec<String>,
-}
-
-/// `-` is standard input.
-pub fn read(path: &Path, progress: &ProgressBar, sink: Sink<'_>) -> Result<Summary> {
+/// `-` is standard input. Returns what [`Row::place`] counts: `line`, `row` or `node`.
+pub fn read(path: &Path, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<&'static str> {
     if path == Path::new("-") {
-        return read_stream(Box::new(io::stdin()), progress, sink);
+        return read_stream(Box::new(io::stdin()), progress, rows);
     }
     let file = File::open(path).context("cannot open it")?;
     let metadata = file.metadata()?;
     progress.set_length(metadata.len());
     let (head, input) = peek(Box::new(progress.wrap_read(file.try_clone()?)))?;
     if head.starts_with(PARQUET) && metadata.is_file() {
-        return parquet::read(file, progress, sink);
+        return parquet::read(file, progress, rows).map(|()| "row");
     }
-    read_stream(input, progress, sink)
+    read_stream(input, progress, rows)
 }
 
-fn read_stream(input: Input, progress: &ProgressBar, sink: Sink<'_>) -> Result<Summary> {
+fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<&'static str> {
     let (head, mut input) = peek(decompressed(input)?)?;
     if head.starts_with(PARQUET) {
         let mut file = tempfile::tempfile()?;
         io::copy(&mut input, &mut file)?;
-        return parquet::read(file, progress, sink);
+        return parquet::read(file, progress, rows).map(|()| "row");
     }
     if head.starts_with(b"PK\x03\x04") {
         bail!("it is a ZIP archive or a workbook; unpack it, or save the sheet as CSV");
@@ -64,14 +58,17 @@ fn read_stream(input: Input, progress: &ProgressBar, sink: Sink<'_>) -> Result<S
     let mut marks = head.iter().filter(|byte| !byte.is_ascii_whitespace());
     match (marks.next(), marks.next()) {
         (None, _) => bail!("it is empty"),
-        (Some(b'{'), _) => json_lines::read(text, sink),
+        _ if head.starts_with(json::REPLY_START) => json::read_reply(text, rows).map(|()| "node"),
+        (Some(b'{'), _) => json::read_lines(text, rows).map(|()| "line"),
         (Some(b'['), Some(b'{')) => {
             bail!("it is one JSON array, not JSON Lines; convert it with: jq -c '.[]' FILE")
         }
-        _ => match csv::Table::find(&head) {
+        _ => match csv::Table::find(&head, rows.options) {
             // JSON Lines under a line of something else, which its reader names.
-            Err(_) if head.windows(3).any(|bytes| bytes == b"\n{\"") => json_lines::read(text, sink),
-            table => csv::read(table?, text, sink),
+            Err(_) if head.windows(3).any(|bytes| bytes == b"\n{\"") => {
+                json::read_lines(text, rows).map(|()| "line")
+            }
+            table => csv::read(table?, text, rows).map(|()| "line"),
         },
     }
 }

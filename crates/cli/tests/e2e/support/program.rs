@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::process::Command;
 use tokio::time::timeout;
 
@@ -52,6 +52,18 @@ impl Program {
 
     pub async fn json(&self, args: &[&str]) -> Value {
         serde_json::from_str(&self.ok(&[args, &["--format", "json"]].concat()).await).unwrap()
+    }
+
+    /// The path to the node with this key, as `[key, [[kind, time, body], ...]]` for each node.
+    pub async fn content(&self, tree: &str, key: &str) -> Value {
+        let path = self.json(&["path", tree, "--key", key]).await;
+        let event = |event: &Value| {
+            json!([event["kind"], event["time"], event.get("body").or(event.get("body_base64"))])
+        };
+        let node = |node: &Value| {
+            json!([node["key"], Value::from_iter(node["events"].as_array().unwrap().iter().map(event))])
+        };
+        path["nodes"].as_array().unwrap().iter().map(node).collect()
     }
 
     /// Checks that a command ends with `code`, prints no result, and says each of `words`.

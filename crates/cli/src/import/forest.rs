@@ -1,0 +1,284 @@
+//! Gathers rows into nodes, and finds each node's parent.
+
+use anyhow::{Context, Result, bail, ensure};
+use rootline_protocol::{Payloads, limits};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::options::Roots;
+use super::order::{Fault, NONE};
+use super::source::Row;
+use super::spelling::{is_null_word, whole_float};
+use super::spill::{DAMAGED, Records, Sorter, Spool};
+use super::{Memory, Options, Progress};
+
+/// A node must fit a batch, in which each event also takes a time and offsets.
+const NODE_BYTES: usize = limits::BATCH_BYTES - (2 << 20);
+/// The buffers have room for a node up to this size. A larger one is copied this often on its way.
+const SMALL_NODE_BYTES: usize = 4 << 20;
+const NODE_COPIES: u64 = 6;
+/// What stands between the names in a cell with several parents.
+const PARENT_SEPARATORS: [char; 4] = [' ', ',', ';', '|'];
+
+/// The nodes, numbered in the order of their names.
+pub struct Nodes {
+    pub count: u32,
+    /// The bytes of the largest payload.
+    pub largest: usize,
+    /// From name to payload.
+    payloads: Records,
+    /// The same for the roots that have no row, which are numbered last.
+    unlisted: Option<Records>,
+    place: &'static str,
+}
+
+impl Nodes {
+    /// Also gives the children: from parent's name and child number to the child's place in the file.
+    pub fn gather(
+        rows: Sorter,
+        place: &'static str,
+        options: &Options,
+        memory: Memory,
+        progress: &Progress,
+    ) -> Result<(Nodes, Sorter)> {
+        let (mut rows, mut payloads, mut children) = (rows.finish()?.read()?, Spool::new()?, Sorter::new());
+        let (mut count, mut current) = (0u32, None::<Gathered>);
+        let (mut largest, mut checked_bytes) = (0, SMALL_NODE_BYTES);
+        loop {
+            let next = rows.take()?.map(|(key, row)| (unnumbered(key).0, row));
+            if let Some(node) = current.take_if(|node| next.is_none_or(|(key, _)| key != node.sort_key)) {
+                ensure!(u64::from(count) < limits::STREAM_IDS, "it has over {} nodes", limits::STREAM_IDS);
+                let payload = node.payload()?;
+                largest = largest.max(payload.bytes_of(0..1).len());
+                payloads.push(&node.sort_key, payload.bytes_of(0..1))?;
+                if !node.parent.is_empty() {
+                    children.push(&numbered(&node.parent, count.into()), &node.place.to_be_bytes())?;
+                }
+                count += 1;
+            }
+            let Some((key, encoded)) = next else { break };
+            let row: Row<'_> = postcard::from_bytes(encoded)?;
+            let node = current.get_or_insert_with(|| Gathered::new(key, &row));
+            node.add(&row, encoded, place, options).with_context(|| format!("{place} {}", row.place))?;
+            if node.event_bytes > checked_bytes {
+                checked_bytes = 2 * node.event_bytes.min(NODE_BYTES / 2);
+                let fits = memory.check(NODE_COPIES * checked_bytes as u64, "a node of this size");
+                fits.with_context(|| format!("{place} {}", row.place))?;
+            }
+            progress.step();
+        }
+        Ok((Nodes { count, largest, payloads: payloads.finish()?, unlisted: None, place }, children))
+    }
+
+    /// Each node's parent. A name is taken as written if a node has it, so `1.0` and `NA` may be keys.
+    pub fn link(&mut self, children: Sorter, options: &Options, progress: &Progress) -> Result<Vec<u32>> {
+        let (mut parents, mut respelled) = (vec![NONE; self.count as usize], Sorter::new());
+        self.find_parents(children, &mut parents, progress, |parent, child, place| {
+            let parent = respell(parent, options).with_context(|| format!("{} {place}", self.place))?;
+            parent.map_or(Ok(()), |parent| {
+                respelled.push(&numbered(&parent, child.into()), &place.to_be_bytes())
+            })?;
+            Ok(NONE)
+        })?;
+        let (mut unlisted, mut count, mut last) = (Spool::new()?, self.count, None);
+        self.find_parents(respelled, &mut parents, progress, |parent, child, place| match &options.roots {
+            Some(Roots::Parent(none)) if parent == none => Ok(NONE),
+            Some(Roots::Unlisted) => {
+                if last.as_deref() != Some(parent) {
+                    ensure!(
+                        u64::from(count) < limits::STREAM_IDS,
+                        "it has over {} nodes",
+                        limits::STREAM_IDS
+                    );
+                    let mut payload = Payloads::default();
+                    payload.push(Some(parent), []);
+                    unlisted.push(&[], payload.bytes_of(0..1))?;
+                    (count, last) = (count + 1, Some(parent.to_owned()));
+                }
+                Ok(count - 1)
+            }
+            _ => bail!(
+                "{} {place}: the parent {parent:?} of {:?} is missing: it has no row; {}",
+                self.place,
+                self.name(child)?,
+                advice_on_missing(parent)
+            ),
+        })?;
+        (self.count, self.unlisted) = (count, Some(unlisted.finish()?));
+        parents.resize(count as usize, NONE);
+        if options.roots == Some(Roots::OwnParent) {
+            (0..)
+                .zip(&mut parents)
+                .filter(|(node, parent)| node == *parent)
+                .for_each(|(_, parent)| *parent = NONE);
+        }
+        Ok(parents)
+    }
+
+    /// A walk along the nodes and the children side by side. `missing` gets a parent that is no node, with the
+    /// child and its place.
+    fn find_parents(
+        &self,
+        children: Sorter,
+        parents: &mut [u32],
+        progress: &Progress,
+        mut missing: impl FnMut(&str, u32, u64) -> Result<u32>,
+    ) -> Result<()> {
+        let (mut children, mut nodes, mut number) = (children.finish()?.read()?, self.payloads.read()?, 0);
+        while let Some((link, place)) = children.take()? {
+            let (parent, child) = unnumbered(link);
+            while nodes.peek().is_some_and(|(name, _)| name < parent) {
+                nodes.skip(1)?;
+                number += 1;
+            }
+            parents[child as usize] = match nodes.peek() {
+                Some((name, _)) if name == parent => number,
+                _ => missing(name_text(parent)?, child as u32, u64::from_be_bytes(place.try_into()?))?,
+            };
+            progress.step();
+        }
+        Ok(())
+    }
+
+    /// From position and parent's position to payload, and a hash of all that.
+    pub fn place(&self, parents: &[u32], positions: &[u32], progress: &Progress) -> Result<(Records, u128)> {
+        let (mut links, mut placed, mut digest) = (parents.iter().zip(positions), Sorter::new(), 0u128);
+        for records in [&self.payloads].into_iter().chain(&self.unlisted) {
+            let mut nodes = records.read()?;
+            while let Some((_, payload)) = nodes.take()? {
+                let (&parent, &position) = links.next().context(DAMAGED)?;
+                let parent = if parent == NONE { NONE } else { positions[parent as usize] };
+                let link = u64::from(position) << 32 | u64::from(parent);
+                placed.push(&link.to_be_bytes(), payload)?;
+                // A sum, so that the nodes' names play no part. Earlier imports are found by it: it must never change.
+                let hashed = [xxh3_128(payload).to_be_bytes(), u128::from(link).to_be_bytes()];
+                digest = digest.wrapping_add(xxh3_128(hashed.as_flattened()));
+                progress.step();
+            }
+        }
+        Ok((placed.finish()?, digest))
+    }
+
+    pub fn explain(&self, fault: Fault) -> Result<String> {
+        const KEYS_SHOWN: usize = 8;
+        Ok(match fault {
+            Fault::TooDeep(node) => {
+                format!(
+                    "the path to {:?} has over {} nodes, which is the limit",
+                    self.name(node)?,
+                    limits::PATH_NODES
+                )
+            }
+            Fault::Cycle(cycle) => {
+                let keys = cycle.iter().take(KEYS_SHOWN).map(|&node| Ok(format!("{:?}", self.name(node)?)));
+                let mut keys = keys.collect::<Result<Vec<_>>>()?;
+                if cycle.len() > KEYS_SHOWN {
+                    keys.push(format!("({} more)", cycle.len() - KEYS_SHOWN));
+                }
+                let advice =
+                    if cycle.len() == 1 { "; if a root is its own parent, add --roots self" } else { "" };
+                format!("the parents form a cycle: {} -> {}{advice}", keys.join(" -> "), keys[0])
+            }
+        })
+    }
+
+    /// Slow; for messages.
+    fn name(&self, number: u32) -> Result<String> {
+        let mut nodes = self.payloads.read()?;
+        nodes.skip(number)?;
+        Ok(name_text(nodes.peek().context(DAMAGED)?.0)?.into())
+    }
+}
+
+/// What else a parent that is no node's name may mean; `None` for no parent.
+fn respell(mut parent: &str, options: &Options) -> Result<Option<String>> {
+    if options.first_parent {
+        parent = parent.split(PARENT_SEPARATORS).find(|name| !name.is_empty()).unwrap_or_default();
+    }
+    if parent.trim().is_empty() || is_null_word(parent) {
+        return Ok(None);
+    }
+    Ok(Some(whole_float(parent)?.map_or_else(|| parent.into(), |whole| whole.to_string())))
+}
+
+fn advice_on_missing(parent: &str) -> String {
+    if parent.trim().contains(PARENT_SEPARATORS) {
+        return "add one, or if these are several parents, add --first-parent".into();
+    }
+    format!(
+        "add one, or --roots parent={parent:?} if that means no parent, or --roots unlisted if it is a root"
+    )
+}
+
+/// One node, while its rows come in.
+struct Gathered {
+    sort_key: Vec<u8>,
+    /// Only where it is not the name, as in an export.
+    other_key: Option<Option<String>>,
+    parent: String,
+    /// Of its first row.
+    place: u64,
+    /// The encoded rows that have an event.
+    rows: Vec<Vec<u8>>,
+    event_bytes: usize,
+}
+
+impl Gathered {
+    fn new(sort_key: &[u8], row: &Row<'_>) -> Self {
+        let parent = row.parent.into();
+        let other_key = (row.key() != Some(row.name)).then(|| row.key().map(String::from));
+        Gathered {
+            sort_key: sort_key.into(),
+            other_key,
+            parent,
+            place: row.place,
+            rows: Vec::new(),
+            event_bytes: 0,
+        }
+    }
+
+    fn add(&mut self, row: &Row<'_>, encoded: &[u8], place: &str, options: &Options) -> Result<()> {
+        let key = row.name;
+        if row.parent != self.parent && !options.first_parent {
+            let name = |parent: &str| if parent.is_empty() { "none".into() } else { format!("{parent:?}") };
+            let (first, second) = (name(&self.parent), name(row.parent));
+            bail!(
+                "the key {key:?} has two parents: {first} on {place} {}, and {second} here; to keep the first, add --first-parent",
+                self.place
+            );
+        }
+        let Some(event) = row.event() else { return Ok(()) };
+        self.rows.push(encoded.into());
+        self.event_bytes += event.kind.len() + event.body.len();
+        let limit = limits::NODE_EVENTS;
+        ensure!(self.rows.len() <= limit, "the node {key:?} has over {limit} events, which is the limit");
+        ensure!(
+            self.event_bytes <= NODE_BYTES,
+            "the events of {key:?} have over {NODE_BYTES} bytes, which is the limit"
+        );
+        Ok(())
+    }
+
+    fn payload(&self) -> Result<Payloads> {
+        let rows =
+            self.rows.iter().map(|row| postcard::from_bytes(row)).collect::<Result<Vec<Row<'_>>, _>>()?;
+        let mut payloads =
+            Payloads::with_capacity(1, self.sort_key.len() + self.event_bytes + 16 * rows.len());
+        let key = self.other_key.as_ref().map_or(Some(name_text(&self.sort_key)?), Option::as_deref);
+        payloads.push(key, rows.iter().filter_map(Row::event));
+        Ok(payloads)
+    }
+}
+
+/// A sort key: `key`, then `number`. The length in front keeps the records of one key together.
+pub fn numbered(key: &str, number: u64) -> Vec<u8> {
+    [&(key.len() as u16).to_be_bytes(), key.as_bytes(), &number.to_be_bytes()].concat()
+}
+
+fn unnumbered(record_key: &[u8]) -> (&[u8], u64) {
+    let (key, number) = record_key.split_last_chunk().expect("made by `numbered`");
+    (key, u64::from_be_bytes(*number))
+}
+
+fn name_text(key: &[u8]) -> Result<&str> {
+    str::from_utf8(&key[2..]).context(DAMAGED)
+}

@@ -1,0 +1,54 @@
+//! Refuses a file before it would end with the process killed, or aborted, for its memory.
+
+use anyhow::{Result, ensure};
+use indicatif::HumanBytes;
+use sysinfo::System;
+
+/// For the sorts, the longest row and the batches in flight.
+const BUFFER_BYTES: u64 = 192 << 20;
+
+/// What the machine or the container has.
+#[derive(Clone, Copy)]
+pub struct Memory(u64);
+
+impl Memory {
+    pub fn of_machine() -> Memory {
+        let mut system = System::new();
+        system.refresh_memory();
+        Memory(system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory))
+    }
+
+    /// `doing` takes `bytes` beside the buffers.
+    pub fn check(self, bytes: u64, doing: &str) -> Result<()> {
+        let needed = BUFFER_BYTES.saturating_add(bytes);
+        let refusal = format!("{doing} takes {} of memory", HumanBytes(needed));
+        ensure!(needed <= self.0, "{refusal}, and this machine has {}; use a larger one", HumanBytes(self.0));
+        // Only the allocator knows what `ulimit` and strict overcommit leave. The pages are never touched.
+        let mut trial = Vec::<u8>::new();
+        let is_granted = trial.try_reserve_exact(needed as usize).is_ok();
+        std::hint::black_box(trial);
+        ensure!(is_granted, "{refusal}, which this process is not given; see `ulimit -v` and `ulimit -d`");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::import::{Options, Plan, Progress};
+
+    #[test]
+    fn a_file_that_does_not_fit_in_the_machine_is_refused() {
+        let plan = |rows: &str, bytes| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, format!("key,parent_key,kind,body\n{rows}")).unwrap();
+            let plan =
+                Plan::new(file.path(), &Options::default(), Memory(BUFFER_BYTES + bytes), &Progress::new());
+            plan.map(|plan| plan.nodes).map_err(|error| format!("{error:#}"))
+        };
+        assert_eq!(plan("a,\nb,a\n", 40), Ok(2));
+        assert!(plan("a,\nb,a\n", 39).unwrap_err().contains("2 nodes takes 192.00 MiB of memory"));
+        let large_node = format!("a,,log,{}\n", "b".repeat(1 << 20)).repeat(9);
+        assert!(plan(&large_node, 9 << 20).unwrap_err().contains("a node of this size takes"));
+    }
+}

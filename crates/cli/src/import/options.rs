@@ -1,0 +1,66 @@
+//! What the user says about a file that could be read in several ways. Each refusal names the option to add.
+
+use super::source::Naming;
+
+#[derive(clap::Args, Default)]
+#[command(next_help_heading = "Reading an ambiguous file")]
+pub struct Options {
+    /// Other names for the columns, and columns to leave out, as in key=id,body=message,skip=label
+    #[arg(long, value_name = "COLUMN=NAME", value_delimiter = ',')]
+    pub columns: Vec<Naming>,
+    /// The kind of each row that has a time or a body, but no kind
+    #[arg(long)]
+    pub kind: Option<String>,
+    /// What else marks a root: parent=VALUE; self, for its own parent; or unlisted, for a parent without a row
+    #[arg(long, value_name = "HOW", value_parser = roots)]
+    pub roots: Option<Roots>,
+    /// Keep the first of a node's several parents
+    #[arg(long)]
+    pub first_parent: bool,
+    /// Read times as dates or as seconds, and store them in this unit
+    #[arg(long, value_name = "UNIT")]
+    pub time_unit: Option<TimeUnit>,
+    /// How the cells of a text table are quoted
+    #[arg(long)]
+    pub quoting: Option<Quoting>,
+    /// The word for an empty cell in a text table, or '' if there is none
+    #[arg(long, value_name = "WORD")]
+    pub null: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub enum Roots {
+    Parent(String),
+    OwnParent,
+    Unlisted,
+}
+
+fn roots(text: &str) -> Result<Roots, &'static str> {
+    match text.split_once('=') {
+        Some(("parent", value)) => Ok(Roots::Parent(value.into())),
+        None if text == "self" => Ok(Roots::OwnParent),
+        None if text == "unlisted" => Ok(Roots::Unlisted),
+        _ => Err("it is parent=VALUE, self or unlisted"),
+    }
+}
+
+/// Each stands for its number of decimal places.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum TimeUnit {
+    S = 0,
+    Ms = 3,
+    Us = 6,
+    Ns = 9,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Quoting {
+    /// "a ""b""", as spreadsheets write
+    Double,
+    /// "a \"b\"", as Spark writes
+    Spark,
+    /// No quotes, but \t, \n, \\ and \N, as PostgreSQL's COPY and jq's @tsv write
+    Postgres,
+    /// Quotes and backslashes are text
+    None,
+}

@@ -1,0 +1,165 @@
+//! CSV and its relatives. The header's known names tell the delimiter, and where the table begins.
+
+mod lines;
+mod nulls;
+mod quoting;
+
+use std::cmp::Reverse;
+use std::io::{self, BufRead, Read};
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::ByteRecord;
+
+use self::lines::Lines;
+use self::nulls::NullWords;
+use self::quoting::Dialect;
+use super::header::{Column, Header, Links};
+use super::rows::{Cells, Rows, utf8};
+use super::{ROW_BYTES, unreadable};
+use crate::import::Options;
+use crate::import::spelling::whole_float;
+use crate::output::from_spreadsheet_text;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
+pub struct Table {
+    /// Where the header begins.
+    offset: usize,
+    dialect: Dialect,
+    names: Vec<String>,
+    header: Header,
+    /// The header has spaces after its delimiters, so those around the cells are layout too.
+    padded: bool,
+    null_words: NullWords,
+}
+
+pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
+    let mut above = vec![0; table.offset];
+    text.read_exact(&mut above)?;
+    let mut reader = table.dialect.parser().from_reader(Lines::after(&above, text));
+    let mut record = ByteRecord::new();
+    while reader.read_byte_record(&mut record).map_err(|error| unreadable(io_error(error)))? {
+        let lines = reader.get_mut();
+        let line = lines.row_line;
+        let mut emit = || {
+            ensure!(
+                !lines.ended,
+                "a quote is never closed, or the row has over {ROW_BYTES} bytes; {}",
+                quoting::ADVICE
+            );
+            table.emit(&mut record, &lines.row, line, rows)
+        };
+        emit().with_context(|| format!("line {line}"))?;
+        lines.row.clear();
+    }
+    Ok(())
+}
+
+impl Table {
+    /// Takes the first line that is a header, so that titles and comments above it are passed over.
+    pub fn find(head: &[u8], options: &Options) -> Result<Table> {
+        let (mut offset, mut refusals) = (0, Vec::new());
+        for line in head.split_inclusive(|byte| b"\r\n".contains(byte)).take(200) {
+            for delimiter in DELIMITERS {
+                let dialect =
+                    Dialect { delimiter, quoting: options.quoting, quotes_header: line.contains(&b'"') };
+                let Some(Ok(record)) = dialect.parser().from_reader(line).into_records().next() else {
+                    continue;
+                };
+                let names = Vec::from_iter(&record);
+                match Header::of_table(&names, options) {
+                    Ok(header) => {
+                        let padded = names.iter().skip(1).all(|name| name.starts_with(' '));
+                        let names = record.iter().map(String::from).collect();
+                        return Ok(Table {
+                            offset,
+                            dialect,
+                            names,
+                            header,
+                            padded,
+                            null_words: NullWords::default(),
+                        });
+                    }
+                    Err(error) => refusals.push(((Header::known(&names, options), names.len()), error)),
+                }
+            }
+            offset += line.len();
+        }
+        let nearest = refusals.into_iter().min_by_key(|(likeness, _)| Reverse(*likeness));
+        Err(nearest.filter(|(likeness, _)| *likeness > (0, 1)).map(|(_, error)| error).context(
+            "it has no header line with key, parent_key, kind, time and body, and is not JSON Lines or Parquet, \
+             plain or in gzip or zstd",
+        )?)
+    }
+
+    fn emit(
+        &mut self,
+        record: &mut ByteRecord,
+        written: &[u8],
+        line: u64,
+        rows: &mut Rows<'_>,
+    ) -> Result<()> {
+        // The header itself, which comes again where files were joined.
+        let is_name = |(cell, name): (&[u8], &String)| {
+            cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell) == name.as_bytes()
+        };
+        let is_header = record.len() == self.names.len() && record.iter().zip(&self.names).all(is_name);
+        if is_header || record.as_slice().trim_ascii().is_empty() {
+            return Ok(());
+        }
+        utf8(record.as_slice())?;
+        self.dialect.unquote(record, written, self.padded)?;
+        self.check_length(record)?;
+        let (mut cells, links) = (Cells::default(), self.header.links);
+        for (column, cell) in self.header.columns.iter().zip(&*record) {
+            let Some(column) = *column else { continue };
+            let mut cell = utf8(if self.padded { cell.trim_ascii() } else { cell })?;
+            if links != Links::Keys {
+                cell = from_spreadsheet_text(cell);
+            } else if column == Column::Key {
+                // Rounding may have given several nodes this key.
+                if cell.contains('+') {
+                    whole_float(cell)?;
+                }
+            } else if let Some(null) = &rows.options.null {
+                cell = if cell == null { "" } else { cell };
+            } else {
+                self.null_words.note(column, cell, line)?;
+            }
+            cells.set(column, cell.as_bytes());
+        }
+        rows.emit(&cells, links, line)
+    }
+
+    fn check_length(&self, record: &ByteRecord) -> Result<()> {
+        let columns = &self.header.columns;
+        let is_unnamed = |index: usize| self.names.get(index).is_none_or(|name| name.trim().is_empty());
+        // The first column may hold row numbers.
+        let is_long = record
+            .iter()
+            .enumerate()
+            .skip(1)
+            .any(|(index, cell)| is_unnamed(index) && !cell.trim_ascii().is_empty());
+        // A node without events may stop after its parent; anything else that is short was cut.
+        let missing = columns.get(record.len()..).unwrap_or_default();
+        let lacks = |column| missing.contains(&Some(column));
+        let has_kind =
+            columns.iter().zip(record).any(|(c, cell)| *c == Some(Column::Kind) && !cell.is_empty());
+        if is_long || lacks(Column::Key) || lacks(Column::ParentKey) || (has_kind && lacks(Column::Body)) {
+            bail!(
+                "the row has {} cells and the header names {}; put quotes around a cell that holds {:?} or a line end",
+                record.len(),
+                (0..columns.len()).filter(|&index| index == 0 || !is_unnamed(index)).count(),
+                char::from(self.dialect.delimiter)
+            );
+        }
+        Ok(())
+    }
+}
+
+fn io_error(error: csv::Error) -> io::Error {
+    match error.into_kind() {
+        csv::ErrorKind::Io(error) => error,
+        other => io::Error::other(format!("{other:?}")),
+    }
+}

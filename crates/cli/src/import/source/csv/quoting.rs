@@ -1,0 +1,115 @@
+//! The parser makes something of any quotes. So each row is held against the bytes that it came from, and refused
+//! if another program may have meant something else by them.
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::{ByteRecord, ReaderBuilder};
+use memchr::memchr;
+
+use crate::import::options::Quoting;
+
+pub const ADVICE: &str = "write a quote inside a quoted cell as \"\", or add --quoting none if quotes are text, \
+                          or --quoting spark for \\\"";
+
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    pub delimiter: u8,
+    /// Unless the user says, quotes are doubled.
+    pub quoting: Option<Quoting>,
+    pub quotes_header: bool,
+}
+
+impl Dialect {
+    pub fn parser(self) -> ReaderBuilder {
+        let is_spark = self.quoting == Some(Quoting::Spark);
+        let mut builder = ReaderBuilder::new();
+        builder.has_headers(false).flexible(true).delimiter(self.delimiter);
+        builder.quoting(!matches!(self.quoting, Some(Quoting::Postgres | Quoting::None)));
+        builder.double_quote(!is_spark).escape(is_spark.then_some(b'\\'));
+        builder
+    }
+
+    /// Finishes what the parser made of the row that was `written`.
+    pub fn unquote(self, record: &mut ByteRecord, written: &[u8], is_padded: bool) -> Result<()> {
+        let has = |byte| memchr(byte, written).is_some();
+        match self.quoting {
+            Some(Quoting::Postgres) if has(b'\\') => {
+                *record = record.iter().map(unescape).collect::<Result<_>>()?
+            }
+            Some(Quoting::Double | Quoting::Spark) | None if has(b'"') => {
+                self.check_quotes(record, written, is_padded)?
+            }
+            _ => {}
+        }
+        let is_escape = |pair: &[u8]| pair[0] == b'\\' && b"\\nrt".contains(&pair[1]);
+        ensure!(
+            !(self.may_lack_quoting() && has(b'\\') && written.windows(2).any(is_escape)),
+            "between tabs, \\n, \\t and \\\\ may be escapes; add --quoting postgres if they are, or else --quoting none \
+             or --quoting double"
+        );
+        Ok(())
+    }
+
+    /// Many programs put tabs between cells and never quote.
+    fn may_lack_quoting(self) -> bool {
+        self.delimiter == b'\t' && self.quoting.is_none() && !self.quotes_header
+    }
+
+    fn check_quotes(self, record: &ByteRecord, mut written: &[u8], is_padded: bool) -> Result<()> {
+        for cell in record {
+            let length = if written.starts_with(b"\"") {
+                let has = |bytes: &[u8]| cell.iter().any(|byte| bytes.contains(byte));
+                ensure!(
+                    !self.may_lack_quoting()
+                        || cell.is_empty()
+                        || (has(b"\t\r\n\",") && !(has(b"\t") && has(b"\r\n"))),
+                    "between tabs, the quotes around a cell may be text; add --quoting none if they are, or else \
+                     --quoting double"
+                );
+                self.quoted_length(cell, written)
+                    .with_context(|| format!("a cell goes on after its closing quote; {ADVICE}"))?
+            } else {
+                ensure!(
+                    !(is_padded && cell.trim_ascii().starts_with(b"\"")),
+                    "a space comes before a cell's opening quote; remove it, or add --quoting none if quotes are text"
+                );
+                cell.len()
+            };
+            written = written.get(length + 1..).unwrap_or_default();
+        }
+        Ok(())
+    }
+
+    /// The length of `cell` at the start of `written`, if that is quoted from end to end.
+    fn quoted_length(self, cell: &[u8], written: &[u8]) -> Option<usize> {
+        let escape = if self.quoting == Some(Quoting::Spark) { b'\\' } else { b'"' };
+        let mut at = 1;
+        for &byte in cell {
+            let is_escaped = *written.get(at)? == escape;
+            at += usize::from(is_escaped);
+            if *written.get(at)? != byte || (byte == b'"' && !is_escaped) {
+                return None;
+            }
+            at += 1;
+        }
+        (written.get(at) == Some(&b'"')).then_some(at + 1)
+    }
+}
+
+/// Undoes the escapes that `COPY TO` writes.
+fn unescape(cell: &[u8]) -> Result<Vec<u8>> {
+    let (mut text, mut bytes) = (Vec::new(), cell.iter().copied());
+    while let Some(byte) = bytes.next().filter(|_| cell != b"\\N") {
+        text.push(match (byte == b'\\').then(|| bytes.next()) {
+            None => byte,
+            Some(Some(b'\\')) => b'\\',
+            Some(Some(b'b')) => 8,
+            Some(Some(b't')) => b'\t',
+            Some(Some(b'n')) => b'\n',
+            Some(Some(b'v')) => 11,
+            Some(Some(b'f')) => 12,
+            Some(Some(b'r')) => b'\r',
+            Some(_) => bail!("a backslash begins none of COPY's escapes; if it is text, use --quoting none"),
+        });
+    }
+    Ok(text)
+}

@@ -1,0 +1,155 @@
+//! What the columns of a file mean, in every format.
+
+use std::str::FromStr;
+
+use anyhow::{Result, bail, ensure};
+
+use crate::import::Options;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Column {
+    Key,
+    ParentKey,
+    Kind,
+    Time,
+    Body,
+    BodyBase64,
+    /// A list of events, each with a kind, a time and a body.
+    Events,
+    // Only an export has these three.
+    Depth,
+    Id,
+    Parent,
+}
+
+use Column::*;
+
+impl Column {
+    pub const ALL: [Column; 10] = [Key, ParentKey, Kind, Time, Body, BodyBase64, Events, Depth, Id, Parent];
+    const OF_EVENT: [Column; 4] = [Kind, Time, Body, BodyBase64];
+    const OF_EXPORT: [Column; 3] = [Depth, Id, Parent];
+
+    pub fn name(self) -> &'static str {
+        ["key", "parent_key", "kind", "time", "body", "body_base64", "events", "depth", "id", "parent"]
+            [self as usize]
+    }
+}
+
+/// `parent_key`, `Parent Key` and `parentKey` are the same name.
+fn is_same(a: &str, b: &str) -> bool {
+    fn letters(name: &str) -> impl Iterator<Item = char> {
+        name.chars().filter(|c| c.is_alphanumeric()).map(|c| c.to_ascii_lowercase())
+    }
+    letters(a).eq(letters(b))
+}
+
+/// One item of `--columns`: what the file's column of this name holds, or `None` to leave it out.
+#[derive(Clone)]
+pub struct Naming(Option<Column>, String);
+
+impl FromStr for Naming {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const FORM: &str =
+            "write COLUMN=NAME, where COLUMN is key, parent_key, kind, time, body, events or skip";
+        let (meaning, name) = text.split_once('=').ok_or(FORM)?;
+        let column = Column::ALL.into_iter().find(|c| c.name() == meaning && !Column::OF_EXPORT.contains(c));
+        (column.is_some() || meaning == "skip").then(|| Naming(column, name.into())).ok_or(FORM)
+    }
+}
+
+/// How the rows say who a node's parent is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Links {
+    /// An edge list: `parent_key` is another row's `key`.
+    Keys,
+    /// An export: `parent` is another row's `id`.
+    Ids,
+    /// An exported path: the parent is the node before.
+    Order,
+}
+
+pub struct Header {
+    /// `None` for one that is left out.
+    pub columns: Vec<Option<Column>>,
+    pub links: Links,
+}
+
+impl Header {
+    pub fn of_table(names: &[&str], options: &Options) -> Result<Header> {
+        Header::new(names, &[Key, ParentKey], options)
+    }
+
+    /// A root may leave its parent out.
+    pub fn of_object(names: &[&str], options: &Options) -> Result<Header> {
+        Header::new(names, &[Key], options)
+    }
+
+    /// For the items of an `events` column.
+    pub fn of_event(names: &[&str], options: &Options) -> Result<Header> {
+        let columns = keep(names, |column| Column::OF_EVENT.contains(&column), options)?;
+        refuse_unknown(names, &columns, options)?;
+        Ok(Header { columns, links: Links::Keys })
+    }
+
+    /// How many of the names are known, which tells a header from a title.
+    pub fn known(names: &[&str], options: &Options) -> usize {
+        names.iter().filter(|name| meaning(name, options).is_some()).count()
+    }
+
+    fn new(names: &[&str], required: &[Column], options: &Options) -> Result<Header> {
+        let has = |column| names.iter().any(|name| meaning(name, options) == Some(column));
+        let is_export = has(Depth) && has(Id) && (has(Key) || has(Events)) && !has(ParentKey);
+        let columns = keep(names, |column| is_export || !Column::OF_EXPORT.contains(&column), options)?;
+        if !is_export && let Some(missing) = required.iter().find(|&&column| !has(column)) {
+            let missing = missing.name();
+            bail!(
+                "it has no {missing} column: its columns are {names:?}, and an edge list has key, parent_key, kind, \
+                 time and body; say which is which with --columns {missing}=NAME,..."
+            );
+        }
+        refuse_unknown(names, &columns, options).map_err(|error| {
+            if is_export || has(ParentKey) { error } else { error.context("it has no parent_key column") }
+        })?;
+        let links = match (is_export, has(Parent)) {
+            (false, _) => Links::Keys,
+            (true, true) => Links::Ids,
+            (true, false) => Links::Order,
+        };
+        Ok(Header { columns, links })
+    }
+}
+
+fn meaning(name: &str, options: &Options) -> Option<Column> {
+    if let Some(Naming(column, _)) = options.columns.iter().find(|naming| is_same(&naming.1, name)) {
+        return *column;
+    }
+    let is_renamed = |column| options.columns.iter().any(|naming| naming.0 == Some(column));
+    Column::ALL.into_iter().find(|&column| is_same(column.name(), name) && !is_renamed(column))
+}
+
+fn keep(names: &[&str], fits: impl Fn(Column) -> bool, options: &Options) -> Result<Vec<Option<Column>>> {
+    let mut columns = Vec::new();
+    for name in names {
+        let column = meaning(name, options).filter(|&column| fits(column));
+        ensure!(column.is_none() || !columns.contains(&column), "it has two {name:?} columns");
+        columns.push(column);
+    }
+    Ok(columns)
+}
+
+/// Nodes cannot be taken back, so nothing is left out unasked, except for a data frame's row numbers.
+fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options) -> Result<()> {
+    let is_skipped = |name: &str| {
+        ["", "Unnamed: 0", "__index_level_0__"].contains(&name.trim())
+            || options.columns.iter().any(|naming| naming.0.is_none() && is_same(&naming.1, name))
+    };
+    let unknown = names.iter().zip(columns).filter(|(name, column)| column.is_none() && !is_skipped(name));
+    let unknown: Vec<_> = unknown.map(|(name, _)| name).collect();
+    let Some(first) = unknown.first() else { return Ok(()) };
+    bail!(
+        "the columns {unknown:?} would be lost; name each in --columns as the key, parent_key, kind, time or body, \
+         or leave it out, as in --columns skip={first:?}"
+    )
+}

@@ -1,0 +1,161 @@
+//! JSON Lines, with one object a line, and the JSON of a reply.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::io::{BufRead, Read};
+use std::rc::Rc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::header::{Column, Header};
+use super::rows::{Cells, Rows, utf8};
+use super::{ROW_BYTES, unreadable};
+use crate::import::Options;
+use crate::import::spelling::whole_float;
+
+pub const REPLY_START: &[u8] = br#"{"nodes":["#;
+
+pub fn read_lines(mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
+    let (mut bytes, mut objects) = (Vec::new(), Objects::default());
+    for line in 1.. {
+        bytes.clear();
+        if text.by_ref().take(ROW_BYTES as u64).read_until(b'\n', &mut bytes).map_err(unreadable)? == 0 {
+            break;
+        }
+        let mut emit = || {
+            ensure!(bytes.len() < ROW_BYTES, "the line has over {ROW_BYTES} bytes");
+            let json = utf8(&bytes)?.trim_start_matches('\u{feff}').trim_end();
+            if json.is_empty() { Ok(()) } else { objects.emit(json, line, rows) }
+        };
+        emit().with_context(|| format!("line {line}"))?;
+    }
+    Ok(())
+}
+
+/// A reply is one line of any length, so it is read node by node.
+pub fn read_reply(mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
+    text.read_exact(&mut [0; REPLY_START.len()])?;
+    let (mut objects, mut after, mut place) = (Objects::default(), [b','], 0);
+    while after == [b','] {
+        place += 1;
+        let mut json = serde_json::Deserializer::from_reader(text.by_ref().take(ROW_BYTES as u64));
+        let node = Box::<RawValue>::deserialize(&mut json)
+            .with_context(|| format!("node {place} is not whole, or has over {ROW_BYTES} bytes"))?;
+        objects.emit(node.get(), place, rows).with_context(|| format!("node {place}"))?;
+        text.read_exact(&mut after).map_err(unreadable)?;
+    }
+    let mut rest = after.to_vec();
+    text.take(64).read_to_end(&mut rest).map_err(unreadable)?;
+    ensure!(
+        rest.trim_ascii() == b"]}",
+        "it has more than the list of nodes; convert it with: jq -c '.nodes[]' FILE"
+    );
+    Ok(())
+}
+
+/// A JSON string, copied only if it has escapes.
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+type Fields<'a> = BTreeMap<Text<'a>, &'a RawValue>;
+
+/// The header of the last object, which the next one most likely shares.
+#[derive(Default)]
+struct LastHeader(Option<(Vec<String>, Rc<Header>)>);
+
+impl LastHeader {
+    fn of(&mut self, fields: &Fields<'_>, new: impl Fn(&[&str]) -> Result<Header>) -> Result<Rc<Header>> {
+        let names = || fields.keys().map(|name| &*name.0);
+        if let Some((_, header)) = self.0.as_ref().filter(|(last, _)| names().eq(last)) {
+            return Ok(header.clone());
+        }
+        let header = Rc::new(new(&Vec::from_iter(names()))?);
+        self.0 = Some((names().map(String::from).collect(), header.clone()));
+        Ok(header)
+    }
+}
+
+#[derive(Default)]
+struct Objects {
+    node: LastHeader,
+    event: LastHeader,
+}
+
+impl Objects {
+    fn emit(&mut self, json: &str, place: u64, rows: &mut Rows<'_>) -> Result<()> {
+        // Python writes NaN and Infinity, which are not JSON. Such a line is parsed with numbers of the same
+        // length in their place, and each value is then taken from the line as written.
+        let mended;
+        let (fields, parsed): (Fields<'_>, _) = match serde_json::from_str(json) {
+            Ok(fields) => (fields, json),
+            Err(_) => {
+                mended = json.replace("NaN", "0.0").replace("Infinity", "0.000000");
+                let fields = serde_json::from_str(&mended).map_err(|error| {
+                    anyhow!("it is not one whole JSON object: {}", error.to_string().replace("line 1 ", ""))
+                })?;
+                (fields, &*mended)
+            }
+        };
+        let as_written = |value: &RawValue| {
+            &json[value.get().as_ptr().addr() - parsed.as_ptr().addr()..][..value.get().len()]
+        };
+        let options = rows.options;
+        let values = |header: &Header, fields: &Fields<'_>| {
+            let known =
+                header.columns.iter().zip(fields).filter_map(|(column, field)| Some(((*column)?, field)));
+            let value = |(column, (Text(name), value)): (Column, (&Text<'_>, &&RawValue))| {
+                Ok((column, cell(column, as_written(value), options).with_context(|| name.to_string())?))
+            };
+            known.filter(|(column, _)| *column != Column::Events).map(value).collect::<Result<Vec<_>>>()
+        };
+
+        let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
+        let own = values(&header, &fields)?;
+        let node = with(Cells::default(), &own);
+        let events =
+            header.columns.iter().zip(fields.values()).find(|(column, _)| **column == Some(Column::Events));
+        let events: Option<Vec<Fields<'_>>> = match events {
+            Some((_, list)) => {
+                serde_json::from_str(list.get()).ok().context("events must be a list of objects")?
+            }
+            None => None,
+        };
+        let Some(events) = events.filter(|events| !events.is_empty()) else {
+            return rows.emit(&node, header.links, place);
+        };
+        ensure!(!node.has_event(), "the object has both a list of events and a kind or a body of its own");
+        for event in &events {
+            let of_event =
+                self.event.of(event, |names| Header::of_event(names, options)).context("events")?;
+            rows.emit(&with(node, &values(&of_event, event)?), header.links, place)?;
+        }
+        Ok(())
+    }
+}
+
+fn with<'a>(mut cells: Cells<'a>, values: &'a [(Column, Cow<'_, str>)]) -> Cells<'a> {
+    values.iter().for_each(|(column, value)| cells.set(*column, value.as_bytes()));
+    cells
+}
+
+/// A string's text. Any other value stays as written, so a body may be JSON and a key a number.
+pub fn cell<'a>(column: Column, json: &'a str, options: &Options) -> Result<Cow<'a, str>> {
+    Ok(match json.as_bytes() {
+        b"null" | b"NaN" => "".into(),
+        [b'"', ..] => serde_json::from_str::<Text<'_>>(json)?.0,
+        _ if column == Column::Body => json.into(),
+        [b'[', ..] if column == Column::ParentKey => {
+            let parents: Vec<&RawValue> = serde_json::from_str(json)?;
+            ensure!(parents.len() < 2 || options.first_parent, "a node has one parent; add --first-parent");
+            ensure!(
+                parents.iter().all(|parent| !parent.get().starts_with('[')),
+                "it must be a string or a number"
+            );
+            parents.first().map_or(Ok("".into()), |first| cell(column, first.get(), options))?
+        }
+        [b'[' | b'{', ..] => bail!("it must be a string or a number"),
+        _ => whole_float(json)?.map_or(json.into(), |whole| whole.to_string().into()),
+    })
+}

@@ -1,0 +1,158 @@
+//! Parquet. Every column is turned into [`text`], so that it means what it would in CSV.
+
+mod text;
+
+use std::fs::File;
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow_array::cast::AsArray;
+use arrow_array::{Array, ArrayRef, LargeListArray};
+use arrow_cast::cast;
+use arrow_schema::{DataType, Fields};
+use indicatif::ProgressBar;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::{LogicalType, Type};
+use parquet::column::reader::get_typed_column_reader;
+use parquet::data_type::{Int96, Int96Type};
+use parquet::file::metadata::ParquetMetaData;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+
+use self::text::Texts;
+use super::header::{Column, Header};
+use super::rows::{Cells, Rows};
+use crate::import::Options;
+
+const DAMAGED: &str = "it is damaged or cut short";
+/// Few, because each row may hold megabytes.
+const ROWS_AT_ONCE: u64 = 128;
+const BYTES_AT_ONCE: u64 = 4 << 20;
+/// A page is decompressed whole, and writers end one only after about this many values.
+const PAGE_VALUES: u64 = 1024;
+
+pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<()> {
+    let builder = ParquetRecordBatchReaderBuilder::try_new(file.try_clone()?).context(DAMAGED)?;
+    let (schema, options) = (builder.parquet_schema(), rows.options);
+    let header = Header::of_table(&names(builder.schema().fields()), options)?;
+    let mut uuids = Vec::new();
+    for (leaf, descriptor) in schema.columns().iter().enumerate() {
+        let Some(column) = header.columns[schema.get_column_root_idx(leaf)] else { continue };
+        if descriptor.logical_type_ref() == Some(&LogicalType::Uuid) {
+            uuids.push(column);
+        } else if descriptor.physical_type() == Type::INT96 {
+            check_int96(file.try_clone()?, leaf)?;
+        }
+    }
+    let known = (0..header.columns.len()).filter(|&index| header.columns[index].is_some());
+    let projection = ProjectionMask::roots(schema, known);
+    progress.set_length(builder.metadata().file_metadata().num_rows().unsigned_abs());
+    let (row_bytes, page_bytes) = sizes(builder.metadata(), &projection);
+    rows.memory.check(page_bytes.saturating_mul(3), "reading its pages")?;
+    let rows_at_once = (BYTES_AT_ONCE / row_bytes.max(1)).clamp(1, ROWS_AT_ONCE) as usize;
+    let mut row = 0;
+    for batch in builder.with_projection(projection).with_batch_size(rows_at_once).build().context(DAMAGED)? {
+        let batch = batch.context(DAMAGED)?;
+        let (mut own, mut events) = (Vec::new(), None);
+        for (&column, array) in header.columns.iter().flatten().zip(batch.columns()) {
+            match column {
+                Column::Events => events = Some(Events::new(array, options).context("events")?),
+                _ => own.push(Texts::new(column, array, uuids.contains(&column), options)?),
+            }
+        }
+        for index in 0..batch.num_rows() {
+            row += 1;
+            let mut emit = || {
+                let node = with(Cells::default(), &own, index)?;
+                let Some(Events { list, fields }) = events.as_ref().filter(|events| events.has_any(index))
+                else {
+                    return rows.emit(&node, header.links, row);
+                };
+                ensure!(
+                    !node.has_event(),
+                    "the row has both a list of events and a kind or a body of its own"
+                );
+                let mut events =
+                    list.value_offsets()[index] as usize..list.value_offsets()[index + 1] as usize;
+                events.try_for_each(|event| rows.emit(&with(node, fields, event)?, header.links, row))
+            };
+            emit().with_context(|| format!("row {row}"))?;
+        }
+        progress.set_position(row);
+    }
+    Ok(())
+}
+
+/// Estimates of the largest row, and of the largest pages that are open together.
+fn sizes(file: &ParquetMetaData, projection: &ProjectionMask) -> (u64, u64) {
+    file.row_groups().iter().fold((0, 0), |(row_bytes, page_bytes), group| {
+        let read = group.columns().iter().enumerate().filter(|(leaf, _)| projection.leaf_included(*leaf));
+        let (stored, plain) = read.fold((0u64, 0u64), |(stored, plain), (_, column)| {
+            let bytes = column.uncompressed_size();
+            let unencoded = column.unencoded_byte_array_data_bytes().unwrap_or(bytes);
+            (stored.saturating_add(bytes.unsigned_abs()), plain.saturating_add(unencoded.unsigned_abs()))
+        });
+        let rows = group.num_rows().unsigned_abs().max(1);
+        (row_bytes.max(plain / rows), page_bytes.max(stored / rows * rows.min(PAGE_VALUES)))
+    })
+}
+
+fn names(fields: &Fields) -> Vec<&str> {
+    fields.iter().map(|field| field.name().as_str()).collect()
+}
+
+fn with<'a>(mut cells: Cells<'a>, columns: &'a [Texts], index: usize) -> Result<Cells<'a>> {
+    for texts in columns {
+        cells.set(texts.column, texts.get(index)?);
+    }
+    Ok(cells)
+}
+
+/// A column of lists of events.
+struct Events {
+    list: LargeListArray,
+    fields: Vec<Texts>,
+}
+
+impl Events {
+    fn new(array: &ArrayRef, options: &Options) -> Result<Events> {
+        let (DataType::List(item) | DataType::LargeList(item)) = array.data_type() else {
+            bail!("it must be a list of structs");
+        };
+        let list: LargeListArray = cast(array, &DataType::LargeList(item.clone()))?.as_list().clone();
+        let structs = list.values().as_struct_opt().context("it must be a list of structs")?;
+        let header = Header::of_event(&names(structs.fields()), options)?;
+        let known = header.columns.iter().zip(structs.columns());
+        let fields = known.filter_map(|(column, array)| Some(Texts::new((*column)?, array, false, options)));
+        Ok(Events { fields: fields.collect::<Result<_>>()?, list })
+    }
+
+    fn has_any(&self, row: usize) -> bool {
+        self.list.is_valid(row) && self.list.value_length(row) > 0
+    }
+}
+
+/// Arrow reads Spark's INT96 timestamps as nanoseconds, and lets those that do not fit wrap around.
+fn check_int96(file: File, leaf: usize) -> Result<()> {
+    let (reader, mut row) = (SerializedFileReader::new(file).context(DAMAGED)?, 0u64);
+    let (mut definitions, mut repetitions, mut times) = (Vec::new(), Vec::new(), Vec::<Int96>::new());
+    for group in 0..reader.num_row_groups() {
+        let column = reader.get_row_group(group).and_then(|group| group.get_column_reader(leaf));
+        let mut column = get_typed_column_reader::<Int96Type>(column.context(DAMAGED)?);
+        while column
+            .read_records(1, Some(&mut definitions), Some(&mut repetitions), &mut times)
+            .context(DAMAGED)?
+            .0
+            > 0
+        {
+            row += 1;
+            ensure!(
+                times.drain(..).all(|time| time.to_nanos().div_euclid(1_000_000_000) == time.to_seconds()),
+                "row {row}: an INT96 time lies outside the years 1678 to 2261, and is past 64 bits in nanoseconds; \
+                 write the column as TIMESTAMP_MICROS"
+            );
+            definitions.clear();
+            repetitions.clear();
+        }
+    }
+    Ok(())
+}

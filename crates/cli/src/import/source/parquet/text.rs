@@ -1,0 +1,122 @@
+//! Arrow's types as the text of cells.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use arrow_array::builder::LargeBinaryBuilder;
+use arrow_array::cast::AsArray;
+use arrow_array::{Array, ArrayRef, LargeBinaryArray};
+use arrow_cast::{CastOptions, cast_with_options};
+use arrow_json::writer::{EncoderOptions, make_encoder};
+use arrow_schema::DataType::{self, *};
+use arrow_schema::{Field, TimeUnit};
+use uuid::Uuid;
+
+use crate::import::Options;
+use crate::import::source::header::Column;
+use crate::import::source::json;
+use crate::import::source::rows::utf8;
+
+/// From here on, a 32-bit float cannot tell neighbouring integers apart.
+const EXACT_FLOAT32: f32 = (1 << 24) as f32;
+
+pub struct Texts {
+    pub column: Column,
+    /// Ends before the first cell that is wrong.
+    cells: LargeBinaryArray,
+    fault: Option<anyhow::Error>,
+}
+
+impl Texts {
+    pub fn new(column: Column, array: &ArrayRef, is_uuid: bool, options: &Options) -> Result<Texts> {
+        let described = || format!("the {} column has the type {}", column.name(), array.data_type());
+        Texts::convert(column, array, is_uuid, options).with_context(described)
+    }
+
+    pub fn get(&self, index: usize) -> Result<&[u8]> {
+        match &self.fault {
+            Some(fault) if index >= self.cells.len() => Err(anyhow!("{}: {fault:#}", self.column.name())),
+            _ => Ok(if self.cells.is_valid(index) { self.cells.value(index) } else { b"" }),
+        }
+    }
+
+    fn convert(column: Column, array: &ArrayRef, is_uuid: bool, options: &Options) -> Result<Texts> {
+        let plain = |cells| Texts { column, cells, fault: None };
+        let as_json = |cell: &[u8]| Ok(json::cell(column, utf8(cell)?, options)?.into_owned());
+        let (is_body, is_seconds) =
+            (column == Column::Body, column == Column::Time && options.time_unit.is_some());
+        Ok(match array.data_type() {
+            Dictionary(_, values) => Texts::convert(column, &cast(array, values)?, is_uuid, options)?,
+            Date32 | Date64 if is_seconds => Texts::convert(
+                column,
+                &cast(array, &Timestamp(TimeUnit::Millisecond, None))?,
+                false,
+                options,
+            )?,
+            Timestamp(unit, _) | Duration(unit) | Time32(unit) | Time64(unit) if is_seconds => {
+                let places = match unit {
+                    TimeUnit::Second => 0,
+                    TimeUnit::Millisecond => 3,
+                    TimeUnit::Microsecond => 6,
+                    TimeUnit::Nanosecond => 9,
+                };
+                plain(text(&cast(array, &Int64)?)?).map(|ticks| Ok(format!("{}e-{places}", utf8(ticks)?)))
+            }
+            Date32 | Date64 | Time32(_) | Time64(_) if column == Column::Time => {
+                plain(text(&cast(array, &Int64)?)?)
+            }
+            Timestamp(..) | Duration(_) => plain(text(&cast(array, &Int64)?)?),
+            FixedSizeBinary(_) if is_uuid => {
+                plain(text(array)?).map(|bytes| Ok(Uuid::from_slice(bytes)?.to_string()))
+            }
+            Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) if !is_body => {
+                plain(text(array)?).map(|cell| {
+                    let cell = utf8(cell)?;
+                    Ok(cell.trim_end_matches('0').strip_suffix('.').unwrap_or(cell).into())
+                })
+            }
+            Float32 if !is_body => plain(text(array)?).map(|cell| {
+                let number: f32 = utf8(cell)?.parse()?;
+                ensure!(
+                    number.is_nan() || number.abs() < EXACT_FLOAT32,
+                    "{number} may have lost digits as a 32-bit float"
+                );
+                as_json(cell)
+            }),
+            Float16 | Float64 if !is_body => plain(text(array)?).map(as_json),
+            nested if nested.is_nested() => plain(json_text(array)?).map(as_json),
+            _ => plain(text(array)?),
+        })
+    }
+
+    fn map(self, change: impl Fn(&[u8]) -> Result<String>) -> Texts {
+        let mut cells = LargeBinaryBuilder::with_capacity(self.cells.len(), self.cells.value_data().len());
+        let add = |cell: Option<&[u8]>| cell.map(&change).transpose().map(|cell| cells.append_option(cell));
+        let fault = self.cells.iter().try_for_each(add).err();
+        Texts { column: self.column, cells: cells.finish(), fault }
+    }
+}
+
+/// Fails where the plain cast would give a null.
+fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })?)
+}
+
+fn text(array: &ArrayRef) -> Result<LargeBinaryArray> {
+    let array = if array.data_type().is_binary() { array } else { &cast(array, &LargeUtf8)? };
+    Ok(cast(array, &LargeBinary)?.as_binary().clone())
+}
+
+fn json_text(array: &ArrayRef) -> Result<LargeBinaryArray> {
+    let field = Arc::new(Field::new("", array.data_type().clone(), true));
+    let options = EncoderOptions::default().with_explicit_nulls(true);
+    let mut encoder = make_encoder(&field, array, &options)?;
+    let encode = |index| {
+        array.is_valid(index).then(|| {
+            let mut json = Vec::new();
+            encoder.encode(index, &mut json);
+            json
+        })
+    };
+    Ok((0..array.len()).map(encode).collect())
+}

@@ -1,0 +1,147 @@
+//! Turns the cells of any format into rows that are within the limits.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use rootline_protocol::{Event, limits};
+use serde::{Deserialize, Serialize};
+
+use super::header::{Column, Links};
+use crate::import::{Memory, Options, spelling};
+
+/// One row as written. A null or absent cell is empty.
+#[derive(Clone, Copy, Default)]
+pub struct Cells<'a>([&'a [u8]; Column::ALL.len()]);
+
+impl<'a> Cells<'a> {
+    pub fn set(&mut self, column: Column, cell: &'a [u8]) {
+        self.0[column as usize] = cell;
+    }
+
+    pub fn has_event(&self) -> bool {
+        [Column::Kind, Column::Body, Column::BodyBase64].iter().any(|&column| !self.get(column).is_empty())
+    }
+
+    fn get(&self, column: Column) -> &'a [u8] {
+        self.0[column as usize]
+    }
+
+    fn text(&self, column: Column, limit: usize) -> Result<&'a str> {
+        let (cell, name) = (self.get(column), column.name());
+        ensure!(cell.len() <= limit, "the {name} has {} bytes, and the limit is {limit}", cell.len());
+        utf8(cell)
+    }
+}
+
+/// A node, with one of its events or none.
+#[derive(Serialize, Deserialize)]
+pub struct Row<'a> {
+    /// The line or row number, for messages.
+    pub place: u64,
+    /// What the file calls the node: its key, or in an export its old id.
+    pub name: &'a str,
+    /// The parent's name; empty for a root.
+    pub parent: &'a str,
+    /// In an export; empty if the node has no key.
+    exported_key: Option<&'a str>,
+    kind: &'a str,
+    time: Option<i64>,
+    #[serde(with = "serde_bytes")]
+    body: &'a [u8],
+}
+
+impl<'a> Row<'a> {
+    pub fn key(&self) -> Option<&'a str> {
+        Some(self.exported_key.unwrap_or(self.name)).filter(|key| !key.is_empty())
+    }
+
+    pub fn event(&self) -> Option<Event<'a>> {
+        (!self.kind.is_empty()).then_some(Event { kind: self.kind, time: self.time, body: self.body })
+    }
+}
+
+pub struct Rows<'a> {
+    pub options: &'a Options,
+    pub memory: Memory,
+    sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>,
+    path: PathEnd,
+}
+
+/// How far an exported path has come.
+#[derive(Default)]
+struct PathEnd {
+    nodes: u64,
+    id: String,
+    parent: String,
+}
+
+impl PathEnd {
+    fn parent_of(&mut self, id: &str, depth: &str) -> Result<&str> {
+        if id != self.id {
+            ensure!(
+                depth.parse() == Ok(self.nodes),
+                "it is an export without parents, and has the depth {depth:?} where a whole path has {}; export \
+                 the path with all its nodes",
+                self.nodes
+            );
+            self.parent = std::mem::replace(&mut self.id, id.into());
+            self.nodes += 1;
+        }
+        Ok(&self.parent)
+    }
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(options: &'a Options, memory: Memory, sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>) -> Self {
+        Rows { options, memory, sink, path: PathEnd::default() }
+    }
+
+    /// Checks the row and passes it on, unless it is blank.
+    pub fn emit(&mut self, cells: &Cells<'_>, links: Links, place: u64) -> Result<()> {
+        if cells.0.iter().all(|cell| cell.trim_ascii().is_empty()) {
+            return Ok(());
+        }
+        let text = |column| cells.text(column, limits::KEY_BYTES);
+        ensure!(cells.get(Column::Events).is_empty(), "events must be a list of objects, in JSON or Parquet");
+        let key = text(Column::Key)?;
+        let (name, parent) = match links {
+            Links::Keys => (key, text(Column::ParentKey)?),
+            Links::Ids => (text(Column::Id)?, text(Column::Parent)?),
+            Links::Order => {
+                (text(Column::Id)?, self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?)
+            }
+        };
+        let exported_key = (links != Links::Keys).then_some(key);
+        ensure!(
+            !name.is_empty(),
+            "the {} is empty; every row names its node",
+            exported_key.map_or("key", |_| "id")
+        );
+
+        let time = spelling::time(text(Column::Time)?.trim(), self.options.time_unit)?;
+        let decoded =
+            BASE64_STANDARD.decode(cells.get(Column::BodyBase64)).context("body_base64 is not base64")?;
+        let mut body = cells.get(Column::Body);
+        if !decoded.is_empty() {
+            ensure!(body.is_empty(), "the row has both a body and a body_base64");
+            body = &decoded;
+        }
+        let limit = limits::BODY_BYTES;
+        ensure!(body.len() <= limit, "the body has {} bytes, and the limit is {limit}", body.len());
+
+        let mut kind = utf8(cells.get(Column::Kind))?;
+        if kind.is_empty() && (time.is_some() || !body.is_empty()) {
+            kind = self.options.kind.as_deref().filter(|kind| !kind.is_empty()).context(
+                "the row has a time or a body but no kind; to make such rows events, add --kind KIND",
+            )?;
+        }
+        let limit = limits::KIND_BYTES;
+        ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
+        ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
+        (self.sink)(Row { place, name, parent, exported_key, kind, time, body })
+    }
+}
+
+pub fn utf8(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).map_err(|_| anyhow!("the text is not UTF-8; save the file as UTF-8"))
+}

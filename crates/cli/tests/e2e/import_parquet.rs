@@ -1,0 +1,98 @@
+//! `rootline import`: Parquet's types.
+
+use std::sync::Arc;
+
+use arrow_array::types::Int32Type;
+use arrow_array::*;
+use arrow_schema::{DataType, Field};
+use parquet::arrow::ArrowWriter;
+use parquet::data_type::{ByteArray, FixedLenByteArrayType, Int96Type};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+use serde_json::{Value, json};
+
+use crate::support::World;
+
+/// One root, with `changed` in place of a plain column.
+fn file(changed: (&str, ArrayRef)) -> Vec<u8> {
+    let plain = [("key", "7"), ("parent_key", ""), ("kind", "k"), ("time", "1"), ("body", "b")];
+    let text = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
+    let columns =
+        plain.map(|(name, cell)| (name, if name == changed.0 { changed.1.clone() } else { text(cell) }));
+    let batch =
+        RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true))).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn each_type_means_what_it_holds() {
+    let world = World::start().await;
+    let program = world.program();
+    let stamp = || Arc::new(TimestampMillisecondArray::from(vec![2500]).with_timezone("UTC")) as ArrayRef;
+    let object = |array: ArrayRef| {
+        Arc::new(StructArray::from(vec![(Arc::new(Field::new("n", array.data_type().clone(), true)), array)]))
+    };
+    let cases: [(&str, ArrayRef, &[&str], Value); 11] = [
+        (
+            "key",
+            Arc::new(Decimal128Array::from(vec![700]).with_data_type(DataType::Decimal128(9, 2))),
+            &[],
+            json!(["k", 1, "b"]),
+        ),
+        ("parent_key", Arc::new(Float64Array::from(vec![f64::NAN])), &[], json!(["k", 1, "b"])),
+        ("parent_key", Arc::new(NullArray::new(1)), &[], json!(["k", 1, "b"])),
+        ("kind", Arc::new(DictionaryArray::<Int32Type>::from_iter(["d"])), &[], json!(["d", 1, "b"])),
+        ("time", Arc::new(Date32Array::from(vec![3])), &[], json!(["k", 3, "b"])),
+        ("time", Arc::new(Date32Array::from(vec![3])), &["--time-unit", "s"], json!(["k", 259_200, "b"])),
+        ("time", stamp(), &[], json!(["k", 2500, "b"])),
+        ("time", stamp(), &["--time-unit", "us"], json!(["k", 2_500_000, "b"])),
+        ("body", Arc::new(BooleanArray::from(vec![true])), &[], json!(["k", 1, "true"])),
+        ("body", object(Arc::new(Int32Array::from(vec![3]))), &[], json!(["k", 1, r#"{"n":3}"#])),
+        ("body", object(stamp()), &[], json!(["k", 1, r#"{"n":"1970-01-01T00:00:02.500Z"}"#])),
+    ];
+    for (number, (column, array, options, event)) in cases.into_iter().enumerate() {
+        let tree = &format!("t{number}");
+        world.write("file", file((column, array)));
+        program.ok(&[&["import", tree, "file"], options].concat()).await;
+        assert_eq!(program.content(tree, "7").await, json!([["7", [event]]]), "{tree}");
+    }
+    world.write("file", file(("key", Arc::new(Float32Array::from(vec![16_777_217.0])))));
+    program.fails(&["import", "t", "file"], 1, &["row 1", "lost digits"]).await;
+}
+
+/// A root whose key is a UUID, with an INT96 time on this Julian day.
+fn from_spark(day: u32) -> Vec<u8> {
+    let schema = "message m { required fixed_len_byte_array(16) key (UUID); \
+                  optional fixed_len_byte_array(16) parent_key (UUID); required int96 time; }";
+    let schema = Arc::new(parse_message_type(schema).unwrap());
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    let key = [ByteArray::from(vec![0xab; 16]).into()];
+    for (values, levels) in [(&key[..], None), (&[], Some(&[0][..]))] {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<FixedLenByteArrayType>().write_batch(values, levels, None).unwrap();
+        column.close().unwrap();
+    }
+    let mut column = group.next_column().unwrap().unwrap();
+    column.typed::<Int96Type>().write_batch(&[vec![5, 0, day].into()], None, None).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn a_uuid_is_text_and_an_int96_time_never_wraps_around() {
+    const EPOCH: u32 = 2_440_588;
+    let world = World::start().await;
+    let (program, args) = (world.program(), ["import", "t", "file", "--kind", "k"]);
+    for day in [EPOCH + 107_000, EPOCH - 107_000] {
+        world.write("file", from_spark(day));
+        program.fails(&args, 1, &["row 1", "INT96"]).await;
+    }
+    world.write("file", from_spark(EPOCH - 1));
+    program.ok(&args).await;
+    let key = "abababab-abab-abab-abab-abababababab";
+    assert_eq!(program.content("t", key).await, json!([[key, [["k", 5 - 86_400_000_000_000i64, ""]]]]));
+}
