@@ -42,4 +42,5 @@ pub use format::inspect::inspect;
 pub use ingest::Routed;
 pub use node::Node;
 pub use query::PathReply;
+pub use store::REWRITE_INTERVAL;
 pub use verify::{Verification, verify};

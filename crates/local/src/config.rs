@@ -96,6 +96,9 @@ impl Config {
             ("AWS_ACCESS_KEY_ID".into(), bucket.access_key.clone()),
             ("AWS_SECRET_ACCESS_KEY".into(), bucket.secret_key.clone()),
             ("AWS_REGION".into(), "us-east-1".into()),
+            ("ROOTLINE_CREDENTIALS".into(), "static".into()),
+            // The nodes share one cgroup, so none may take its limit for its own.
+            ("ROOTLINE_MEMORY".into(), "4GiB".into()),
         ]);
         if role == Role::Query {
             node.env.insert("TOKIO_WORKER_THREADS".into(), self.query_threads().to_string());

@@ -5,7 +5,9 @@
 //! The engine reaches the world through `store`, `transport::peers` and `host`.
 
 mod admission;
+mod health;
 mod host;
+mod memory;
 mod panics;
 mod routes;
 mod serve;

@@ -75,7 +75,7 @@ mod tests {
         match place.as_str() {
             "task" => host.spawn(async move { bug() }.boxed()),
             "child task" => host.spawn(child_task.boxed()),
-            "compute job" => host.compute(Box::new(move || bug())),
+            "compute job" => host.compute(Box::new(|| panic!("the bug"))),
             _ => drop(tokio::spawn(contained(async move { bug() }))),
         }
         while SURVIVED.get() == 0 {

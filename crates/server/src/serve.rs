@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::telemetry::logs::LogArgs;
 use crate::tokens::TokenArgs;
 use crate::transport::parse_http_url;
-use crate::{Config, Limits, Server, StoreArgs, TlsArgs, output, panics};
+use crate::{Config, Limits, Server, StoreArgs, TlsArgs, memory, output, panics};
 
 const MIN_MEMORY: ByteSize = ByteSize::mib(64);
 
@@ -37,10 +37,13 @@ pub struct Args {
     #[arg(long, env = "ROOTLINE_ADVERTISE", value_name = "URL", value_parser = parse_http_url)]
     advertise: Option<Url>,
 
-    /// The budget for caches, buffers and requests in flight
-    #[arg(long, env = "ROOTLINE_MEMORY", value_name = "SIZE", default_value = "4GiB")]
-    #[arg(value_parser = parse_memory)]
-    memory: u64,
+    /// The budget for caches, buffers and requests in flight [default: four fifths of the cgroup's limit, or 4GiB]
+    #[arg(long, env = "ROOTLINE_MEMORY", value_name = "SIZE", value_parser = parse_memory)]
+    memory: Option<u64>,
+
+    /// After SIGTERM, fail /healthz but go on serving for at least this long, until load balancers have noticed
+    #[arg(long, env = "ROOTLINE_DRAIN", value_name = "SECONDS", default_value_t = 0)]
+    drain: u16,
 
     /// The queries that one caller may have in flight; more get 429
     #[arg(long, env = "ROOTLINE_MAX_QUERIES", value_name = "N", default_value_t = Limits::DEFAULT_QUERIES)]
@@ -76,11 +79,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
 
     let stores = args.store.connect()?;
-    let server = Server::listen(args.config()?)?;
+    let config = args.config()?;
+    let settings =
+        Settings { one_write_a_second: args.store.limits_rewrites(), ..Settings::for_memory(config.memory) };
+    let server = Server::listen(config)?;
     // For scripts that asked for port 0.
     output::print(format!("listening on {}", server.url()));
     tokio::select! {
-        started = server.start(stores, Settings::for_memory(args.memory)) => started?,
+        started = server.start(stores, settings) => started?,
         () = stop_signal() => return Ok(()),
     }
 
@@ -107,19 +113,25 @@ impl Args {
 
     fn config(&self) -> anyhow::Result<Config> {
         let files = rlimit::increase_nofile_limit(u64::MAX).context("raising the limit on open files")?;
+        let memory = self.memory.unwrap_or_else(memory::default_budget);
+        ensure!(
+            memory >= MIN_MEMORY.as_u64(),
+            "a node needs at least {MIN_MEMORY}; raise its cgroup's limit"
+        );
         let cpu_wait = Duration::from_millis(self.max_cpu_wait);
-        let mut limits = Limits { queries: self.max_queries, cpu_wait, ..Limits::for_memory(self.memory) };
+        let mut limits = Limits { queries: self.max_queries, cpu_wait, ..Limits::for_memory(memory) };
         // The other files are connections to the store and to other nodes.
         limits.connections = limits.connections.min((files / 3 * 2) as usize);
-        tracing::info!(open_files = files, ?limits, "starting");
+        tracing::info!(memory, open_files = files, ?limits, "starting");
         Ok(Config {
             role: self.role,
             listen: self.listen,
             advertise: self.advertise.clone(),
-            memory: self.memory,
+            memory,
             limits,
             tokens: self.tokens.load()?,
             tls: self.tls.clone(),
+            drain: Duration::from_secs(self.drain.into()),
         })
     }
 }

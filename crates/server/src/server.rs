@@ -1,7 +1,6 @@
 //! One node's life: listen, start the engine, serve, drain, stop.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,13 +10,14 @@ use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use reqwest::Url;
 use rootline_engine::{Node, Settings};
-use rootline_protocol::{Error, Result, Role};
+use rootline_protocol::{Error, Role};
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::admission::{Bodies, Limits, Pool, PoolMetrics};
-use crate::store::Striped;
+use crate::health::{Health, State};
+use crate::store::{Checkup, Striped};
 use crate::telemetry::process;
 use crate::telemetry::requests::Requests;
 use crate::transport::connections::{Connections, listen};
@@ -39,6 +39,8 @@ pub struct Config {
     pub limits: Limits,
     pub tokens: Tokens,
     pub tls: TlsArgs,
+    /// The least time for which a node that is stopping fails `/healthz` and still serves.
+    pub drain: Duration,
 }
 
 impl Config {
@@ -84,17 +86,7 @@ pub(crate) struct App {
     pub bodies: Bodies,
     pub queries: Arc<Pool>,
     pub registry: RwLock<Registry>,
-    draining: AtomicBool,
-}
-
-impl App {
-    pub fn health(&self) -> Result<()> {
-        match (self.node.get(), self.draining.load(Ordering::Relaxed)) {
-            (None, _) => Err(Error::unavailable("the node is starting")),
-            (Some(_), true) => Err(Error::unavailable("the node is draining")),
-            (Some(_), false) => Ok(()),
-        }
-    }
+    pub health: Arc<Health>,
 }
 
 pub struct Server {
@@ -102,13 +94,14 @@ pub struct Server {
     peers: HttpPeers,
     serving: JoinHandle<()>,
     stop: DropGuard,
+    drain: Duration,
 }
 
 impl Server {
     /// Starts to listen. Until [`Server::start`] returns, `/healthz` and the API answer 503.
     pub fn listen(config: Config) -> anyhow::Result<Self> {
         config.check()?;
-        let Config { role, listen: address, advertise, memory, limits, tokens, tls } = config;
+        let Config { role, listen: address, advertise, memory, limits, tokens, tls, drain } = config;
         let acceptor = tls.acceptor()?;
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         let url = match advertise {
@@ -127,12 +120,13 @@ impl Server {
         let requests = Requests::new(&mut registry);
         let connections = Connections::new(acceptor, limits, &mut registry);
 
-        let (node, draining, registry) = (OnceLock::new(), false.into(), registry.into());
-        let app = Arc::new(App { role, url, node, tokens, bodies, queries, registry, draining });
+        let health = Health::new(process::role_label(role), &mut registry);
+        let (node, registry) = (OnceLock::new(), registry.into());
+        let app = Arc::new(App { role, url, node, tokens, bodies, queries, registry, health });
         let stop = CancellationToken::new();
         let router = routes::router(app.clone(), requests);
         let serving = tokio::spawn(connections.serve(listener, router, stop.clone()));
-        Ok(Server { app, peers, serving, stop: stop.drop_guard() })
+        Ok(Server { app, peers, serving, stop: stop.drop_guard(), drain })
     }
 
     pub fn url(&self) -> &str {
@@ -141,11 +135,17 @@ impl Server {
 
     /// Starts the engine over these stores, and waits for them as long as they are down.
     pub async fn start(&self, stores: Vec<Arc<dyn ObjectStore>>, settings: Settings) -> anyhow::Result<()> {
-        let store = Arc::new(Striped::new(stores));
+        let mut store = Striped::new(stores);
+        store.limit_rewrites = settings.one_write_a_second;
+        let (checkup, store) = (Checkup::new(store.clone()), Arc::new(store));
         let attempt = async || {
             store.claim().await?;
             let environment = host::environment(store.clone(), self.peers.clone());
-            Node::start(self.app.role, self.app.url.clone(), environment, settings.clone()).await
+            match Node::start(self.app.role, self.app.url.clone(), environment, settings.clone()).await {
+                // The engine retries whatever fails, and does not tell a refusal from an outage.
+                Err(error) if error.is_retryable() => checkup.run().await.and(Err(error)),
+                started => started,
+            }
         };
         let (mut pause, longest_pause) = START_PAUSES;
         let node = loop {
@@ -158,9 +158,16 @@ impl Server {
             pause = longest_pause.min(pause * 2);
         };
         node.register_metrics(&mut self.app.registry.write());
-        ensure!(self.app.node.set(node).is_ok(), "the server was started twice");
+        ensure!(self.app.node.set(node.clone()).is_ok(), "the server was started twice");
+        self.app.health.set(State::Ready);
+        self.spawn(self.app.health.clone().follow_store(node, checkup));
         tracing::info!(role = ?self.app.role, url = self.app.url, "serving");
         Ok(())
+    }
+
+    /// Runs a task until the server stops.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.token().clone().run_until_cancelled_owned(task));
     }
 
     /// Ends when the started engine has found that it must not go on, and gives the cause.
@@ -170,12 +177,16 @@ impl Server {
 
     /// Hands this node's work to others while still serving, then lets the requests in flight finish.
     pub async fn shut_down(self) {
-        self.app.draining.store(true, Ordering::Relaxed);
+        self.app.health.set(State::Draining);
+        let drained = Instant::now() + self.drain;
         tracing::info!("draining");
         if let Some(node) = self.app.node.get()
             && timeout(DRAIN_DEADLINE, node.drain()).await.is_err()
         {
             tracing::warn!("the hand-over did not finish; other nodes take over as after a crash");
+        }
+        if self.app.node.get().is_some() {
+            _ = timeout_at(drained, self.stopped()).await;
         }
         drop(self.stop);
         if timeout(LAST_REPLIES_DEADLINE, self.serving).await.is_err() {

@@ -19,6 +19,7 @@ use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
 use pace::Pacer;
+pub use pace::REWRITE_INTERVAL;
 use parking_lot::Mutex;
 use race::{Lane, Racer};
 use rootline_protocol::{Error, Result};

@@ -13,10 +13,10 @@ use crate::tokens::Right;
 
 /// Says whether to send this node requests
 ///
-/// 503 while it starts or drains. Needs no token.
+/// 503 while it starts, drains or cannot use the object store. Needs no token.
 #[utoipa::path(get, path = "/healthz", tag = "operating", security(()), responses((status = 200, body = String)))]
 pub async fn health(call: Call) -> Reply<&'static str> {
-    call.app.health()?;
+    call.app.health.check()?;
     Ok("ok\n")
 }
 

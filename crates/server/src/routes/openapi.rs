@@ -8,7 +8,7 @@ use axum::Json;
 use rootline_protocol::Role;
 use rootline_protocol::json::{ErrorReply, Id};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::call::Call;
@@ -35,6 +35,12 @@ static DOCUMENT: LazyLock<utoipa::openapi::OpenApi> = LazyLock::new(|| {
         for operation in
             [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten()
         {
+            // OpenAPI requires a description of every response.
+            if let Some(RefOr::T(success)) = operation.responses.responses.get_mut("200")
+                && success.description.is_empty()
+            {
+                success.description = "Success".to_owned();
+            }
             operation.responses.responses.insert("default".to_owned(), error.clone().into());
         }
     }

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use object_store::{Error as StoreError, ObjectStoreExt, PutMode};
+use rootline_engine::REWRITE_INTERVAL;
 use rootline_protocol::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Striped;
+use super::diagnosis::{diagnose, lacks_conditional_writes};
 
 const STRIPE: &str = "stripe";
 const COMPLETE: &str = "stripe-complete";
@@ -96,7 +98,7 @@ impl Striped {
                 Error::unavailable(format!("the object {key:?} of store {} is damaged", index + 1))
             }),
             Err(StoreError::NotFound { .. }) => Ok(None),
-            Err(error) => Err(classify(error)),
+            Err(error) => Err(diagnose(error)),
         }
     }
 
@@ -105,6 +107,9 @@ impl Striped {
         let created = self.put_if_absent(index, key, marker).await?;
         let stored = self.read(index, key).await?;
         let stored = stored.ok_or_else(|| Error::unavailable("the store refused a write for now"))?;
+        if created && self.limit_rewrites {
+            tokio::time::sleep(REWRITE_INTERVAL).await;
+        }
         // The engine's own probe reaches only the stores that its keys hash to. A store that throttles this
         // second write is tested by the first write of the next attempt.
         if created && self.put_if_absent(index, key, stored).await? {
@@ -119,7 +124,7 @@ impl Striped {
         match within_timeout(put).await? {
             Ok(_) => Ok(true),
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(false),
-            Err(error) => Err(classify(error)),
+            Err(error) => Err(diagnose(error)),
         }
     }
 }
@@ -127,27 +132,6 @@ impl Striped {
 async fn within_timeout<T>(request: impl Future<Output = T>) -> Result<T> {
     let outcome = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
     outcome.map_err(|_| Error::unavailable("the store does not answer"))
-}
-
-/// These are a node's first requests, so they meet whatever is wrong with the store's settings.
-fn classify(error: StoreError) -> Error {
-    let advise = |advice| Code::BadRequest.error(format!("{advice}: {error}"));
-    match &error {
-        StoreError::NotFound { .. } => advise("the bucket does not exist; create it first"),
-        StoreError::PermissionDenied { .. } | StoreError::Unauthenticated { .. } => {
-            advise("the store refuses these credentials, or they may not list, read and write the bucket")
-        }
-        // The library keeps the status in the message only.
-        _ if error.to_string().contains("501 Not Implemented") => lacks_conditional_writes(error.to_string()),
-        _ => {
-            let error = anyhow::Error::from(error);
-            Error::unavailable(format!("{error} ({})", error.root_cause()))
-        }
-    }
-}
-
-fn lacks_conditional_writes(evidence: String) -> Error {
-    Code::BadRequest.error(format!("Rootline needs a store with conditional writes, and {evidence}"))
 }
 
 #[cfg(test)]

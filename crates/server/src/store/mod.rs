@@ -1,24 +1,33 @@
-//! The object store that the command line names: one S3 bucket, or the same bucket name at several
+//! The object store that the command line names: one bucket, or the same bucket name at several
 //! endpoints with the objects striped over them.
 
+mod bucket;
+mod checkup;
+mod connector;
+mod diagnosis;
+mod dns;
 mod marker;
-mod s3;
+mod services;
 mod striped;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
 use object_store::ObjectStore;
 use reqwest::Url;
 use rootline_engine::Environment;
 
-use crate::transport::is_exposed;
 use crate::transport::peers::HttpPeers;
+use crate::transport::{is_exposed, parse_http_url};
 use crate::{TlsArgs, Tokens, host};
+use bucket::{Bucket, Service};
+pub(crate) use checkup::Checkup;
+use connector::Connector;
 pub use marker::describe_marker;
+use services::{Client, Credentials, variable};
 pub(crate) use striped::Striped;
 
 /// How often a command that ends by itself tries a store that does not answer.
@@ -27,13 +36,17 @@ const OPEN_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct StoreArgs {
-    /// The bucket. Credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION
-    #[arg(long, env = "ROOTLINE_STORE", value_name = "s3://BUCKET[/PREFIX]")]
-    pub store: s3::Bucket,
+    /// The bucket: s3://BUCKET, gs://BUCKET or az://CONTAINER, and perhaps /PREFIX
+    #[arg(long, env = "ROOTLINE_STORE", value_name = "URL")]
+    pub store: Bucket,
 
-    /// The S3 server, if not Amazon's. Several stripe the objects; their number and order can never change
+    /// Where the store's credentials come from. All but static ones refresh
+    #[arg(long, env = "ROOTLINE_CREDENTIALS", value_name = "SOURCE", value_enum, default_value_t)]
+    pub credentials: Credentials,
+
+    /// The server [default: AWS_ENDPOINT_URL, or the cloud's]. Several stripe the objects; their number and order can never change
     #[arg(long = "endpoint", env = "ROOTLINE_ENDPOINTS", value_name = "URL", value_delimiter = ',')]
-    #[arg(value_parser = crate::transport::parse_http_url)]
+    #[arg(value_parser = parse_http_url)]
     pub endpoints: Vec<Url>,
 
     /// Reach an http:// endpoint beyond loopback, where others could read and change the events
@@ -62,17 +75,41 @@ impl StoreArgs {
 
     /// Builds the clients, without a request.
     pub(crate) fn connect(&self) -> anyhow::Result<Vec<Arc<dyn ObjectStore>>> {
-        let distinct: BTreeSet<_> = self.endpoints.iter().collect();
-        ensure!(distinct.len() == self.endpoints.len(), "the same --endpoint is given twice");
-        for url in &self.endpoints {
+        let endpoints = self.endpoints()?;
+        let distinct: BTreeSet<_> = endpoints.iter().collect();
+        ensure!(distinct.len() == endpoints.len(), "the same --endpoint is given twice");
+        for url in &endpoints {
             ensure!(
                 self.allow_plaintext_store || !is_exposed(url),
                 "refusing to reach the store at {url} in plain text: use https://, or --allow-plaintext-store if the network is private"
             );
         }
-        match self.endpoints.as_slice() {
-            [] => Ok(vec![self.store.connect(None, 1)?]),
-            urls => urls.iter().map(|url| self.store.connect(Some(url), urls.len())).collect(),
+        let connect = |endpoint| {
+            let connector = Connector::new(endpoints.len().max(1));
+            Client { bucket: &self.store, endpoint, credentials: self.credentials, connector }.build()
+        };
+        if endpoints.is_empty() {
+            Ok(vec![connect(None)?])
+        } else {
+            endpoints.iter().map(Some).map(connect).collect()
+        }
+    }
+
+    /// Whether the store is known to take only one write a second to a name.
+    pub(crate) fn limits_rewrites(&self) -> bool {
+        let is_limited =
+            |host: &str| host == "storage.googleapis.com" || host.ends_with(".r2.cloudflarestorage.com");
+        self.store.service == Service::Google
+            || self.endpoints().iter().flatten().filter_map(Url::host_str).any(is_limited)
+    }
+
+    fn endpoints(&self) -> anyhow::Result<Vec<Url>> {
+        let named = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"]
+            .into_iter()
+            .find_map(|name| Some((name, variable(name)?)));
+        match named.filter(|_| self.endpoints.is_empty() && self.store.service == Service::S3) {
+            Some((name, url)) => Ok(vec![parse_http_url(&url).context(name)?]),
+            None => Ok(self.endpoints.clone()),
         }
     }
 }

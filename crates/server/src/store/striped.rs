@@ -18,12 +18,14 @@ use xxhash_rust::xxh3::xxh3_64;
 #[derive(Clone, Debug)]
 pub struct Striped {
     pub(super) stores: Arc<[Arc<dyn ObjectStore>]>,
+    /// Whether they are known to take only one write a second to a name.
+    pub limit_rewrites: bool,
 }
 
 impl Striped {
     pub fn new(stores: Vec<Arc<dyn ObjectStore>>) -> Self {
         assert!(!stores.is_empty());
-        Striped { stores: stores.into() }
+        Striped { stores: stores.into(), limit_rewrites: false }
     }
 
     /// This choice is part of the stored format.

@@ -11,9 +11,12 @@ use rootline_protocol::Role;
 use super::output::STDERR;
 use crate::panics;
 
+pub fn role_label(role: Role) -> String {
+    format!("{role:?}").to_lowercase()
+}
+
 pub fn register_metrics(role: Role, memory_budget: u64, registry: &mut Registry) {
-    let role = format!("{role:?}").to_lowercase();
-    let about = Info::new([("role", role), ("version", env!("CARGO_PKG_VERSION").to_owned())]);
+    let about = Info::new([("role", role_label(role)), ("version", env!("CARGO_PKG_VERSION").to_owned())]);
     registry.register("node", "This node's role and version", about);
     registry.register("memory_budget_bytes", "The value of --memory", ConstGauge::new(memory_budget as i64));
     registry.register("panics", "Bugs that ended a request", panics::SURVIVED.clone());

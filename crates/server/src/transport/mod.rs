@@ -20,14 +20,13 @@ pub fn parse_http_url(text: &str) -> anyhow::Result<Url> {
     Ok(url)
 }
 
-pub fn is_loopback(url: &Url) -> bool {
-    let host = url.host_str().unwrap_or_default();
+pub fn is_loopback_host(host: &str) -> bool {
     host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 /// Whether what is sent to this URL crosses a network in the clear.
 pub fn is_exposed(url: &Url) -> bool {
-    url.scheme() != "https" && !is_loopback(url)
+    url.scheme() != "https" && !url.host_str().is_some_and(is_loopback_host)
 }
 
 /// The error that ended a body, out of the layers that wrap it.

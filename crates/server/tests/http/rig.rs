@@ -30,6 +30,7 @@ pub fn config(role: Role) -> Config {
         limits: Limits { patience: GIVE_UP * 2, cpu_wait: GIVE_UP, ..Limits::for_memory(MEMORY) },
         tokens: Tokens::default(),
         tls: TlsArgs::default(),
+        drain: Duration::ZERO,
     }
 }
 

@@ -1,5 +1,10 @@
 //! `rootline serve` and `rootline verify` as processes, against stores that are down, wrong or striped.
 
+mod clouds;
+mod credentials;
+mod mock;
+mod readiness;
+
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -71,6 +76,11 @@ impl Node {
 
     async fn health(&self) -> u16 {
         self.get("/healthz", "").await.status().as_u16()
+    }
+
+    async fn metric(&self, series: &str) -> u64 {
+        let text = self.get("/metrics", "").await.text().await.unwrap();
+        text.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).expect(series)
     }
 
     /// Saves a path of this many nodes in the tree `t`, and returns its leaf.

@@ -1,0 +1,87 @@
+//! A node that its store refuses exits or stops being ready, and a stopping node outlasts its readiness.
+
+use std::time::Instant;
+
+use axum::http::request::Parts;
+use futures::future::join_all;
+
+use super::mock::{Guarded, Refusal};
+use super::*;
+
+type Rule = fn(&Parts) -> Option<Refusal>;
+
+const DENIED: Refusal = (403, "AccessDenied");
+
+/// Each with a word of the advice.
+const REFUSALS: [(Rule, &str); 6] = [
+    (|_| Some((400, "ExpiredToken")), "expired"),
+    (|_| Some((301, "PermanentRedirect")), "AWS_REGION"),
+    (|_| Some((400, "AuthorizationHeaderMalformed")), "AWS_REGION"),
+    (|head| (head.method == "DELETE").then_some(DENIED), "deleting"),
+    (|head| (head.method == "PUT").then_some(DENIED), "credentials"),
+    (|head| head.uri.query().map(|_| DENIED), "listing"),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_starting_node_that_is_refused_exits_with_the_cause() {
+    let cases = REFUSALS.map(async |(rule, advice)| {
+        let store = Guarded::start().await;
+        store.refuse(rule);
+        let said = failure(&mut store.serve()).await;
+        assert!(said.lines().last().unwrap().contains(advice), "{said}");
+    });
+    join_all(cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down() {
+    let down: (Rule, _) = (|_| Some((500, "InternalError")), "InternalError");
+    let cases = [REFUSALS[0], REFUSALS[4], down].map(async |(rule, advice)| {
+        let store = Guarded::start().await;
+        let mut node = Node::spawn(&mut store.serve()).await;
+        node.logged("serving").await;
+        assert_eq!(node.metric(r#"rootline_ready{role="ingest"}"#).await, 1);
+
+        store.refuse(rule);
+        let _asking = tokio::spawn(http_client().put(format!("{}/v1/trees/t", node.url)).send());
+        assert!(node.logged("not ready").await.contains(advice));
+        eventually("it is not ready", async || node.health().await == 503).await;
+        assert_eq!(node.metric(r#"rootline_ready{role="ingest"}"#).await, 0);
+
+        store.refuse(|_| None);
+        eventually("it is ready again", async || node.health().await == 200).await;
+        node.save_path(1).await;
+    });
+    join_all(cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_heartbeats_and_listings_are_logged_and_counted() {
+    let store = Guarded::start().await;
+    let mut node = Node::spawn(&mut store.serve()).await;
+    node.logged("serving").await;
+    store.refuse(|_| Some(DENIED));
+    assert!(node.logged("heartbeat").await.contains("AccessDenied"));
+    let _asking = tokio::spawn(http_client().get(format!("{}/v1/trees", node.url)).send());
+    assert!(node.logged("cannot list").await.contains("AccessDenied"));
+    for name in ["rootline_failed_heartbeats_total", "rootline_failed_listings_total"] {
+        assert!(node.metric(name).await > 0, "{name}");
+    }
+    for verb in ["get", "list", "put", "delete"] {
+        assert!(node.metric(&format!(r#"rootline_store_requests_total{{verb="{verb}"}}"#)).await > 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_serves_for_its_drain_after_it_has_stopped_being_ready() {
+    let store = store().await;
+    let mut node =
+        Node::spawn(&mut rootline("serve --role query --listen 127.0.0.1:0 --drain 4", &[&store])).await;
+    node.logged("serving").await;
+    let signalled = Instant::now();
+    terminate(&node.child);
+    node.logged("draining").await;
+    assert_eq!((node.health().await, node.get("/v1/trees", "").await.status().as_u16()), (503, 200));
+    assert!(timeout(GIVE_UP, node.child.wait()).await.unwrap().unwrap().success());
+    assert!(signalled.elapsed() >= Duration::from_secs(4));
+}

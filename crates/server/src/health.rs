@@ -1,0 +1,77 @@
+//! Whether a node should be sent requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use rootline_engine::Node;
+use rootline_protocol::{Error, Result};
+use tokio::time::sleep;
+
+use crate::store::Checkup;
+
+/// Between two checkups, and over a second, since both write to one name.
+const CHECKUP_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum State {
+    Starting,
+    Ready,
+    StoreFailing,
+    Draining,
+}
+
+pub struct Health {
+    state: Mutex<State>,
+    ready: Gauge,
+}
+
+impl Health {
+    pub fn new(role: String, registry: &mut Registry) -> Arc<Self> {
+        let ready = Gauge::default();
+        let by_role = registry.sub_registry_with_label(("role".into(), role.into()));
+        by_role.register("ready", "1 while /healthz gives 200", ready.clone());
+        Arc::new(Health { state: Mutex::new(State::Starting), ready })
+    }
+
+    /// Anyone may ask, so the store's own words are kept for the log.
+    pub fn check(&self) -> Result<()> {
+        Err(Error::unavailable(match *self.state.lock() {
+            State::Ready => return Ok(()),
+            State::Starting => "the node is starting",
+            State::StoreFailing => "the node cannot use the object store; its log has the cause",
+            State::Draining => "the node is draining",
+        }))
+    }
+
+    /// Draining is final.
+    pub fn set(&self, next: State) {
+        let mut state = self.state.lock();
+        if *state != State::Draining {
+            *state = next;
+            self.ready.set((next == State::Ready).into());
+        }
+    }
+
+    /// Examines the store after the engine has met a failure, and until it passes.
+    pub async fn follow_store(self: Arc<Self>, node: Node, checkup: Checkup) {
+        let (mut seen_failures, mut is_failing) = (0, false);
+        loop {
+            sleep(CHECKUP_PAUSE).await;
+            let failures = node.store_failures();
+            if std::mem::replace(&mut seen_failures, failures) == failures && !is_failing {
+                continue;
+            }
+            let verdict = checkup.run().await;
+            match &verdict {
+                Err(error) => tracing::error!(%error, "not ready"),
+                Ok(()) if is_failing => tracing::info!("the object store works again"),
+                Ok(()) => {}
+            }
+            is_failing = verdict.is_err();
+            self.set(if is_failing { State::StoreFailing } else { State::Ready });
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The HTTP client under `object_store`, for the store and for the source of its credentials.
+//!
+//! The library's own would send loopback and metadata requests to the environment's proxy, follow redirects,
+//! and need CA certificates for plain HTTP.
+
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+use object_store::{ClientConfigKey, ClientOptions};
+
+use super::dns::Resolver;
+use crate::transport::is_loopback_host;
+
+/// Only a backstop: the engine times out, hedges and retries by itself.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Short, so that we close an idle connection before the store does and no request meets a closing one.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Idle connections that are kept, for all stores together and at least for each. Bursts come to one
+/// store after another, and keeping every burst's would use up the process's files.
+const IDLE_CONNECTIONS: usize = 4096;
+const IDLE_CONNECTIONS_EACH: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct Connector {
+    stores: usize,
+    allow_http: bool,
+    /// Made at first use, by whether the URL is plain HTTP and by whether its host is local.
+    clients: Arc<[[OnceLock<reqwest::Client>; 2]; 2]>,
+}
+
+impl Connector {
+    /// For one of so many `stores`.
+    pub fn new(stores: usize) -> Self {
+        Connector { stores, allow_http: false, clients: Arc::default() }
+    }
+
+    /// Fails now if no such request could ever be sent.
+    pub fn prepare(&self, is_plain: bool) -> reqwest::Result<()> {
+        self.client(is_plain, false).map(drop)
+    }
+
+    fn client(&self, is_plain: bool, is_local: bool) -> reqwest::Result<&reqwest::Client> {
+        let made = &self.clients[usize::from(is_plain)][usize::from(is_local)];
+        if let Some(client) = made.get() {
+            return Ok(client);
+        }
+        let mut builder = reqwest::Client::builder()
+            .http1_only()
+            // A redirect could lead to another host, or to plain text.
+            .redirect(reqwest::redirect::Policy::none())
+            .no_gzip()
+            .no_brotli()
+            .no_zstd()
+            .no_deflate()
+            .dns_resolver(Resolver::system())
+            .timeout(REQUEST_TIMEOUT)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_max_idle_per_host(IDLE_CONNECTIONS_EACH.max(IDLE_CONNECTIONS / self.stores))
+            .pool_idle_timeout(IDLE_TIMEOUT);
+        if is_local {
+            builder = builder.no_proxy();
+        }
+        if is_plain {
+            builder = builder.tls_certs_only([]);
+        }
+        let client = builder.build()?;
+        Ok(made.get_or_init(|| client))
+    }
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let allow_http = options.get_config_value(&ClientConfigKey::AllowHttp).is_some_and(|on| on == "true");
+        Ok(HttpClient::new(Connector { allow_http, ..self.clone() }))
+    }
+}
+
+#[async_trait]
+impl HttpService for Connector {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let host = request.uri().host().unwrap_or_default();
+        let (is_plain, is_local) = (request.uri().scheme_str() == Some("http"), is_local(host));
+        if is_plain && !self.allow_http && !is_local {
+            let refusal = format!("refusing to send credentials to {host} in plain text");
+            return Err(HttpError::new_boxed(HttpErrorKind::InvalidRequest, refusal.into()));
+        }
+        let client = self.client(is_plain, is_local);
+        client.map_err(|error| HttpError::new(HttpErrorKind::InvalidRequest, error))?.call(request).await
+    }
+}
+
+/// This machine, or a metadata service, which a proxy would answer with its own machine's role.
+fn is_local(host: &str) -> bool {
+    let is_metadata = match host.trim_matches(['[', ']']).parse() {
+        Ok(IpAddr::V4(address)) => address.is_link_local(),
+        Ok(IpAddr::V6(address)) => address.segments()[..2] == [0xfd00, 0xec2],
+        Err(_) => host == "metadata.google.internal",
+    };
+    is_metadata || is_loopback_host(host)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_and_metadata_services_go_past_the_proxy() {
+        assert!(
+            ["localhost", "[::1]", "169.254.170.23", "[fd00:ec2::23]", "metadata.google.internal"]
+                .into_iter()
+                .all(is_local)
+        );
+        assert!(!["s3.example", "10.0.0.1", "[fd00::1]"].into_iter().any(is_local));
+    }
+}
