@@ -1,14 +1,14 @@
-//! The contract's calls, one method each. Path reads are in `path`.
+//! The contract's calls, one method each. Path reads are in `path`, and a stream's calls in `streams`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::Method;
-use rootline_protocol::{Batch, ClusterStatus, Code, CommonAncestor, Format, NodeId, Result};
+use rootline_protocol::identity::{Incarnation, TreeIncarnation};
+use rootline_protocol::{ClusterStatus, Code, CommonAncestor, NodeId, Result};
 use rootline_protocol::{SearchPage, SearchQuery, TreeDescription, TreeStatus};
-use rootline_protocol::{encode_batch, json, query_string, validate_tree_name};
+use rootline_protocol::{json, query_string, validate_tree_name};
 use serde::de::DeserializeOwned;
 
 use crate::Options;
@@ -23,13 +23,6 @@ const ANCESTOR_GROUP: usize = 300;
 pub struct Client {
     pub(crate) transport: Transport,
     pub(crate) batches: Option<Arc<BatchCache>>,
-}
-
-/// The batch is durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Appended {
-    /// The attempts that failed first.
-    pub retries: u32,
 }
 
 impl Client {
@@ -93,8 +86,20 @@ impl Client {
         self.bytes(on_tree(Method::PUT, tree, "")?.with_query(&query)).await.result.map(drop)
     }
 
+    /// Which of the trees that have had this name is the present one.
+    pub async fn incarnation(&self, tree: &str) -> Result<Incarnation> {
+        Ok(self.json::<TreeIncarnation>(on_tree(Method::GET, tree, "/incarnation")?).await?.incarnation)
+    }
+
+    /// Drops the tree that has this name now. However late a request arrives, it drops no later one.
     pub async fn drop_tree(&self, tree: &str) -> Result<()> {
-        let Outcome { result, retries } = self.bytes(on_tree(Method::DELETE, tree, "")?).await;
+        self.drop_incarnation(tree, self.incarnation(tree).await?).await
+    }
+
+    /// If the name has another incarnation by now, that is left alone and the error is `unknown_tree`.
+    pub async fn drop_incarnation(&self, tree: &str, incarnation: Incarnation) -> Result<()> {
+        let request = on_tree(Method::DELETE, tree, &format!("?incarnation={incarnation}"))?;
+        let Outcome { result, retries } = self.bytes(request).await;
         match result {
             // An earlier attempt may have dropped it and lost its reply.
             Err(error) if error.code == Code::UnknownTree && retries > 0 => Ok(()),
@@ -110,43 +115,18 @@ impl Client {
         self.json(on_tree(Method::GET, tree, "/status")?).await
     }
 
-    /// Returns the new stream's first id.
-    pub async fn open_stream(&self, tree: &str) -> Result<NodeId> {
-        Ok(self.json::<json::StreamOpened>(on_tree(Method::POST, tree, "/streams")?).await?.first_id.0)
-    }
-
-    /// Every call with this `name`, from any client, gets the same stream. All must send it the same nodes.
-    pub async fn open_named_stream(&self, tree: &str, name: &str) -> Result<NodeId> {
-        let request =
-            on_tree(Method::POST, tree, "/streams")?.with_query(&query_string::format_stream_name(name));
-        Ok(self.json::<json::StreamOpened>(request).await?.first_id.0)
-    }
-
-    /// After a retryable error the batch may or may not be saved: send it again unchanged, or seal.
-    pub async fn append(&self, tree: &str, batch: &Batch) -> Result<Appended> {
-        batch.validate()?;
-        self.append_encoded(tree, Format::Arrow, encode_batch(Format::Arrow, batch).into()).await
-    }
-
-    /// Appends a body that is encoded already.
-    pub async fn append_encoded(&self, tree: &str, format: Format, body: Bytes) -> Result<Appended> {
-        self.send_append(append_request(tree, format, body)?).await
-    }
-
-    pub(crate) async fn send_append(&self, request: Request) -> Result<Appended> {
-        let Outcome { result, retries } = self.bytes(request).await;
-        result.map(|_| Appended { retries })
-    }
-
-    /// Ends a stream for good, and returns its first id that is not saved.
-    pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
-        let request = on_tree(Method::POST, tree, &format!("/streams/{first_id}/seal"))?;
-        Ok(self.json::<json::StreamSealed>(Request { follows_hint: true, ..request }).await?.next_id.0)
-    }
-
     pub async fn find_key(&self, tree: &str, key: &str) -> Result<Vec<NodeId>> {
         let request = on_tree(Method::GET, tree, "/keys")?.with_query(&query_string::format_key(key));
         Ok(self.json::<json::KeyMatches>(request).await?.ids.into_iter().map(|id| id.0).collect())
+    }
+
+    /// The id of the one node with this key. If several have it, that is a `conflict`.
+    pub async fn node(&self, tree: &str, key: &str) -> Result<NodeId> {
+        match self.find_key(tree, key).await?[..] {
+            [id] => Ok(id),
+            [] => Err(Code::UnknownNode.error(format!("no node of {tree} has the key {key:?}"))),
+            ref ids => Err(Code::Conflict.error(format!("{} nodes have the key {key:?}", ids.len()))),
+        }
     }
 
     /// One page. Ask again with its cursor until that is `None`.
@@ -200,8 +180,4 @@ impl Client {
 pub(crate) fn on_tree(method: Method, tree: &str, rest: &str) -> Result<Request> {
     validate_tree_name(tree)?;
     Ok(Request::new(method, format!("/v1/trees/{tree}{rest}")))
-}
-
-pub(crate) fn append_request(tree: &str, format: Format, body: Bytes) -> Result<Request> {
-    Ok(Request { format, body, follows_hint: true, ..on_tree(Method::POST, tree, "/nodes")? })
 }

@@ -26,11 +26,13 @@ mod client;
 mod decoding;
 mod options;
 mod path;
+mod streams;
 mod transport;
 mod writer;
 
-pub use client::{Appended, Client};
+pub use client::Client;
 pub use options::Options;
 pub use path::{Path, RawPath, check_whole};
 pub use rootline_protocol as protocol;
+pub use streams::{Appended, EncodedBatch};
 pub use writer::{Writer, WriterOptions};

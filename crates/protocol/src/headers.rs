@@ -6,6 +6,7 @@ use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue};
 
 use crate::error::bad_request;
+use crate::identity::Receipt;
 use crate::{Code, Error, Format, PathSummary, Result, StoreCost};
 
 pub const NODES: HeaderName = HeaderName::from_static("rootline-nodes");
@@ -16,6 +17,8 @@ pub const STORE_BYTES: HeaderName = HeaderName::from_static("rootline-store-byte
 pub const STORE_ROUNDS: HeaderName = HeaderName::from_static("rootline-store-rounds");
 /// On a reply: where to send this stream's next append.
 pub const ROUTE: HeaderName = HeaderName::from_static("rootline-route");
+/// On a reply to opening, appending or sealing: an [`crate::identity::Receipt`].
+pub const RECEIPT: HeaderName = HeaderName::from_static("rootline-receipt");
 /// On a request: the caller's name, for fair admission.
 pub const CALLER: HeaderName = HeaderName::from_static("rootline-caller");
 
@@ -44,6 +47,12 @@ impl PathSummary {
                 rounds: parse(headers, STORE_ROUNDS)?,
             },
         })
+    }
+}
+
+impl Receipt {
+    pub fn from_headers(headers: &HeaderMap) -> Result<Self> {
+        parse(headers, RECEIPT)
     }
 }
 

@@ -6,6 +6,7 @@ mod arrow;
 mod collector;
 mod error;
 pub mod headers;
+pub mod identity;
 pub mod json;
 pub mod limits;
 mod nodes;

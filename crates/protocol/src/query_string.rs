@@ -9,6 +9,7 @@ use std::fmt::Display;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
 use crate::error::{bad_request, quoted};
+use crate::identity::Incarnation;
 use crate::{EventFilter, NodeId, PathQuery, Result, SearchQuery, limits, rules};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b',');
@@ -112,6 +113,21 @@ pub fn format_kinds(kinds: &BTreeSet<String>) -> String {
 pub fn parse_partitions(query: &str) -> Result<Option<u16>> {
     let [partitions] = parameters(query, ["partitions"])?;
     partitions.read(|text| Ok(count(text, limits::PARTITIONS.into(), "a tree", "partitions")? as u16))
+}
+
+/// `incarnation=X`, which is optional.
+pub fn parse_incarnation(query: &str) -> Result<Option<Incarnation>> {
+    let [incarnation] = parameters(query, ["incarnation"])?;
+    incarnation.read(str::parse)
+}
+
+/// `member=URL`
+pub fn parse_member(query: &str) -> Result<String> {
+    only(query, "member", |url| Ok(url.to_owned()))
+}
+
+pub fn format_member(url: &str) -> String {
+    pair("member", url)
 }
 
 struct Parameter {

@@ -85,6 +85,7 @@ pub(crate) struct App {
     pub tokens: Tokens,
     pub bodies: Bodies,
     pub queries: Arc<Pool>,
+    pub prover: routes::Prover,
     pub registry: RwLock<Registry>,
     pub health: Arc<Health>,
 }
@@ -121,8 +122,8 @@ impl Server {
         let connections = Connections::new(acceptor, limits, &mut registry);
 
         let health = Health::new(process::role_label(role), &mut registry);
-        let (node, registry) = (OnceLock::new(), registry.into());
-        let app = Arc::new(App { role, url, node, tokens, bodies, queries, registry, health });
+        let (node, registry, prover) = (OnceLock::new(), registry.into(), routes::Prover::new(peers.clone()));
+        let app = Arc::new(App { role, url, node, tokens, bodies, queries, prover, registry, health });
         let stop = CancellationToken::new();
         let router = routes::router(app.clone(), requests);
         let serving = tokio::spawn(connections.serve(listener, router, stop.clone()));

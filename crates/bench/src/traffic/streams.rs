@@ -4,9 +4,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use rootline_client::Client;
+use rootline_client::{Client, EncodedBatch};
 use rootline_protocol::{Format, NodeId, encode_batch, encode_compressed_batch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -49,7 +48,7 @@ struct Stream {
 /// An encoded batch, and how many nodes of which other streams must be acknowledged before it is sent.
 pub struct Made {
     slice: Slice,
-    body: Bytes,
+    body: EncodedBatch,
     needs: Vec<(usize, u64)>,
 }
 
@@ -58,7 +57,7 @@ pub struct Ready {
     pub slice: Slice,
     /// It had to wait for a parent or for room in its stream's pipeline.
     pub was_held: bool,
-    body: Bytes,
+    body: EncodedBatch,
     _slots: [OwnedSemaphorePermit; 2],
 }
 
@@ -90,7 +89,9 @@ impl Streams {
         let (batch, needs) = self.tree.batch(&slice);
         let body =
             if self.compress { encode_compressed_batch(&batch) } else { encode_batch(Format::Arrow, &batch) };
-        Made { slice, body: body.into(), needs }
+        let body =
+            EncodedBatch { ids: batch.first_id..batch.end_id(), format: Format::Arrow, body: body.into() };
+        Made { slice, body, needs }
     }
 
     /// Waits until the batch may be sent.
@@ -110,8 +111,7 @@ impl Streams {
     /// Returns how many attempts failed before the acknowledgement.
     pub async fn send(&self, ready: &Ready) -> Result<u32> {
         let Slice { segment, stream, ref sequences } = ready.slice;
-        let sent =
-            self.streams[stream].client.append_encoded(&self.name, Format::Arrow, ready.body.clone()).await;
+        let sent = self.streams[stream].client.append_prepared(&self.name, &ready.body).await;
         let first_id = self.tree.segments[segment].first_ids[stream] + sequences.start;
         let appended = sent.with_context(|| format!("the batch from node {first_id} was not saved"))?;
         self.acknowledge(stream, sequences.end);

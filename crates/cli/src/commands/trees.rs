@@ -68,11 +68,13 @@ pub struct DropArgs {
 }
 
 pub async fn drop(client: Client, DropArgs { tree, yes }: DropArgs) -> Result<()> {
+    // Learned first, so that the answer cannot drop a tree that was created while the question stood.
+    let incarnation = client.incarnation(&tree).await?;
     if !yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
         note(format!("Drop {tree} and all its nodes for good? [y/N]"));
         let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
         ensure!(matches!(answer.trim(), "y" | "yes"), "{tree} was not dropped");
     }
-    client.drop_tree(&tree).await?;
+    client.drop_incarnation(&tree, incarnation).await?;
     print(format!("Dropped {tree}."))
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::{Connect, HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rootline_protocol::{Code, Result};
 use rustls::pki_types::CertificateDer;
@@ -15,12 +15,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
 pub(super) type Connector = HttpsConnector<HttpConnector>;
-pub(super) type Pool = Client<Connector, Full<Bytes>>;
+pub(super) type Pool<C = Connector> = Client<C, Full<Bytes>>;
 
 /// Shorter than servers and load balancers usually keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub(super) fn pool(connector: &Connector) -> Pool {
+pub(super) fn pool<C: Connect + Clone>(connector: &C) -> Pool<C> {
     let mut builder = Client::builder(TokioExecutor::new());
     builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(connector.clone())
 }

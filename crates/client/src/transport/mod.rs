@@ -2,6 +2,7 @@
 
 mod connections;
 mod node;
+mod proof;
 mod reply;
 mod routing;
 
@@ -12,11 +13,12 @@ use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::Full;
-use rootline_protocol::{Code, Error, Format, Result, headers};
+use rootline_protocol::{Code, Error, Format, Result, headers, query_string};
 use tokio::time::{Instant, sleep};
 
 use self::connections::Pool;
 use self::node::Node;
+use self::proof::{Challenge, ProvingConnector, Standing};
 pub(crate) use self::reply::Reply;
 use self::routing::{Cluster, Router};
 use crate::Options;
@@ -75,6 +77,8 @@ pub(crate) struct Outcome<T> {
 pub(crate) struct Transport {
     router: Arc<Router>,
     pool: Pool,
+    /// For the nodes that were only hinted.
+    proven_pool: Pool<ProvingConnector>,
     headers: Arc<HeaderMap>,
     pub deadline: Duration,
     timeout: Duration,
@@ -91,6 +95,7 @@ impl Transport {
         }
         let mut transport = Transport {
             pool: connections::pool(&cluster.connector),
+            proven_pool: connections::pool(&ProvingConnector(cluster.clone())),
             router: Router::new(cluster).into(),
             headers: headers.into(),
             deadline: options.deadline,
@@ -104,6 +109,7 @@ impl Transport {
         let cluster = self.router.cluster.clone();
         Transport {
             pool: connections::pool(&cluster.connector),
+            proven_pool: connections::pool(&ProvingConnector(cluster.clone())),
             router: Router::new(cluster).into(),
             ..self.clone()
         }
@@ -140,6 +146,24 @@ impl Transport {
         }
     }
 
+    /// Notes where a reply says that the stream's owner is. Calls go on as before while that is being proven.
+    pub fn take_hint(&self, tree: &str, reply: &Reply) {
+        let hint = reply.head.headers.get(headers::ROUTE).and_then(|hint| hint.to_str().ok());
+        if let Some(owner) = hint.and_then(|hint| self.router.follow(hint, &reply.node)) {
+            tokio::spawn(self.clone().prove(format!("/v1/trees/{tree}/proof"), owner));
+        }
+    }
+
+    async fn prove(self, vouching_route: String, owner: Arc<Node>) -> Option<()> {
+        let request =
+            Request::new(Method::GET, vouching_route).with_query(&query_string::format_member(&owner.url));
+        let proof = self.send(&self.router.choose(false), &request).await.ok()?.bytes().await.ok()?;
+        let challenge = Challenge::new(&owner.url, serde_json::from_slice(&proof).ok()?)?;
+        challenge.connect(self.router.cluster.connector.clone()).await.ok()?;
+        *owner.standing.lock() = Standing::Proven(challenge.into());
+        Some(())
+    }
+
     async fn send(&self, node: &Arc<Node>, request: &Request) -> Result<Reply> {
         let mut sent = http::Request::new(Full::new(request.body.clone()));
         *sent.method_mut() = request.method.clone();
@@ -151,12 +175,9 @@ impl Transport {
         sent.headers_mut().insert(names_format, HeaderValue::from_static(request.format.media_type()));
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);
-        let response =
-            reply::wait(node, self.timeout.saturating_add(upload), self.pool.request(sent)).await?;
+        let response = if node.is_given() { self.pool.request(sent) } else { self.proven_pool.request(sent) };
+        let response = reply::wait(node, self.timeout.saturating_add(upload), response).await?;
         let (head, body) = response.into_parts();
-        if let Some(hint) = head.headers.get(headers::ROUTE).and_then(|hint| hint.to_str().ok()) {
-            self.router.follow(hint, node);
-        }
         let reply = Reply { head, body, node: node.clone(), timeout: self.timeout };
         if reply.head.status == StatusCode::OK { Ok(reply) } else { Err(reply.into_error().await) }
     }

@@ -13,6 +13,7 @@ use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::connections::Pool;
+use super::proof::{Challenge, Standing};
 
 const QUIET: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -25,6 +26,7 @@ pub(super) struct Node {
     /// Held while a probe runs.
     probing: tokio::sync::Mutex<()>,
     health: Mutex<Health>,
+    pub standing: Mutex<Standing>,
 }
 
 struct Health {
@@ -35,7 +37,7 @@ struct Health {
 }
 
 impl Node {
-    pub fn new(url: &str, probes: Pool) -> Result<Arc<Node>> {
+    pub fn new(url: &str, probes: Pool, standing: Standing) -> Result<Arc<Node>> {
         let url = url.trim_end_matches('/').to_owned();
         let usable = |uri: &Uri| {
             matches!(uri.scheme_str(), Some("http" | "https"))
@@ -46,7 +48,24 @@ impl Node {
             Code::BadRequest.error(format!("{url:?} is not a URL like http://127.0.0.1:7401"))
         })?;
         let health = Health { last_heard: Instant::now(), last_failed_probe: None, next_recheck: None };
-        Ok(Arc::new(Node { url, health_url, probes, probing: Default::default(), health: health.into() }))
+        let (probing, health, standing) = (Default::default(), health.into(), standing.into());
+        Ok(Arc::new(Node { url, health_url, probes, probing, health, standing }))
+    }
+
+    pub fn is_given(&self) -> bool {
+        matches!(*self.standing.lock(), Standing::Given)
+    }
+
+    /// What a new connection must answer, if this is a hinted node that is proven.
+    pub fn challenge(&self) -> Option<Arc<Challenge>> {
+        match &*self.standing.lock() {
+            Standing::Proven(challenge) => Some(challenge.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn takes_appends(self: &Arc<Self>) -> bool {
+        if self.is_given() { self.is_up() } else { self.challenge().is_some() }
     }
 
     pub fn uses_tls(&self) -> bool {
@@ -59,7 +78,11 @@ impl Node {
         health.next_recheck = None;
     }
 
+    /// A hinted node must be proven again, since it may come back as another process.
     pub fn failed(&self) {
+        if let standing @ Standing::Proven(_) = &mut *self.standing.lock() {
+            *standing = Standing::unproven();
+        }
         self.health.lock().next_recheck.get_or_insert(Instant::now() + QUIET);
     }
 

@@ -22,6 +22,10 @@ pub(crate) struct Reply {
 }
 
 impl Reply {
+    pub fn url(&self) -> &str {
+        &self.node.url
+    }
+
     /// The body's next bytes. A broken transfer is an error, never an early end.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
         let next = async { self.body.frame().await.transpose() };

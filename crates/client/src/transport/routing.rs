@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use http::Uri;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
 
 use super::connections::{self, Connector, Pool};
 use super::node::Node;
+use super::proof::{Challenge, Standing};
 use crate::Options;
 
 /// How long a client stays away from its own URL after a failure. Coming back spreads the load again.
@@ -34,12 +36,21 @@ impl Cluster {
         let connector = connections::connector(uses_tls, options.ca_file.as_deref())?;
         let probes = connections::pool(&connector);
         let urls = urls.split(',').map(str::trim).filter(|url| !url.is_empty());
-        let given = urls.map(|url| Node::new(url, probes.clone())).collect::<Result<Vec<_>>>()?;
+        let given =
+            urls.map(|url| Node::new(url, probes.clone(), Standing::Given)).collect::<Result<Vec<_>>>()?;
         if given.is_empty() {
             return Err(Code::BadRequest.error("no URL was given"));
         }
         let known = Mutex::new(given.iter().map(|node| (node.url.clone(), node.clone())).collect());
         Ok(Arc::new(Cluster { connector, probes, given, known, routers: AtomicUsize::new(0) }))
+    }
+
+    pub fn challenge_for(&self, origin: &Uri) -> Option<Arc<Challenge>> {
+        self.known
+            .lock()
+            .values()
+            .filter_map(|node| node.challenge())
+            .find(|challenge| challenge.is_for(origin))
     }
 
     fn node(&self, url: &str) -> Option<Arc<Node>> {
@@ -50,7 +61,7 @@ impl Cluster {
         if known.len() >= REMEMBERED_NODES {
             known.retain(|_, node| Arc::strong_count(node) > 1);
         }
-        let node = Node::new(url, self.probes.clone()).ok()?;
+        let node = Node::new(url, self.probes.clone(), Standing::unproven()).ok()?;
         known.insert(url.to_owned(), node.clone());
         Some(node)
     }
@@ -78,7 +89,7 @@ impl Router {
 
     pub fn choose(&self, follows_hint: bool) -> Arc<Node> {
         let state = self.state.lock();
-        if let Some(owner) = state.hint.as_ref().filter(|owner| follows_hint && owner.is_up()) {
+        if let Some(owner) = state.hint.as_ref().filter(|owner| follows_hint && owner.takes_appends()) {
             return owner.clone();
         }
         let detour = state.detour.filter(|&(_, until)| Instant::now() < until);
@@ -89,11 +100,13 @@ impl Router {
     }
 
     /// Takes a reply's `Rootline-Route`, unless it would change between `http` and `https`.
-    pub fn follow(&self, hint: &str, sender: &Node) {
+    /// Returns the hinted node if it is time to try to prove it.
+    pub fn follow(&self, hint: &str, sender: &Node) -> Option<Arc<Node>> {
         let mut state = self.state.lock();
         if state.hint.as_ref().is_none_or(|owner| owner.url != hint) {
             state.hint = self.cluster.node(hint).filter(|owner| owner.uses_tls() == sender.uses_tls());
         }
+        state.hint.clone().filter(|owner| owner.standing.lock().begin_attempt())
     }
 
     /// Makes the next attempt go to the URL after this node's, and forgets the node as a hint.

@@ -11,6 +11,7 @@ use rootline_protocol::{Batch, Code, Error, Event, NodeId, Result, limits};
 use tokio::time::Instant;
 
 use super::WriterOptions;
+use super::unsaved::Unsaved;
 
 /// Leaves room for what an Arrow batch has beside its nodes.
 const LARGEST_BATCH: usize = limits::BATCH_BYTES - 1024;
@@ -54,6 +55,10 @@ pub(super) struct Ledger {
     /// Why a batch was given up. No later node can be saved after that.
     pub failure: Option<Error>,
     pub dropped: bool,
+    /// Set while some nodes are not durable, unless the caller has been told that they never will be.
+    pub unsaved: Option<Unsaved>,
+    /// The smallest body that was refused for its size.
+    pub refused_bytes: usize,
 }
 
 impl Ledger {
@@ -70,6 +75,8 @@ impl Ledger {
             held_bytes: 0,
             failure: None,
             dropped: false,
+            unsaved: None,
+            refused_bytes: usize::MAX,
         }
     }
 
@@ -113,6 +120,7 @@ impl Ledger {
         open.bytes += bytes;
         self.held_bytes += bytes;
         self.next_id += 1;
+        self.unsaved.get_or_insert_with(Unsaved::new);
         (id, open.batch.len() == 1 || open.batch.len() == batch_nodes)
     }
 
@@ -130,10 +138,34 @@ impl Ledger {
     pub fn acknowledge(&mut self, end_id: NodeId, bytes: usize) {
         self.durable_end = end_id;
         self.held_bytes -= bytes;
+        if end_id == self.next_id {
+            self.unsaved = None;
+        }
+    }
+
+    /// Later batches stay well below a body that was refused for its size.
+    pub fn note_refused(&mut self, body_bytes: usize) {
+        self.refused_bytes = self.refused_bytes.min(body_bytes);
+        self.options.batch_bytes = self.options.batch_bytes.min(body_bytes / 2);
+    }
+
+    /// The failure, for handing to the caller.
+    pub fn tell_failure(&mut self) -> Option<Error> {
+        self.failure.clone().inspect(|_| self.unsaved = None)
     }
 
     pub fn fail(&mut self, error: Error) {
         self.failure.get_or_insert(error);
         self.unsent.clear();
+    }
+}
+
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        if let Some(unsaved) = self.unsaved.take() {
+            let (count, first) = (self.next_id - self.durable_end, self.durable_end);
+            let cause = self.failure.as_ref().map_or("", |failure| &failure.message);
+            unsaved.report(format_args!("{count} nodes from id {first} on may not be saved: {cause}"));
+        }
     }
 }

@@ -2,17 +2,20 @@
 
 mod ledger;
 mod sender;
+mod unsaved;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rootline_protocol::identity::{Incarnation, Receipt};
 use rootline_protocol::{Code, Event, NodeId, Result, limits, validate_node};
 use tokio::sync::Notify;
 
 use self::ledger::Ledger;
 use self::sender::Sender;
 use crate::Client;
+use crate::streams::Destination;
 
 /// Values past the contract's limits are lowered to them.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +46,8 @@ impl Default for WriterOptions {
 /// A batch is retried unchanged until the client's deadline. If that passes, or the batch is refused
 /// for good, the writer has failed: its calls return that error, and [`Writer::seal`] tells what is saved.
 ///
-/// Every method may be cancelled. A dropped writer sends what it holds, but nobody learns the outcome.
+/// Every method may be cancelled. A dropped writer sends what it holds. If the process ends before all is
+/// saved, and no call has returned the failure, that is printed and the exit status is 1.
 pub struct Writer {
     shared: Arc<Shared>,
     first_id: NodeId,
@@ -52,6 +56,7 @@ pub struct Writer {
 struct Shared {
     client: Client,
     tree: String,
+    incarnation: Incarnation,
     ledger: Mutex<Ledger>,
     /// Wakes the sender.
     news: Notify,
@@ -60,6 +65,18 @@ struct Shared {
 }
 
 impl Shared {
+    fn destination(&self) -> Destination<'_> {
+        Destination { tree: &self.tree, incarnation: Some(self.incarnation) }
+    }
+
+    /// Waits until the ids before `end` are durable, or the writer has failed.
+    async fn reach(&self, end: NodeId) -> Result<()> {
+        self.when(
+            |ledger| if ledger.durable_end >= end { Some(Ok(())) } else { ledger.tell_failure().map(Err) },
+        )
+        .await
+    }
+
     /// Tries `attempt` now and after each acknowledgement, until it gives something.
     async fn when<T>(&self, mut attempt: impl FnMut(&mut Ledger) -> Option<T>) -> T {
         loop {
@@ -82,10 +99,11 @@ impl Client {
 
     pub async fn writer_with(&self, tree: &str, options: WriterOptions) -> Result<Writer> {
         let client = self.fork();
-        let first_id = client.open_stream(tree).await?;
+        let Receipt { tree, incarnation, ids } = client.open(tree).await?;
+        let first_id = ids.start;
         let ledger = Mutex::new(Ledger::new(first_id, options));
         let (news, progress) = (Notify::new(), Notify::new());
-        let shared = Arc::new(Shared { client, tree: tree.to_owned(), ledger, news, progress });
+        let shared = Arc::new(Shared { client, tree, incarnation, ledger, news, progress });
         let most_in_flight = options.in_flight.clamp(1, limits::STREAM_BATCHES_IN_FLIGHT);
         tokio::spawn(Sender { shared: shared.clone(), most_in_flight }.run());
         Ok(Writer { shared, first_id })
@@ -122,7 +140,7 @@ impl Writer {
         let (id, has_news) = self
             .shared
             .when(|ledger| {
-                if let Err(error) = ledger.failure.clone().map_or_else(|| ledger.check_next(parent), Err) {
+                if let Err(error) = ledger.tell_failure().map_or_else(|| ledger.check_next(parent), Err) {
                     return Some(Err(error));
                 }
                 if ledger.has_room(bytes) {
@@ -140,10 +158,14 @@ impl Writer {
 
     /// Waits until this node, and so every earlier one of the writer, is durable.
     pub async fn wait_durable(&self, id: NodeId) -> Result<()> {
-        if !(self.first_id..self.next_id()).contains(&id) {
-            return Err(Code::BadRequest.error(format!("node {id} was not appended by this writer")));
-        }
-        self.wait_for_end(id + 1).await
+        self.wait_for_end(self.end_of(id)?).await
+    }
+
+    /// Gives `id` once it is durable. Unlike [`Writer::wait_durable`] it lets the node's batch fill, and it
+    /// borrows nothing: spawn it or queue it to hand the node over, and go on appending.
+    pub fn durable(&self, id: NodeId) -> impl Future<Output = Result<NodeId>> + Send + use<> {
+        let (shared, end) = (self.shared.clone(), self.end_of(id));
+        async move { shared.reach(end?).await.map(|()| id) }
     }
 
     /// Waits until all that was appended before this call is durable.
@@ -160,16 +182,21 @@ impl Writer {
     /// Seals the stream without flushing. Returns its first id that is not saved and never will be.
     pub async fn seal(self) -> Result<NodeId> {
         self.shared.ledger.lock().fail(Code::Conflict.error("the stream is sealed"));
-        self.shared.client.seal(&self.shared.tree, self.first_id).await
+        let sealed = self.shared.client.seal_in(self.shared.destination(), self.first_id).await;
+        self.shared.ledger.lock().unsaved = None;
+        sealed
+    }
+
+    fn end_of(&self, id: NodeId) -> Result<NodeId> {
+        match (self.first_id..self.next_id()).contains(&id) {
+            true => Ok(id + 1),
+            false => Err(Code::BadRequest.error(format!("node {id} was not appended by this writer"))),
+        }
     }
 
     async fn wait_for_end(&self, end: NodeId) -> Result<()> {
-        self.shared
-            .when(|ledger| {
-                self.hurry(ledger, end);
-                if ledger.durable_end >= end { Some(Ok(())) } else { ledger.failure.clone().map(Err) }
-            })
-            .await
+        self.hurry(&mut self.shared.ledger.lock(), end);
+        self.shared.reach(end).await
     }
 
     fn hurry(&self, ledger: &mut Ledger, end: NodeId) {

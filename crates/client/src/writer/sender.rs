@@ -2,16 +2,14 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use rootline_protocol::{Code, Format, NodeId, Result, encode_batch};
+use rootline_protocol::{Batch, Code, NodeId, Result, decode_batch};
 use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
 use super::ledger::{Next, Unsent};
-use crate::client::append_request;
-use crate::transport::Request;
+use crate::EncodedBatch;
 
 /// Owned by the task, so that waiters learn of its end even if its runtime drops it.
 pub(super) struct Sender {
@@ -58,22 +56,48 @@ impl Sender {
     }
 }
 
-/// Returns the batch's end and its bytes once it is durable.
+/// Returns the batch's end and its bytes once it is durable. A batch that a proxy finds too large goes in halves.
 async fn send(shared: &Shared, Unsent { batch, bytes, .. }: Unsent) -> Result<(NodeId, usize)> {
     let (first_id, end_id) = (batch.first_id, batch.end_id());
-    let body = Bytes::from(encode_batch(Format::Arrow, &batch));
+    // The next to send is the last.
+    let mut parts = vec![EncodedBatch::from(&batch)];
     drop(batch);
+    while let Some(part) = parts.pop() {
+        let can_be_cut = part.ids.end - part.ids.start > 1;
+        if !can_be_cut || part.body.len() < shared.ledger.lock().refused_bytes {
+            match send_in_turn(shared, first_id, &part).await {
+                Ok(()) => continue,
+                Err(error) if error.code == Code::TooLarge && can_be_cut => {
+                    shared.ledger.lock().note_refused(part.body.len());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let whole = decode_batch(part.format, part.body)?;
+        let middle = whole.len() / 2;
+        parts.extend([middle..whole.len(), 0..middle].map(|nodes| {
+            let (first_id, parents) =
+                (whole.first_id + nodes.start as u64, whole.parents[nodes.clone()].to_vec());
+            let mut half = Batch { first_id, parents, ..Batch::default() };
+            half.payloads.extend_from(&whole.payloads, nodes);
+            EncodedBatch::from(&half)
+        }));
+    }
+    Ok((end_id, bytes))
+}
+
+/// Sends all or part of the batch that starts at `first_id`.
+async fn send_in_turn(shared: &Shared, first_id: NodeId, part: &EncodedBatch) -> Result<()> {
     loop {
         let durable_end = shared.ledger.lock().durable_end;
         let is_oldest = durable_end == first_id;
-        let request = append_request(&shared.tree, Format::Arrow, body.clone())?;
-        match shared.client.send_append(Request { retries_gaps: is_oldest, ..request }).await {
+        match shared.client.append_to(shared.destination(), part, is_oldest).await {
             // Backing off here would stall each batch in turn, long after the missing one is saved.
             Err(gap) if gap.code == Code::SequenceGap && !is_oldest => {
                 let missing = gap.next_id.unwrap_or(durable_end).clamp(durable_end, first_id - 1);
                 shared.when(|ledger| (ledger.durable_end > missing).then_some(())).await;
             }
-            outcome => return outcome.map(|_| (end_id, bytes)),
+            outcome => return outcome.map(drop),
         }
     }
 }

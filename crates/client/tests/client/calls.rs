@@ -6,15 +6,18 @@ use std::time::{Duration, SystemTime};
 use axum::response::IntoResponse;
 use http::StatusCode;
 use http::header::RETRY_AFTER;
-use rootline_client::protocol::{Code, CommonAncestor, Error, Format, SearchQuery, TreeDescription};
+use rootline_client::protocol::identity::{Incarnation, Receipt};
+use rootline_client::protocol::{Code, CommonAncestor, Error, SearchQuery, TreeDescription};
 use rootline_client::{Client, Options};
 
-use crate::mock::{Mock, ok, refuse};
+use crate::mock::{BATCH, INCARNATION, Mock, append, ok, refuse, saved, with_receipt};
 
 #[tokio::test]
 async fn each_call_speaks_the_contract() {
     let node = Mock::answering(|seen| match seen.line.as_str() {
-        "PUT /v1/trees/t" | "PUT /v1/trees/t?partitions=4" | "DELETE /v1/trees/t" => ok(""),
+        "PUT /v1/trees/t" | "PUT /v1/trees/t?partitions=4" => ok(""),
+        "GET /v1/trees/t/incarnation" => ok(r#"{"incarnation": "0000000000000abc"}"#),
+        "DELETE /v1/trees/t?incarnation=0000000000000abc" => ok(""),
         "GET /metrics" => ok("# EOF"),
         "GET /v1/trees" => ok(r#"{"trees": ["t"], "added later": 1}"#),
         "GET /v1/status" => ok(r#"{"members": [{"role": "query", "url": "u"}]}"#),
@@ -22,8 +25,10 @@ async fn each_call_speaks_the_contract() {
             ok(serde_json::to_string(&TreeDescription { nodes: 3, ..Default::default() }).unwrap())
         }
         "GET /v1/trees/t/status" => ok(r#"{"partitions": [], "packer": "p", "pack_lag_s": 0.5}"#),
-        "POST /v1/trees/t/streams" => ok(r#"{"first_id": "18446744073709551000"}"#),
-        "POST /v1/trees/t/streams/5/seal" => ok(r#"{"next_id": "9"}"#),
+        "POST /v1/trees/t/streams" => saved(18446744073709551000..18446744073709551000),
+        "POST /v1/trees/t/streams/5/seal" => saved(5..9),
+        "GET /v1/trees/t/keys?key=one" => ok(r#"{"ids": ["1"]}"#),
+        "GET /v1/trees/t/keys?key=none" => ok(r#"{"ids": []}"#),
         "GET /v1/trees/t/keys?key=a%20%26b" => ok(r#"{"ids": ["1", "2"]}"#),
         "GET /v1/trees/t/common-ancestor?ids=1,2" => ok(r#"{"id": "1", "depth": 0}"#),
         "GET /v1/trees/t/common-ancestor?ids=1,3" => ok(r#"{"id": null, "depth": null}"#),
@@ -47,6 +52,9 @@ async fn each_call_speaks_the_contract() {
     assert_eq!(client.open_stream("t").await, Ok(18446744073709551000));
     assert_eq!(client.seal("t", 5).await, Ok(9));
     assert_eq!(client.find_key("t", "a &b").await.unwrap(), [1, 2]);
+    for (key, found) in [("one", Ok(1)), ("none", Err(Code::UnknownNode)), ("a &b", Err(Code::Conflict))] {
+        assert_eq!(client.node("t", key).await.map_err(|error| error.code), found);
+    }
     assert_eq!(client.common_ancestor("t", &[1, 2]).await, Ok(Some(CommonAncestor { id: 1, depth: 0 })));
     assert_eq!(client.common_ancestor("t", &[1, 3]).await, Ok(None));
     let unknown = client.unknown_kinds("t", &BTreeSet::from(["fualt".to_owned()])).await.unwrap();
@@ -86,11 +94,16 @@ async fn bad_settings_and_names_are_refused_before_anything_is_sent() {
 #[tokio::test]
 async fn a_drop_whose_first_outcome_is_unknown_may_find_the_tree_gone() {
     let node = Mock::answering(|seen| match seen.number {
-        0 => refuse(Error::unavailable("the store's reply was lost")),
+        0 => ok(r#"{"incarnation": "0000000000000abc"}"#),
+        1 => refuse(Error::unavailable("the store's reply was lost")),
         _ => refuse(Code::UnknownTree.error("no such tree")),
     })
     .await;
     assert_eq!(node.client().drop_tree("t").await, Ok(()));
+    // The retry does not look again, so it cannot name a tree that was created since.
+    for attempt in &node.calls()[1..3] {
+        assert_eq!(attempt.line, "DELETE /v1/trees/t?incarnation=0000000000000abc");
+    }
     assert_eq!(node.client().drop_tree("t").await.unwrap_err().code, Code::UnknownTree);
 }
 
@@ -112,7 +125,7 @@ async fn forks_spread_over_the_urls_and_keep_one_connection_each() {
 async fn only_a_200_acknowledges() {
     for status in [StatusCode::ACCEPTED, StatusCode::NO_CONTENT, StatusCode::TEMPORARY_REDIRECT] {
         let gateway = Mock::answering(move |_| status.into_response()).await;
-        let error = gateway.client().append_encoded("t", Format::Json, "{}".into()).await.unwrap_err();
+        let error = append(&gateway.client()).await.unwrap_err();
         assert!(error.message.contains(status.as_str()), "{error}");
     }
 }
@@ -127,4 +140,32 @@ async fn a_gateway_may_ask_for_a_pause_in_seconds_or_until_a_date() {
         assert!((3_000_000..=3_600_000).contains(&error.retry_after_ms.unwrap()));
         assert_eq!(gateway.calls().len(), 1, "the pause ends after the deadline");
     }
+}
+
+#[tokio::test]
+async fn a_200_acknowledges_only_with_a_receipt_for_this_tree_and_batch() {
+    let receipt =
+        |tree: &str, ids| with_receipt(Receipt { tree: tree.into(), incarnation: INCARNATION, ids });
+    let node = Mock::answering(move |seen| match seen.number {
+        0 => ok("{}"),
+        1 => receipt("other", BATCH),
+        2 => receipt("t", BATCH.start..BATCH.end - 1),
+        _ => receipt("t", BATCH),
+    })
+    .await;
+    assert_eq!(append(&node.client()).await, Ok(3));
+}
+
+#[tokio::test]
+async fn a_writer_takes_no_receipt_from_another_tree_of_the_same_name() {
+    let node = Mock::answering(|seen| match seen.number {
+        0 => saved(7..7),
+        _ => with_receipt(Receipt { tree: "t".into(), incarnation: Incarnation(1), ids: 7..8 }),
+    })
+    .await;
+    let writer = node.client().with_deadline(Duration::ZERO).writer("t").await.unwrap();
+    writer.append(None, None, &[]).await.unwrap();
+    assert!(writer.flush().await.unwrap_err().message.contains("without a receipt"));
+    assert_eq!(writer.durable_end(), 7);
+    assert!(writer.seal().await.is_err());
 }

@@ -4,26 +4,11 @@
 use std::time::Duration;
 
 use axum::response::IntoResponse;
-use bytes::Bytes;
 use http::StatusCode;
-use rootline_client::protocol::{Code, Error, Format, Result};
+use rootline_client::protocol::{Code, Error};
 use rootline_client::{Client, Options};
 
-use crate::mock::{Mock, eventually, ok, refuse, refusing};
-
-async fn append(client: &Client) -> Result<u32> {
-    Ok(client.append_encoded("t", Format::Json, Bytes::from("batch")).await?.retries)
-}
-
-/// Only a probe can make this client leave a silent node.
-fn patient(urls: &str) -> Client {
-    Client::with_options(urls, Options { timeout: Duration::MAX, ..Options::default() }).unwrap()
-}
-
-async fn pointing_to(owner: &str) -> Mock {
-    let owner = owner.to_owned();
-    Mock::answering(move |_| ([("rootline-route", owner.clone())], r#"{"trees": []}"#).into_response()).await
-}
+use crate::mock::{BATCH, Mock, append, patient, refuse, refusing, saved};
 
 #[tokio::test]
 async fn a_retry_is_identical_and_waits_as_long_as_it_was_told() {
@@ -31,7 +16,7 @@ async fn a_retry_is_identical_and_waits_as_long_as_it_was_told() {
         0 => refuse(Error { retry_after_ms: Some(300), ..Error::overloaded("busy") }),
         1 => refuse(Code::SequenceGap.error("early")),
         2 => (StatusCode::BAD_GATEWAY, [("retry-after", "1")], "<html>").into_response(),
-        _ => ok(""),
+        _ => saved(BATCH),
     })
     .await;
     assert_eq!(append(&node.client()).await, Ok(3));
@@ -84,7 +69,7 @@ async fn dead_frozen_and_unavailable_nodes_each_cost_one_attempt() {
 async fn a_slow_node_that_is_alive_is_waited_for_until_the_timeout() {
     let node = Mock::start(|seen| async move {
         tokio::time::sleep(Duration::from_secs(if seen.number == 0 { 4 } else { 3600 })).await;
-        ok("")
+        saved(BATCH)
     })
     .await;
     assert_eq!(append(&node.client()).await, Ok(0));
@@ -93,40 +78,4 @@ async fn a_slow_node_that_is_alive_is_waited_for_until_the_timeout() {
         Options { timeout: Duration::from_millis(100), deadline: Duration::ZERO, ..Options::default() };
     let error = append(&Client::with_options(&node.url, hasty).unwrap()).await.unwrap_err();
     assert!(error.is_retryable() && error.message.contains("no reply"), "{error}");
-}
-
-#[tokio::test]
-async fn appends_follow_the_route_hint_while_its_node_answers() {
-    let owner = Mock::agreeable().await;
-    let front = pointing_to(&owner.url).await;
-    let client = patient(&front.url);
-    for _ in 0..3 {
-        append(&client).await.unwrap();
-    }
-    client.list_trees().await.unwrap();
-    assert_eq!((front.calls().len(), owner.calls().len()), (2, 2));
-
-    // The front goes on naming the frozen owner, which costs one attempt and no more.
-    owner.freeze(true);
-    assert_eq!(append(&client).await, Ok(1));
-    for _ in 0..3 {
-        assert_eq!(append(&client).await, Ok(0));
-    }
-
-    owner.freeze(false);
-    eventually(async || {
-        let before = front.calls().len();
-        append(&client).await.unwrap();
-        front.calls().len() == before
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_hint_that_is_no_url_or_changes_the_scheme_is_ignored() {
-    let other = Mock::agreeable().await;
-    for hint in ["nonsense".to_owned(), format!("https://{}", other.address)] {
-        let client = pointing_to(&hint).await.client();
-        assert_eq!((append(&client).await, append(&client).await), (Ok(0), Ok(0)));
-    }
 }

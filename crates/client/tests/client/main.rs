@@ -2,6 +2,8 @@
 
 mod calls;
 mod failover;
+mod hints;
+mod losses;
 mod mock;
 mod paths;
 mod tls;

@@ -1,6 +1,7 @@
 //! A node that records each request and answers as the test says.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,15 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
-use rootline_client::Client;
-use rootline_client::protocol::Error;
+use rootline_client::protocol::identity::{Incarnation, Receipt};
+use rootline_client::protocol::{Error, Format, NodeId, Result};
+use rootline_client::{Client, EncodedBatch, Options};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::Instant;
+
+pub const INCARNATION: Incarnation = Incarnation(0xabc);
+/// The ids that [`append`] sends.
+pub const BATCH: Range<NodeId> = 7..9;
 
 #[derive(Clone)]
 pub struct Seen {
@@ -77,9 +83,9 @@ impl Mock {
         Mock::start(move |seen| std::future::ready(answer(seen))).await
     }
 
-    /// Lists no trees, and acknowledges everything else.
+    /// Lists no trees, and acknowledges [`append`].
     pub async fn agreeable() -> Mock {
-        Mock::answering(|_| ok(r#"{"trees": []}"#)).await
+        Mock::answering(|_| saved(BATCH)).await
     }
 
     pub fn client(&self) -> Client {
@@ -106,6 +112,27 @@ pub fn refusing() -> (TcpSocket, String) {
 
 pub fn ok(body: impl Into<String>) -> Response {
     body.into().into_response()
+}
+
+/// A 200 with a receipt for these ids of the tree `t`.
+pub fn saved(ids: Range<NodeId>) -> Response {
+    with_receipt(Receipt { tree: "t".into(), incarnation: INCARNATION, ids })
+}
+
+pub fn with_receipt(receipt: Receipt) -> Response {
+    ([("rootline-receipt", receipt.to_string())], r#"{"trees": []}"#).into_response()
+}
+
+/// Returns the number of attempts that failed.
+pub async fn append(client: &Client) -> Result<u32> {
+    let batch = EncodedBatch { ids: BATCH, format: Format::Json, body: "batch".into() };
+    Ok(client.append_prepared("t", &batch).await?.retries)
+}
+
+/// Only a probe can make this client leave a silent node.
+pub fn patient(urls: &str) -> Client {
+    let options = Options { timeout: Duration::MAX, token: Some("secret".into()), ..Options::default() };
+    Client::with_options(urls, options).unwrap()
 }
 
 pub fn refuse(error: Error) -> Response {

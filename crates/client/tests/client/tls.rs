@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::mock::Mock;
 
 /// Returns the `https` URL, and its certificate as PEM.
-async fn behind_tls(node: &Mock) -> (String, String) {
+pub async fn behind_tls(node: &Mock) -> (String, String) {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivatePkcs8KeyDer::from(identity.signing_key.serialize_der());
     let config =

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
+use http::StatusCode;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use rootline_client::WriterOptions;
@@ -13,7 +14,7 @@ use rootline_client::protocol::{Batch, Code, Error, Event, Format, decode_batch,
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::mock::{Mock, Seen, eventually, ok, refuse};
+use crate::mock::{Mock, Seen, eventually, refuse, saved};
 
 const FIRST: u64 = 1 << 40;
 const NEVER: Duration = Duration::MAX;
@@ -32,8 +33,8 @@ impl Stream {
             let (stream, append) = (stream.clone(), append.clone());
             async move {
                 match seen.line.rsplit('/').next().unwrap() {
-                    "streams" => ok(format!(r#"{{"first_id": "{FIRST}"}}"#)),
-                    "seal" => ok(format!(r#"{{"next_id": "{}"}}"#, stream.end())),
+                    "streams" => saved(FIRST..FIRST),
+                    "seal" => saved(FIRST..stream.end()),
                     _ => append(stream, seen).await,
                 }
             }
@@ -50,16 +51,16 @@ impl Stream {
     }
 
     fn save(&self, seen: &Seen) -> Response {
-        let (batch, mut saved) = (batch_in(seen), self.0.lock());
-        let next_id = FIRST + saved.len() as u64;
+        let (batch, mut kept) = (batch_in(seen), self.0.lock());
+        let next_id = FIRST + kept.len() as u64;
         if batch.first_id > next_id {
             return refuse(Error { next_id: Some(next_id), ..Code::SequenceGap.error("early") });
         }
         if batch.first_id == next_id {
-            saved.parents.extend(&batch.parents);
-            saved.payloads.extend_from(&batch.payloads, 0..batch.len());
+            kept.parents.extend(&batch.parents);
+            kept.payloads.extend_from(&batch.payloads, 0..batch.len());
         }
-        ok("")
+        saved(batch.first_id..batch.end_id())
     }
 }
 
@@ -214,4 +215,59 @@ async fn a_bad_node_is_refused_alone_and_the_largest_good_one_is_sent() {
     largest[0].body = &body[1024 + 32 + 16 * 20..];
     assert_eq!(writer.append(None, None, &largest).await, Ok(FIRST));
     assert_eq!(writer.close().await, Ok(FIRST + 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batches_are_cut_to_pass_a_proxys_limit_and_a_node_past_it_is_an_error() {
+    let stream = Stream::default();
+    let node = stream
+        .serve(|stream, seen| async move {
+            if seen.body.len() > 30_000 {
+                StatusCode::PAYLOAD_TOO_LARGE.into_response()
+            } else {
+                stream.save(&seen)
+            }
+        })
+        .await;
+    let options = WriterOptions { batch_bytes: 200_000, buffer_bytes: 1_000_000, ..Default::default() };
+    let (writer, mut parent) = (node.client().writer_with("t", options).await.unwrap(), None);
+    let body = |step: usize| vec![step as u8; step * 37 % 2000];
+    for step in 0..5000 {
+        parent = Some(writer.append(parent, None, &log(&body(step))).await.unwrap());
+    }
+    writer.flush().await.unwrap();
+    let kept = stream.0.lock().clone();
+    for step in 0..5000 {
+        assert_eq!(kept.parents[step], step.checked_sub(1).map(|before| FIRST + before as u64));
+        assert!(kept.payloads.get(step).events().eq(log(&body(step))));
+    }
+    let refused = appends(&node).iter().filter(|seen| seen.body.len() > 30_000).count();
+    assert!((1..60).contains(&refused), "the limit was not learned: {refused} refusals");
+
+    writer.append(None, None, &log(&[0; 30_000])).await.unwrap();
+    assert_eq!(writer.close().await.unwrap_err().code, Code::TooLarge);
+}
+
+#[tokio::test]
+async fn a_durability_future_lets_its_batch_fill_outlives_the_writer_and_gives_its_failure() {
+    let node = Stream::default()
+        .serve(|stream, seen| async move {
+            if batch_in(&seen).first_id == FIRST {
+                stream.save(&seen)
+            } else {
+                refuse(Code::Conflict.error("no"))
+            }
+        })
+        .await;
+    let options = WriterOptions { batch_nodes: 2, linger: NEVER, ..Default::default() };
+    let writer = node.client().writer_with("t", options).await.unwrap();
+    let mut futures = Vec::new();
+    for _ in 0..3 {
+        futures.push(tokio::spawn(writer.durable(writer.append(None, None, &[]).await.unwrap())));
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(writer.durable(FIRST + 3).await.unwrap_err().code, Code::BadRequest);
+    drop(writer);
+    let outcomes = futures::future::try_join_all(futures).await.unwrap();
+    assert_eq!(outcomes, [Ok(FIRST), Ok(FIRST + 1), Err(Code::Conflict.error("no"))]);
 }

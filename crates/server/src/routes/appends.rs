@@ -1,11 +1,15 @@
 //! A writer's calls: open a stream, append to it, seal it. Each needs the append right.
 
+use std::ops::Range;
+
 use axum::Json;
 use axum::body::Body;
+use axum::http::HeaderName;
 use axum::http::header::CONTENT_ENCODING;
 use axum::response::IntoResponse;
+use rootline_protocol::identity::{Incarnation, Receipt};
 use rootline_protocol::json::{AppendBody, Id, StreamOpened, StreamSealed};
-use rootline_protocol::{Code, Format, headers, query_string};
+use rootline_protocol::{Code, Format, NodeId, headers, query_string};
 
 use super::call::Call;
 use super::openapi::{ArrowStream, TreeName};
@@ -19,7 +23,10 @@ use crate::tokens::Right;
     params(TreeName, ("name" = Option<String>, Query, description = "Every call with this name gets the same stream")),
     responses((
         status = 200, body = StreamOpened,
-        headers(("Rootline-Route" = String, description = "Where to send this stream's appends"))
+        headers(
+            ("Rootline-Route" = String, description = "Where to send this stream's appends"),
+            ("Rootline-Receipt" = String, description = "The tree, its incarnation, and `first_id` twice")
+        )
     ))
 )]
 pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
@@ -28,7 +35,8 @@ pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
         Some(name) => node.open_named_stream(call.tree()?, &name).await?,
         None => node.open_stream(call.tree()?).await?,
     };
-    Ok(([(headers::ROUTE, opened.owner)], Json(StreamOpened { first_id: Id(opened.value) })))
+    let receipt = receipt(call.tree()?, opened.tree, opened.value..opened.value);
+    Ok(([(headers::ROUTE, opened.owner), receipt], Json(StreamOpened { first_id: Id(opened.value) })))
 }
 
 /// Appends one batch: consecutive ids of one stream, saved whole or not at all
@@ -42,7 +50,10 @@ pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
     )),
     responses((
         status = 200, body = Done,
-        headers(("Rootline-Route" = String, description = "Where to send this stream's next append"))
+        headers(
+            ("Rootline-Route" = String, description = "Where to send this stream's next append"),
+            ("Rootline-Receipt" = String, description = "The tree, its incarnation, the batch's first id and the next")
+        )
     ))
 )]
 pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
@@ -59,19 +70,28 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
     }
     let format = Format::from_content_type(&call.headers);
     let (batch, _permit) = call.app.bodies.receive_batch(call.caller(), format, body).await?;
+    let ids = batch.first_id..batch.end_id();
     let saved = node.append(tree, batch).await?;
-    Ok(([(headers::ROUTE, saved.owner)], Json(Done {})))
+    Ok(([(headers::ROUTE, saved.owner), receipt(tree, saved.tree, ids)], Json(Done {})))
 }
 
 /// Ends a stream for good, and says how much of it is saved
 #[utoipa::path(
     post, path = "/v1/trees/{tree}/streams/{first_id}/seal", tag = "appending",
     params(TreeName, ("first_id" = Id, Path)),
-    responses((status = 200, body = StreamSealed))
+    responses((
+        status = 200, body = StreamSealed,
+        headers(("Rootline-Receipt" = String, description = "The tree, its incarnation, `first_id` and `next_id`"))
+    ))
 )]
-pub async fn seal(call: Call) -> Reply<Json<StreamSealed>> {
-    let node = call.node(Right::Append)?;
+pub async fn seal(call: Call) -> Reply<impl IntoResponse> {
+    let (node, tree, first_id) = (call.node(Right::Append)?, call.tree()?, call.id("first_id")?);
     query_string::parse_nothing(call.query())?;
-    let next_id = node.seal(call.tree()?, call.id("first_id")?).await?;
-    Ok(Json(StreamSealed { next_id: Id(next_id) }))
+    let (next_id, incarnation) = tokio::try_join!(node.seal(tree, first_id), node.incarnation(tree))?;
+    Ok(([receipt(tree, incarnation, first_id..next_id)], Json(StreamSealed { next_id: Id(next_id) })))
+}
+
+fn receipt(tree: &str, incarnation: u64, ids: Range<NodeId>) -> (HeaderName, String) {
+    let receipt = Receipt { tree: tree.to_owned(), incarnation: Incarnation(incarnation), ids };
+    (headers::RECEIPT, receipt.to_string())
 }

@@ -85,7 +85,7 @@ impl Call {
         parse_id(name, self.path_part(name)?)
     }
 
-    fn path_part(&self, name: &str) -> Result<&str> {
+    pub fn path_part(&self, name: &str) -> Result<&str> {
         let found = self.path.iter().flatten().find(|&(key, _)| key == name);
         found.map(|(_, value)| value).ok_or_else(|| Code::BadRequest.error("the URL's path is not UTF-8"))
     }

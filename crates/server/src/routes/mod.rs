@@ -5,6 +5,7 @@ mod call;
 mod node;
 mod openapi;
 mod outline;
+mod proofs;
 mod queries;
 mod refusal;
 mod trees;
@@ -23,6 +24,7 @@ use utoipa_axum::routes;
 use crate::server::App;
 use crate::telemetry::requests::{Requests, observe};
 use crate::transport::peers::PEER_ROUTE;
+pub use proofs::Prover;
 pub use refusal::Refusal;
 
 /// The routes of the OpenAPI document.
@@ -40,6 +42,9 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(trees::list_trees))
         .routes(routes!(trees::create_tree, trees::describe_tree, trees::drop_tree))
         .routes(routes!(trees::tree_status))
+        .routes(routes!(trees::incarnation))
+        .routes(routes!(proofs::prove))
+        .routes(routes!(proofs::vouch))
         .routes(routes!(queries::path))
         .routes(routes!(outline::outline))
         .routes(routes!(queries::find_key))
@@ -58,6 +63,7 @@ async fn forbid_caching(response: Response) -> impl IntoResponse {
 pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
     let mut router = Router::from(api(app.role)).route(PEER_ROUTE, post(node::answer_peer));
     if app.role != Role::Compact {
+        router = router.route(proofs::PEER_PROOF_ROUTE, post(proofs::prove_to_peer));
         router = router.route("/openapi.json", get(openapi::serve)).merge(web::routes());
     }
     router

@@ -1,6 +1,7 @@
 //! Creating, listing, describing and dropping trees.
 
 use axum::Json;
+use rootline_protocol::identity::{Incarnation, TreeIncarnation};
 use rootline_protocol::json::TreeList;
 use rootline_protocol::{TreeDescription, TreeStatus, query_string};
 use serde::Serialize;
@@ -53,17 +54,30 @@ pub async fn describe_tree(call: Call) -> Reply<Json<TreeDescription>> {
     Ok(Json(description))
 }
 
+/// Says which of the trees that have had this name is the present one
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/incarnation", tag = "trees", params(TreeName),
+    responses((status = 200, description = "The tree's incarnation", body = TreeIncarnation))
+)]
+pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
+    let node = call.node(Right::Read)?;
+    query_string::parse_nothing(call.query())?;
+    let (incarnation, _permit) = call.admit(node.incarnation(call.tree()?)).await?;
+    Ok(Json(TreeIncarnation { incarnation: Incarnation(incarnation) }))
+}
+
 /// Drops a tree for good
 ///
 /// Needs the admin right. Appends stop at once, reads within 10 s, and the name can be used again.
 #[utoipa::path(
-    delete, path = "/v1/trees/{tree}", tag = "trees", params(TreeName),
+    delete, path = "/v1/trees/{tree}", tag = "trees",
+    params(TreeName, ("incarnation" = Option<Incarnation>, Query, description = "Any other is left alone, and gives 404")),
     responses((status = 200, body = Done))
 )]
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
-    query_string::parse_nothing(call.query())?;
-    node.drop_tree(call.tree()?, None).await?;
+    let only = query_string::parse_incarnation(call.query())?;
+    node.drop_tree(call.tree()?, only.map(|Incarnation(number)| number)).await?;
     Ok(Json(Done {}))
 }
 

@@ -47,9 +47,15 @@ impl HttpPeers {
         })
     }
 
+    /// The body of a node's prompt 200 to a call that has none.
+    pub async fn ask(&self, url: &str, route: &str) -> Option<Bytes> {
+        let reply = tokio::time::timeout(2 * CONNECT_TIMEOUT, self.post(url, route, Bytes::new())).await;
+        reply.ok()?.ok().and_then(|(status, body)| (status == StatusCode::OK).then_some(body))
+    }
+
     /// The URL was read from the bucket, so it gets no token and no plain text that was not asked for.
-    async fn post(&self, url: &str, body: Bytes) -> anyhow::Result<(StatusCode, Bytes)> {
-        let route = Url::parse(&format!("{url}{PEER_ROUTE}"))?;
+    async fn post(&self, url: &str, route: &str, body: Bytes) -> anyhow::Result<(StatusCode, Bytes)> {
+        let route = Url::parse(&format!("{url}{route}"))?;
         ensure!(
             self.allow_plaintext || !is_exposed(&route),
             "it has no TLS, and this node was started without --allow-plaintext"
@@ -66,7 +72,7 @@ impl HttpPeers {
 #[async_trait]
 impl Peers for HttpPeers {
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        let cause = match self.post(url, request).await {
+        let cause = match self.post(url, PEER_ROUTE, request).await {
             Ok((StatusCode::OK, answer)) => return Ok(answer),
             Ok((StatusCode::TOO_MANY_REQUESTS, _)) => {
                 return Err(Error::overloaded(format!("the node at {url} has no room for more appends")));

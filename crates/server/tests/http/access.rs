@@ -40,6 +40,8 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
         (Method::POST, "/v1/trees/t/streams", writers),
         (Method::POST, "/v1/trees/t/nodes", writers),
         (Method::POST, "/v1/trees/t/streams/1/seal", writers),
+        (Method::GET, "/v1/trees/t/proof", writers),
+        (Method::GET, "/v1/trees/t/incarnation", readers),
         (Method::GET, "/v1/trees", readers),
         (Method::GET, "/v1/trees/t", readers),
         (Method::GET, "/v1/trees/t/status", readers),
@@ -54,6 +56,7 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
         (Method::GET, "/openapi.json", readers),
         (Method::DELETE, "/v1/trees/t", admins),
         (Method::POST, "/v1/peer", &[]),
+        (Method::POST, "/v1/peer/proof/t", &[]),
     ];
     for (method, route, allowed) in routes {
         let request = || rig.request(method.clone(), route);
@@ -195,6 +198,8 @@ async fn nodes_forward_over_tls_only_with_the_right_token_and_authority() {
     let first = query.open_stream().await;
     json(query.append(Format::Arrow, &chain(first, 3, b"x"))).await;
     assert_eq!(json(query.get(&path_to(first + 2))).await["nodes"].as_array().unwrap().len(), 3);
+
+    json(query.get(&format!("/v1/trees/t/proof?member={}", ingest.server.url()))).await;
 
     let wrong_token = start(Role::Query, "stale", &tls).await;
     let wrong_authority =

@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod conventions;
+mod identity;
 mod limits;
 mod overload;
 mod rig;

@@ -1,0 +1,135 @@
+//! Opening a stream, appending to it and sealing it. A 200 counts only with a receipt for what was asked.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use http::Method;
+use rootline_protocol::identity::{Incarnation, Receipt};
+use rootline_protocol::{Batch, Error, Format, NodeId, Result, decode_batch, encode_batch, query_string};
+
+use crate::Client;
+use crate::client::on_tree;
+use crate::transport::{Outcome, Reply, Request};
+
+/// The batch is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Appended {
+    /// The attempts that failed first.
+    pub retries: u32,
+}
+
+/// A batch as it is sent.
+#[derive(Clone, Debug)]
+pub struct EncodedBatch {
+    /// The ids in the body.
+    pub ids: Range<NodeId>,
+    pub format: Format,
+    pub body: Bytes,
+}
+
+impl From<&Batch> for EncodedBatch {
+    fn from(batch: &Batch) -> Self {
+        let format = Format::Arrow;
+        EncodedBatch { ids: batch.first_id..batch.end_id(), format, body: encode_batch(format, batch).into() }
+    }
+}
+
+/// The tree that a receipt must name.
+#[derive(Clone, Copy)]
+pub(crate) struct Destination<'a> {
+    pub tree: &'a str,
+    /// A writer knows it from opening its stream.
+    pub incarnation: Option<Incarnation>,
+}
+
+impl<'a> From<&'a str> for Destination<'a> {
+    fn from(tree: &'a str) -> Self {
+        Destination { tree, incarnation: None }
+    }
+}
+
+impl Client {
+    /// Returns the new stream's first id.
+    pub async fn open_stream(&self, tree: &str) -> Result<NodeId> {
+        Ok(self.open(tree).await?.ids.start)
+    }
+
+    /// Every call with this `name`, from any client, gets the same stream. All must send it the same nodes.
+    pub async fn open_named_stream(&self, tree: &str, name: &str) -> Result<NodeId> {
+        let query = query_string::format_stream_name(name);
+        let request = on_tree(Method::POST, tree, "/streams")?.with_query(&query);
+        Ok(self.receipt(tree.into(), request, Range::is_empty).await.result?.ids.start)
+    }
+
+    /// After a retryable error the batch may or may not be saved: send it again unchanged, or seal.
+    pub async fn append(&self, tree: &str, batch: &Batch) -> Result<Appended> {
+        batch.validate()?;
+        self.append_prepared(tree, &batch.into()).await
+    }
+
+    /// Appends a body that is encoded already. It is decoded here too, to learn its ids.
+    pub async fn append_encoded(&self, tree: &str, format: Format, body: Bytes) -> Result<Appended> {
+        let ids = decode_batch(format, body.clone()).map(|batch| batch.first_id..batch.end_id())?;
+        self.append_prepared(tree, &EncodedBatch { ids, format, body }).await
+    }
+
+    /// Appends a body that is encoded already, without reading it.
+    pub async fn append_prepared(&self, tree: &str, batch: &EncodedBatch) -> Result<Appended> {
+        self.append_to(tree.into(), batch, true).await
+    }
+
+    /// Ends a stream for good, and returns its first id that is not saved.
+    pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
+        self.seal_in(tree.into(), first_id).await
+    }
+
+    pub(crate) async fn open(&self, tree: &str) -> Result<Receipt> {
+        let request = on_tree(Method::POST, tree, "/streams")?;
+        self.receipt(tree.into(), request, Range::is_empty).await.result
+    }
+
+    pub(crate) async fn append_to(
+        &self,
+        to: Destination<'_>,
+        batch: &EncodedBatch,
+        retries_gaps: bool,
+    ) -> Result<Appended> {
+        let (format, body) = (batch.format, batch.body.clone());
+        let request = on_tree(Method::POST, to.tree, "/nodes")?;
+        let request = Request { format, body, follows_hint: true, retries_gaps, ..request };
+        let Outcome { result, retries } = self.receipt(to, request, |ids| *ids == batch.ids).await;
+        result.map(|_| Appended { retries })
+    }
+
+    pub(crate) async fn seal_in(&self, to: Destination<'_>, first_id: NodeId) -> Result<NodeId> {
+        let request = on_tree(Method::POST, to.tree, &format!("/streams/{first_id}/seal"))?;
+        let request = Request { follows_hint: true, ..request };
+        Ok(self.receipt(to, request, |ids| ids.start == first_id).await.result?.ids.end)
+    }
+
+    /// Another reply is retried, since a load balancer may lead to the right place next time.
+    async fn receipt(
+        &self,
+        to: Destination<'_>,
+        request: Request,
+        are_expected: impl Fn(&Range<NodeId>) -> bool,
+    ) -> Outcome<Receipt> {
+        let read = |reply: Reply| async {
+            let (receipt, url) = (Receipt::from_headers(&reply.head.headers), reply.url().to_owned());
+            let is_ours = |receipt: &Receipt| {
+                receipt.tree == to.tree
+                    && to.incarnation.is_none_or(|ours| ours == receipt.incarnation)
+                    && are_expected(&receipt.ids)
+            };
+            let receipt = receipt.ok().filter(is_ours).ok_or_else(|| {
+                Error::unavailable(format!(
+                    "{url} answered 200 without a receipt for this call: it is another server, or a node older than 0.3.0"
+                ))
+            })?;
+            self.transport.take_hint(to.tree, &reply);
+            // Frees the connection for the next call.
+            reply.bytes().await.map(|_| receipt)
+        };
+        self.transport.call(&request, read).await
+    }
+}

@@ -1,0 +1,94 @@
+//! How a client knows who answered it: which tree a reply is about, and that an address leads to a member.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::error::{bad_request, quoted};
+use crate::{Error, NodeId, Result, rules};
+
+/// Tells a tree from the earlier and later ones of its name, and from those of other clusters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String, example = "9f3c01d27be4a586")]
+pub struct Incarnation(pub u64);
+
+impl fmt::Display for Incarnation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for Incarnation {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        number.map(Incarnation).ok_or_else(|| bad_request(format!("{} is not an incarnation", quoted(text))))
+    }
+}
+
+impl From<Incarnation> for String {
+    fn from(incarnation: Incarnation) -> String {
+        incarnation.to_string()
+    }
+}
+
+impl TryFrom<String> for Incarnation {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TreeIncarnation {
+    pub incarnation: Incarnation,
+}
+
+/// Says that these ids are saved in this tree: a batch, all of a sealed stream, or none yet of a new one.
+/// It is written `TREE INCARNATION FIRST_ID NEXT_ID`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub tree: String,
+    pub incarnation: Incarnation,
+    pub ids: Range<NodeId>,
+}
+
+impl fmt::Display for Receipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {} {} {}", self.tree, self.incarnation, self.ids.start, self.ids.end)
+    }
+}
+
+impl FromStr for Receipt {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [tree, incarnation, first_id, next_id] = text.split(' ').collect::<Vec<_>>()[..] else {
+            return Err(bad_request(format!("{} is not a receipt", quoted(text))));
+        };
+        let ids = rules::decimal_id(first_id)?..rules::decimal_id(next_id)?;
+        Ok(Receipt { tree: tree.to_owned(), incarnation: incarnation.parse()?, ids })
+    }
+}
+
+/// A question that needs no token, and the answer that only one running process gives to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Proof {
+    /// Of the tree, as that process sees it.
+    pub incarnation: Incarnation,
+    pub challenge: String,
+    pub answer: String,
+}
+
+impl Proof {
+    /// Where a node answers this challenge, below its URL.
+    pub fn target(&self) -> String {
+        format!("/v1/proof/{}", self.challenge)
+    }
+}
