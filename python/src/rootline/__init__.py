@@ -9,6 +9,7 @@ print(rootline.events(tree.path(leaf), text=True))
 
 from rootline.batch import Event, EventLike
 from rootline.client import Client
+from rootline.durable import Durable
 from rootline.errors import (
     AmbiguousKey,
     BadRequest,
@@ -47,9 +48,9 @@ from rootline.writer import Writer
 
 __all__ = [
     "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Client", "CommonAncestor", "Conflict", "Corrupt", "Diff",
-    "Event", "EventLike", "FinalError", "Forbidden", "IncompleteReply", "MemberStatus", "Overloaded",
-    "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage", "SequenceGap",
-    "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "Unauthorized", "Unavailable",
-    "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent", "UnknownTree", "Writer",
-    "events", "summary",
+    "Durable", "Event", "EventLike", "FinalError", "Forbidden", "IncompleteReply", "MemberStatus",
+    "Overloaded", "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage",
+    "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "Unauthorized",
+    "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent", "UnknownTree",
+    "Writer", "events", "summary",
 ]  # fmt: skip

@@ -2,9 +2,11 @@
 
 import functools
 import itertools
+import json
 import operator
 from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple, SupportsIndex
+from dataclasses import dataclass
+from typing import Any, NamedTuple, Self, SupportsIndex
 
 import pyarrow as pa
 
@@ -12,21 +14,24 @@ from rootline import limits
 from rootline.errors import BadRequest, TooLarge
 from rootline.tables import EVENTS
 
+#: Text is stored as UTF-8, and a dict as JSON.
+Body = str | bytes | dict[Any, Any]
+
 
 class Event(NamedTuple):
     kind: str
-    #: Text is stored as UTF-8.
-    body: str | bytes = b""
+    body: Body = b""
     #: The simulation's clock. It orders nothing.
     time: int | None = None
 
 
 #: An `Event`, a plain tuple of its fields, or a mapping of them.
-EventLike = tuple[str, str | bytes] | tuple[str, str | bytes, int | None] | Mapping[str, Any]
+EventLike = tuple[str, Body] | tuple[str, Body, int | None] | Mapping[str, Any]
 #: Kind, time and body, for each event in turn.
 EventFields = list[Any]
 
 _SCHEMA = pa.schema({"id": pa.uint64(), "parent": pa.uint64(), "key": pa.string(), "events": EVENTS})
+_JSON = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 #: Arrow's ids, offsets, times and validity bits, rounded up.
 _NODE_OVERHEAD, _EVENT_OVERHEAD = 25, 17
 #: What is left of a batch's limit after Arrow's framing and padding.
@@ -76,7 +81,7 @@ def check_node(key: str | None, events: Iterable[EventLike]) -> tuple[EventField
         if isinstance(body, str):
             body = body.encode()
         elif not isinstance(body, bytes):
-            body = _copy_buffer(body)
+            body = _as_bytes(body)
         if time is not None and not -(1 << 63) <= (time := operator.index(time)) < 1 << 63:
             raise BadRequest(f"the time {time} does not fit in 64 bits")
         size += _EVENT_OVERHEAD + check_kind(kind) + _within("a body", len(body), limits.BODY_BYTES)
@@ -86,9 +91,11 @@ def check_node(key: str | None, events: Iterable[EventLike]) -> tuple[EventField
     return checked, _within("a node", size, _NODE_BYTES)
 
 
-def _copy_buffer(body: object) -> bytes:
+def _as_bytes(body: object) -> bytes:
+    if isinstance(body, dict):
+        return _JSON.encode(body).encode()
     if not isinstance(body, bytearray | memoryview):
-        raise TypeError(f"a body is text or bytes, not {body!r:.80}")
+        raise TypeError(f"a body is text, bytes or a dict, not {body!r:.80}")
     return bytes(body)
 
 
@@ -96,6 +103,24 @@ def _within(what: str, size: int, limit: int) -> int:
     if size > limit:
         raise TooLarge(f"{what} has {size:,} bytes; the limit is {limit:,}")
     return size
+
+
+@dataclass(frozen=True)
+class EncodedBatch:
+    ids: range
+    #: An Arrow IPC stream.
+    body: bytes
+
+    @classmethod
+    def of(cls, ids: range, nodes: pa.RecordBatch) -> Self:
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, _SCHEMA) as stream:
+            stream.write_batch(nodes)
+        return cls(ids, sink.getvalue().to_pybytes())
+
+    def halves(self) -> tuple[Self, Self]:
+        nodes, middle = pa.ipc.open_stream(self.body).read_next_batch(), len(self.ids) // 2
+        return self.of(self.ids[:middle], nodes[:middle]), self.of(self.ids[middle:], nodes[middle:])
 
 
 class Batch:
@@ -119,17 +144,15 @@ class Batch:
         self.size += size
         self.end_id += 1
 
-    def encode(self) -> bytes:
+    def encode(self) -> EncodedBatch:
+        ids = range(self.first_id, self.end_id)
         nodes, event = self._nodes, EVENTS.value_type
         fields = [pa.array(self._events[at::3], event.field(at).type) for at in range(3)]
         offsets = pa.array(list(itertools.accumulate(nodes[2::3], initial=0)), pa.int32())
         columns = [
-            pa.array(range(self.first_id, self.end_id), pa.uint64()),
+            pa.array(ids, pa.uint64()),
             pa.array(nodes[0::3], pa.uint64()),
             pa.array(nodes[1::3], pa.string()),
             pa.ListArray.from_arrays(offsets, pa.StructArray.from_arrays(fields, fields=list(event))),
         ]
-        sink = pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, _SCHEMA) as stream:
-            stream.write_batch(pa.RecordBatch.from_arrays(columns, schema=_SCHEMA))
-        return sink.getvalue().to_pybytes()
+        return EncodedBatch.of(ids, pa.RecordBatch.from_arrays(columns, schema=_SCHEMA))

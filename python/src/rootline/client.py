@@ -1,8 +1,8 @@
 """The connection to a cluster, and the calls that are not about one tree."""
 
 import os
-import ssl
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Self
 from urllib.parse import urlsplit
 
@@ -16,7 +16,7 @@ DEFAULT_URL = "http://127.0.0.1:7400"
 
 
 class Client:
-    """A cluster. Safe to share between threads; nothing is sent until the first call.
+    """A cluster. Safe to share between threads and to pickle; nothing is sent until the first call.
 
     Args:
         url: One or more ingest or query nodes, as a list or joined by commas. They are used in order,
@@ -48,8 +48,9 @@ class Client:
         if caller:
             headers["Rootline-Caller"] = _header_text("caller", caller)
         ca_file = ca_file or os.environ.get("ROOTLINE_CA_FILE")
-        tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
-        self._transport = Transport(urls, headers, tls, retry_for)
+        self._transport = Transport(
+            urls, headers, str(Path(ca_file).absolute()) if ca_file else None, retry_for
+        )
 
     def tree(self, name: str) -> Tree:
         """A handle to a tree that exists already."""
@@ -62,9 +63,11 @@ class Client:
         return tree
 
     def drop_tree(self, name: str) -> None:
-        """Deletes a tree for good. Its name can then be used again."""
+        """Deletes the tree that has this name now. However late a request arrives, it drops no later one."""
+        path = f"/v1/trees/{self.tree(name).name}"
+        incarnation = self._transport.json("GET", f"{path}/incarnation")["incarnation"]
         setbacks: list[RetryableError] = []
-        request = Request("DELETE", f"/v1/trees/{self.tree(name).name}")
+        request = Request("DELETE", path, {"incarnation": incarnation})
         try:
             self._transport.call(request, Reply.json, setbacks=setbacks)
         except UnknownTree:

@@ -1,19 +1,21 @@
 """HTTP to a cluster: which node to ask, how long to wait, and when to ask again."""
 
 import json
+import operator
 import os
 import random
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
-from urllib.parse import quote, urlencode
+from typing import Any, Self, TypeVar
+from urllib.parse import quote, urlencode, urlsplit
 
 import urllib3
 
 from rootline import errors
-from rootline.connections import READ_BUFFER_BYTES, new_pools
+from rootline.connections import READ_BUFFER_BYTES, Proof, new_pool
+from rootline.hints import Hints
 
 T = TypeVar("T")
 
@@ -24,6 +26,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.02, 1.0
 #: A writer's threads sleep through a pause, so a proxy cannot ask for a longer one.
 LONGEST_ASKED_PAUSE_S = 10.0
 LONGEST_SILENCE_S = 120.0
+CHALLENGE_TIMEOUT_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -39,8 +42,20 @@ class Request:
     streams: bool = False
 
     def target(self) -> str:
-        query = urlencode({k: v for k, v in self.query.items() if v is not None}, quote_via=quote)
-        return f"{self.path}?{query}" if query else self.path
+        given = {name: _parameter(name, value) for name, value in self.query.items() if value is not None}
+        return f"{self.path}?{urlencode(given, quote_via=quote)}" if given else self.path
+
+
+def _parameter(name: str, value: Any) -> str | bytes | int:
+    """`urlencode` would send any other object's `str`, which the server would search for in vain."""
+    if isinstance(value, str | bytes):
+        return value
+    if isinstance(value, bytearray | memoryview):
+        return bytes(value)
+    try:
+        return operator.index(value)
+    except TypeError:
+        raise TypeError(f"{name} cannot be {value!r:.80}") from None
 
 
 @dataclass(frozen=True)
@@ -63,18 +78,30 @@ class Reply:
             raise errors.UnexpectedReply(f"{self.url} is not a Rootline node: {body[:80]!r}") from None
 
 
+@dataclass(frozen=True)
+class _Connections:
+    """One process's own. A forked child that shared its parent's sockets would read the parent's replies."""
+
+    given: Mapping[str, urllib3.HTTPConnectionPool]
+    hints: Hints
+
+
 class Transport:
-    """Safe to share between threads, and to inherit through a fork."""
+    """Safe to share between threads, to inherit through a fork, and to pickle."""
 
     def __init__(
-        self, urls: Sequence[str], headers: Mapping[str, str], tls: ssl.SSLContext | None, retry_for: float
+        self, urls: Sequence[str], headers: Mapping[str, str], ca_file: str | None, retry_for: float
     ) -> None:
         self.retry_for = retry_for
         self._urls = urls
         self._headers = headers
-        self._tls = tls
+        self._ca_file = ca_file
+        self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._failed_at: dict[str, float] = {}
-        self._pools: dict[int, urllib3.PoolManager] = {}
+        self._by_process: dict[int, _Connections] = {}
+
+    def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
+        return type(self), (self._urls, self._headers, self._ca_file, self.retry_for)
 
     def json(self, method: str, path: str, **query: str | bytes | int | None) -> Any:
         return self.call(Request(method, path, query), Reply.json)
@@ -88,7 +115,7 @@ class Transport:
         try_again: Callable[[errors.RetryableError], bool] | None = None,
         setbacks: list[errors.RetryableError] | None = None,
     ) -> T:
-        """Sends `request` until `read` accepts a 200, first to `route` if there is one.
+        """Sends `request` until `read` accepts a 200, first to `route` if that is given or proven.
 
         A retryable error is raised after `retry_for` seconds, or, given `try_again`, once that says no.
         The errors that are retried are added to `setbacks`.
@@ -96,12 +123,14 @@ class Transport:
         deadline = time.monotonic() + self.retry_for
         pause, silence = FIRST_PAUSE_S, request.silence_s
         while True:
-            url = self._choose(route)
+            url, pool = self._choose(route)
             try:
-                return self._send(url, request, silence, read)
+                return self._send(url, pool, request, silence, read)
             except errors.RetryableError as error:
                 if not isinstance(error, errors.SequenceGap):
                     self._failed_at[url] = time.monotonic()
+                if isinstance(error, errors.Unavailable):
+                    self._connections().hints.forget(url)
                 if isinstance(error.__cause__, urllib3.exceptions.TimeoutError | TimeoutError):
                     silence = min(2 * silence, LONGEST_SILENCE_S)
                 asked = min(error.retry_after, LONGEST_ASKED_PAUSE_S)
@@ -113,29 +142,54 @@ class Transport:
                 time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE_S)
 
-    def close(self) -> None:
-        self._pool().clear()
-
-    def _choose(self, route: str | None) -> str:
-        """The first node that has not failed lately, or else the one that failed longest ago."""
+    def take_hint(self, tree: str, reply: Reply) -> str | None:
+        """Where a reply says that the stream's owner is. Calls go on as before until that is proven."""
+        route = reply.headers.get("Rootline-Route")
         # A hint must not take a token from HTTPS to plain HTTP.
-        usable = route and (route.startswith("https://") or self._urls[0].startswith("http://"))
-        candidates = [route, *self._urls] if route and usable else self._urls
+        if not route or not route.startswith(("https://", reply.url.partition("//")[0] + "//")):
+            return None
+        if route not in self._urls:
+            self._connections().hints.consider(route, lambda: self._prove(tree, route))
+        return route
+
+    def close(self) -> None:
+        self._by_process = {}  # urllib3 closes a pool's connections once it is collected.
+
+    def _prove(self, tree: str, url: str) -> urllib3.HTTPConnectionPool:
+        # Not through `call`: a node that cannot vouch is not to be passed over for that.
+        request = Request("GET", f"/v1/trees/{tree}/proof", {"member": url})
+        proof = self._send(*self._choose(None), request, request.silence_s, Reply.json)
+        pool = new_pool(url, self._tls, Proof(proof["challenge"], proof["answer"]))
+        pool.request("GET", f"{urlsplit(url).path}/healthz", timeout=CHALLENGE_TIMEOUT_S, retries=False)
+        return pool
+
+    def _choose(self, route: str | None) -> tuple[str, urllib3.HTTPConnectionPool]:
+        """The first node that has not failed lately, or else the one that failed longest ago."""
+        connections = self._connections()
+        candidates = list(connections.given.items())
+        if route and (pool := connections.given.get(route) or connections.hints.proven.get(route)):
+            candidates.insert(0, (route, pool))
         forgiven = time.monotonic() - SHUN_S
-        return min(candidates, key=lambda url: max(self._failed_at.get(url, forgiven), forgiven))
+        return min(candidates, key=lambda node: max(self._failed_at.get(node[0], forgiven), forgiven))
 
-    def _pool(self) -> urllib3.PoolManager:
-        # A forked child that shared its parent's sockets would read the parent's replies.
-        pid = os.getpid()
-        if pid not in self._pools:
-            self._pools = {pid: new_pools(self._tls)}
-        return self._pools[pid]
+    def _connections(self) -> _Connections:
+        if not (connections := self._by_process.get(os.getpid())):
+            connections = _Connections({url: new_pool(url, self._tls) for url in self._urls}, Hints())
+            self._by_process = {os.getpid(): connections}
+        return connections
 
-    def _send(self, url: str, request: Request, silence_s: float, read: Callable[[Reply], T]) -> T:
+    def _send(
+        self,
+        url: str,
+        pool: urllib3.HTTPConnectionPool,
+        request: Request,
+        silence_s: float,
+        read: Callable[[Reply], T],
+    ) -> T:
         try:
-            response = self._pool().request(
+            response = pool.request(
                 request.method,
-                url + request.target(),
+                urlsplit(url).path + request.target(),
                 body=request.body,
                 headers={**self._headers, **request.headers},
                 timeout=silence_s,
@@ -154,7 +208,8 @@ class Transport:
         except urllib3.exceptions.NewConnectionError as cause:
             raise errors.Unavailable(f"cannot connect to {url}: {cause.__cause__}") from None
         except urllib3.exceptions.HTTPError as cause:
-            if cause.args and isinstance(cause.args[0], ssl.SSLCertVerificationError):
+            # A certificate that is refused at a hinted address costs the hint, and not the call.
+            if url in self._urls and cause.args and isinstance(cause.args[0], ssl.SSLCertVerificationError):
                 advice = "pass its authority's certificate as ca_file"
                 raise errors.TlsError(f"{url} is not trusted ({cause}); {advice}") from cause
             raise errors.Unavailable(f"no whole reply from {url}: {cause}") from cause

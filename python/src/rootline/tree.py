@@ -4,14 +4,17 @@ import re
 import warnings
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from types import EllipsisType
 from typing import SupportsIndex
 
 import pyarrow as pa
 
-from rootline import limits, tables
+from rootline import limits, streams, tables
 from rootline.batch import check_id, check_kind
 from rootline.decoding import Decoder
-from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
+from rootline.errors import AmbiguousKey, BadRequest, TooLarge, UnknownKindWarning, UnknownNode
+from rootline.keys import NodeName, resolve
+from rootline.outbox import Outbox
 from rootline.path import PathQuery
 from rootline.reports import (
     CommonAncestor,
@@ -27,13 +30,17 @@ from rootline.writer import Writer
 
 #: One kind, several joined by commas, or a collection. `None` keeps every event, an empty list none.
 Kinds = str | Iterable[str] | None
-
+#: A search without a `limit` is refused past this many nodes, before it fills the caller's memory.
+SEARCH_NODES = 1_000_000
 #: This many ids fit the 8 KB that proxies allow a URL.
 ANCESTOR_GROUP = 300
 
 
 class Tree:
-    """One named tree; `Client.tree` and `Client.create_tree` return it. Safe to share between threads."""
+    """One named tree; `Client.tree` and `Client.create_tree` return it.
+
+    Safe to share between threads and to pickle. Wherever a node is asked for, text is taken as its key.
+    """
 
     def __init__(self, transport: Transport, decoder: Decoder, name: str) -> None:
         if not re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,62}", name):
@@ -52,15 +59,20 @@ class Tree:
 
         A batch is sent when it is full, when it is `linger` seconds old, or when someone waits for it.
         """
-        return Writer(self._transport, self._path, batch_bytes, in_flight, linger)
+        if not 1 <= in_flight <= limits.STREAM_BATCHES_IN_FLIGHT:
+            raise BadRequest(f"in_flight is from 1 to {limits.STREAM_BATCHES_IN_FLIGHT}")
+        if not 1 <= batch_bytes <= limits.BATCH_BYTES // 2:
+            raise BadRequest(f"batch_bytes is from 1 to {limits.BATCH_BYTES // 2:,}")
+        stream = streams.Stream(self._transport, self.name)
+        return Writer(Outbox(stream, batch_bytes, in_flight, linger), self.node)
 
     def seal(self, first_id: SupportsIndex) -> int:
         """Ends the stream that starts at `first_id` for good. Exactly its ids below the result are saved."""
-        return int(self._transport.json("POST", f"{self._path}/streams/{check_id(first_id)}/seal")["next_id"])
+        return streams.seal(self._transport, self.name, check_id(first_id))
 
     def path(
         self,
-        leaf: SupportsIndex,
+        leaf: NodeName,
         *,
         kinds: Kinds = None,
         contains: str | bytes | None = None,
@@ -79,28 +91,40 @@ class Tree:
             to_depth: The last depth to keep.
             last: Keeps the last N nodes of what remains.
         """
-        names = _kind_names(kinds)
+        names, contains = _kind_names(kinds), _needle(contains)
         table = self._fetch(
-            PathQuery(check_id(leaf), names, contains, matching_only, from_depth, to_depth, last)
+            PathQuery(resolve(leaf, self.node), names, contains, matching_only, from_depth, to_depth, last)
         )
         self._warn(self._unknown_among(names, table))
         return table
 
     def search(
-        self, kinds: Kinds = None, *, contains: str | bytes | None = None, limit: int | None = 100
+        self,
+        kinds: Kinds = None,
+        *,
+        contains: str | bytes | None = None,
+        limit: int | EllipsisType | None = ...,
     ) -> pa.Table:
-        """The first `limit` nodes of the whole tree with a matching event, in id order; `None` for all."""
+        """Every node of the whole tree with a matching event, in id order.
+
+        Args:
+            limit: Keeps only the first so many. Left out, more than a million raise `TooLarge`; `None`
+                takes any number.
+        """
+        most = SEARCH_NODES + 1 if limit is ... else limit
         names, pages, found, cursor = _kind_names(kinds), [], 0, None
         while True:
-            wanted = (
-                limits.SEARCH_PAGE_NODES if limit is None else min(limit - found, limits.SEARCH_PAGE_NODES)
-            )
+            wanted = limits.SEARCH_PAGE_NODES if most is None else min(most - found, limits.SEARCH_PAGE_NODES)
             page = self.search_page(names, contains=contains, limit=wanted, cursor=cursor)
             if cursor is None:
                 self._warn(page.unknown_kinds)
             pages.append(page.nodes)
             found, cursor = found + page.nodes.num_rows, page.cursor
-            if cursor is None or found == limit:
+            if found == most and limit is ...:
+                raise TooLarge(
+                    f"over {SEARCH_NODES:,} nodes match: narrow the search, or pass a limit (None for all)"
+                )
+            if cursor is None or found == most:
                 return pa.concat_tables(pages)
 
     def search_page(
@@ -115,28 +139,38 @@ class Tree:
         names = _kind_names(kinds)
         joined = None if names is None else ",".join(names)
         page = self._transport.json(
-            "GET", f"{self._path}/events", kinds=joined, contains=contains, limit=limit, cursor=cursor
+            "GET",
+            f"{self._path}/events",
+            kinds=joined,
+            contains=_needle(contains),
+            limit=limit,
+            cursor=cursor,
         )
         return SearchPage(tables.from_json(page["nodes"]), page["cursor"], page.get("unknown_kinds", {}))
 
     def find_key(self, key: str) -> list[int]:
         """The ids of all nodes with this key."""
+        if not isinstance(key, str):
+            raise TypeError(f"a key is text, not {key!r:.80}")
         return [int(node) for node in self._transport.json("GET", f"{self._path}/keys", key=key)["ids"]]
 
     def node(self, key: str) -> int:
         """The id of the one node with this key."""
         ids = self.find_key(key)
         if not ids:
-            raise UnknownNode(f"no node of {self.name} has the key {key!r}")
+            advice = "; an id is an integer, not text" if key.isdecimal() else ""
+            raise UnknownNode(f"no node of {self.name} has the key {key!r}{advice}")
         if len(ids) > 1:
             error = AmbiguousKey(f"{len(ids):,} nodes have the key {key!r}, among them {ids[:10]}")
             error.ids = ids
             raise error
         return ids[0]
 
-    def common_ancestor(self, nodes: Iterable[SupportsIndex]) -> CommonAncestor | None:
+    def common_ancestor(self, nodes: Iterable[NodeName]) -> CommonAncestor | None:
         """The deepest node on the paths of all `nodes`; `None` if they share no root."""
-        ids = [check_id(node) for node in nodes]
+        if isinstance(nodes, str | bytes):
+            raise TypeError(f"nodes is a list of ids or keys, not {nodes!r:.80}")
+        ids = [resolve(node, self.node) for node in nodes]
         if len(ids) > ANCESTOR_GROUP:
             starts = range(0, len(ids), ANCESTOR_GROUP)
             groups = [self.common_ancestor(ids[start : start + ANCESTOR_GROUP]) for start in starts]
@@ -146,20 +180,19 @@ class Tree:
 
     def diff(
         self,
-        a: SupportsIndex,
-        b: SupportsIndex,
+        a: NodeName,
+        b: NodeName,
         *,
         kinds: Kinds = None,
         contains: str | bytes | None = None,
         matching_only: bool = False,
     ) -> Diff:
         """Where the paths to `a` and `b` part, and what each saw after that, filtered as in `path`."""
-        names = _kind_names(kinds)
-        ancestor = self.common_ancestor([a, b])
+        names, contains = _kind_names(kinds), _needle(contains)
+        leaves = [resolve(leaf, self.node) for leaf in (a, b)]
+        ancestor = self.common_ancestor(leaves)
         start = 0 if ancestor is None else ancestor.depth + 1
-        queries = [
-            PathQuery(check_id(leaf), names, contains, matching_only, start, None, None) for leaf in (a, b)
-        ]
+        queries = [PathQuery(leaf, names, contains, matching_only, start, None, None) for leaf in leaves]
         with ThreadPoolExecutor(2) as threads:
             sides = list(threads.map(self._fetch, queries))
         self._warn(self._unknown_among(names, pa.concat_tables(sides)))
@@ -192,6 +225,12 @@ class Tree:
             warnings.warn(
                 f"{self.name} has no event of kind {kind!r}{advice}", UnknownKindWarning, stacklevel=3
             )
+
+
+def _needle(contains: str | bytes | None) -> str | bytes | None:
+    if not isinstance(contains, str | bytes | bytearray | memoryview | None):
+        raise TypeError(f"contains is one exact text or bytes, not {contains!r:.80}")
+    return contains
 
 
 def _kind_names(kinds: Kinds) -> list[str] | None:

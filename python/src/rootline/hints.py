@@ -1,0 +1,49 @@
+"""Keeps the token and the nodes from an address that `Rootline-Route` named, until it is proven.
+
+A given node says what the member answers to a challenge. Every new connection to the address is asked that
+first, without the token, so a server that takes the address over later gets nothing either. The first try
+runs behind the calls, which meanwhile go to the given nodes: a useless hint costs them nothing.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import urllib3
+
+from rootline.errors import RootlineError
+
+#: Between attempts to prove one address. It doubles while they fail.
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 1.0, 60.0
+
+
+class Hints:
+    """What one process knows of the hinted addresses."""
+
+    def __init__(self) -> None:
+        #: For each proven URL, connections that check the proof.
+        self.proven: dict[str, urllib3.HTTPConnectionPool] = {}
+        #: For the others, when to try again, and the pause after that.
+        self._attempts: dict[str, tuple[float, float]] = {}
+        self._lock = threading.Lock()
+
+    def consider(self, url: str, prove: Callable[[], urllib3.HTTPConnectionPool]) -> None:
+        """Calls `prove` in the background, once in a while, until it returns."""
+        with self._lock:
+            due, pause = self._attempts.get(url, (0.0, FIRST_PAUSE_S))
+            if url in self.proven or time.monotonic() < due:
+                return
+            self._attempts[url] = time.monotonic() + pause, min(2 * pause, LONGEST_PAUSE_S)
+
+        def attempt() -> None:
+            with suppress(RootlineError, urllib3.exceptions.HTTPError, ValueError, KeyError, TypeError):
+                self.proven[url] = prove()
+                self._attempts[url] = 0.0, FIRST_PAUSE_S
+
+        with suppress(RuntimeError):  # No thread starts once the interpreter is ending.
+            threading.Thread(target=attempt, name="rootline-hint", daemon=True).start()
+
+    def forget(self, url: str) -> None:
+        """A node that failed must be proven again, since it may come back as another process."""
+        self.proven.pop(url, None)

@@ -1,0 +1,57 @@
+"""Opening a stream, appending to it and sealing it. A 200 counts only with a receipt for what was asked."""
+
+from collections.abc import Callable
+
+from rootline.batch import EncodedBatch
+from rootline.errors import RetryableError, Unavailable
+from rootline.transport import ARROW, Reply, Request, Transport
+
+#: Ten times a slow acknowledgement, and short enough to leave a frozen node within 5 s.
+SILENCE_S = 3.0
+
+
+class Stream:
+    """A new stream, bound to the incarnation of the tree that it was opened in."""
+
+    def __init__(self, transport: Transport, tree: str) -> None:
+        self.transport, self.tree = transport, tree
+        self._route: str | None = None
+
+        def read(reply: Reply) -> tuple[str, range]:
+            receipt = _receipt(reply, tree, lambda _, ids: not ids)
+            self._route = transport.take_hint(tree, reply)
+            return receipt
+
+        self._incarnation, ids = transport.call(Request("POST", f"/v1/trees/{tree}/streams"), read)
+        self.first_id = ids.start
+
+    def append(self, batch: EncodedBatch, try_again: Callable[[RetryableError], bool]) -> None:
+        """Returns once the batch is durable."""
+
+        def read(reply: Reply) -> None:
+            _receipt(reply, self.tree, lambda *named: named == (self._incarnation, batch.ids))
+            self._route = self.transport.take_hint(self.tree, reply)
+
+        path = f"/v1/trees/{self.tree}/nodes"
+        request = Request("POST", path, {}, {"Content-Type": ARROW}, batch.body, SILENCE_S)
+        self.transport.call(request, read, route=self._route, try_again=try_again)
+
+
+def seal(transport: Transport, tree: str, first_id: int) -> int:
+    def read(reply: Reply) -> int:
+        return _receipt(reply, tree, lambda _, ids: ids.start == first_id)[1].stop
+
+    return transport.call(Request("POST", f"/v1/trees/{tree}/streams/{first_id}/seal"), read)
+
+
+def _receipt(reply: Reply, tree: str, is_expected: Callable[[str, range], bool]) -> tuple[str, range]:
+    """The incarnation and the ids. Another reply is retried: a load balancer may do better next time."""
+    match reply.headers.get("Rootline-Receipt", "").split(" "):
+        case [name, incarnation, first_id, next_id] if first_id.isdecimal() and next_id.isdecimal():
+            ids = range(int(first_id), int(next_id))
+            if name == tree and is_expected(incarnation, ids):
+                return incarnation, ids
+    raise Unavailable(
+        f"{reply.url} answered 200 without a receipt for this call: "
+        "it is another server, or a node older than 0.3.0"
+    )
