@@ -48,6 +48,6 @@ if __name__ == "__main__":
     report("path, all events", lambda: tree.path(leaf))
     report("path, faults", lambda: tree.path(leaf, kinds="fault"))
     report("path, last 200 faults", lambda: tree.path(leaf, kinds="fault", matching_only=True, last=200))
-    report("search, 100 faults", lambda: tree.search("fault"))
+    report("search, 100 faults", lambda: tree.search("fault", limit=100))
     path = tree.path(leaf)
     report("one row for each event", lambda: rootline.events(path, text=True))

@@ -75,7 +75,7 @@ def explore(tree: rootline.Tree, runs: int, seed: int) -> None:
 
 
 def triage(tree: rootline.Tree) -> None:
-    crashes = tree.search("crash", limit=None).sort_by("depth")
+    crashes = tree.search("crash").sort_by("depth")
     crash = crashes.to_pylist()[0]
     print(f"{crashes.num_rows} crashes in {tree.describe().nodes} nodes. The shortest ends like this:")
     for event in rootline.events(tree.path(crash["id"], last=8), text=True).to_pylist():

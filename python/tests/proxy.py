@@ -1,5 +1,6 @@
 """A proxy in front of a real node, through which a test watches, delays or damages the traffic."""
 
+import ssl
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -19,9 +20,21 @@ class Answer:
 
 @dataclass
 class Call:
+    node: str
+    method: str
     target: str
+    headers: dict[str, str]
     body: bytes
-    forward: Callable[[], Answer]
+
+    def forward(self) -> Answer:
+        url = self.node + self.target
+        reply = urllib3.request(
+            self.method, url, body=self.body, headers=self.headers, retries=False, timeout=60
+        )
+        # A route hint would lead the client round the proxy.
+        left_out = ("content-length", "transfer-encoding", "connection", "rootline-route")
+        headers = {name.lower(): value for name, value in reply.headers.items()}
+        return Answer(reply.status, {k: v for k, v in headers.items() if k not in left_out}, reply.data)
 
 
 def refusal(status: int, code: str) -> Answer:
@@ -31,10 +44,13 @@ def refusal(status: int, code: str) -> Answer:
 class Proxy(ThreadingHTTPServer):
     request_queue_size = 128
 
-    def __init__(self, node: str) -> None:
+    def __init__(self, node: str, tls: ssl.SSLContext | None = None) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
         self.node = node
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_side=True)
+        self.calls: list[Call] = []
         #: Decides each answer; `None` closes the connection without one.
         self.rule: Callable[[Call], Answer | None] = lambda call: call.forward()
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
@@ -42,19 +58,16 @@ class Proxy(ThreadingHTTPServer):
 
 class Handler(BaseHTTPRequestHandler):
     server: Proxy
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
 
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-
-        def forward() -> Answer:
-            url, sent = self.server.node + self.path, dict(self.headers)
-            reply = urllib3.request(self.command, url, body=body, headers=sent, retries=False, timeout=60)
-            # A route hint would lead the client round the proxy.
-            left_out = ("content-length", "transfer-encoding", "connection", "rootline-route")
-            headers = {name.lower(): value for name, value in reply.headers.items()}
-            return Answer(reply.status, {k: v for k, v in headers.items() if k not in left_out}, reply.data)
-
-        if answer := self.server.rule(Call(self.path, body, forward)):
+        call = Call(self.server.node, self.command, self.path, dict(self.headers), body)
+        self.server.calls.append(call)
+        answer = self.server.rule(call)
+        self.close_connection = not answer or answer.cut_at is not None
+        if answer:
             self.send_response(answer.status)
             for name, value in {**answer.headers, "content-length": str(len(answer.body))}.items():
                 self.send_header(name, value)

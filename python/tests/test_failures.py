@@ -132,13 +132,13 @@ def test_a_query_too_long_for_a_url_is_too_large(tree: Tree) -> None:
 def test_a_drop_whose_reply_is_lost_succeeds(tree: Tree, proxy: Proxy) -> None:
     answers = []
 
-    def lose_the_first(call: Call) -> Answer | None:
+    def lose_the_first_drop(call: Call) -> Answer | None:
         answers.append(call.forward())
-        return answers[-1] if len(answers) > 1 else None
+        return answers[-1] if len(answers) != 2 else None
 
-    proxy.rule = lose_the_first
+    proxy.rule = lose_the_first_drop
     Client(proxy.url).drop_tree(tree.name)
-    assert [answer.status for answer in answers] == [200, 404]
+    assert [answer.status for answer in answers] == [200, 200, 404]
     with pytest.raises(rootline.UnknownTree):
         Client(proxy.url).drop_tree(tree.name)
 
@@ -180,6 +180,7 @@ def test_tls_needs_a_trusted_certificate(cluster: Cluster, tmp_path: Path) -> No
         with tree.writer() as w:
             ids = append_chain(w, None, 3)
         assert tree.path(ids[-1])["id"].to_pylist() == ids
+        assert pickle.loads(pickle.dumps(tree)).describe().nodes == 3
         with pytest.raises(rootline.TlsError, match="ca_file"):
             Client(url).trees()
 

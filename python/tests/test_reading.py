@@ -1,5 +1,7 @@
 import itertools
 import random
+import re
+from collections.abc import Callable
 from typing import Any
 
 import duckdb
@@ -83,7 +85,7 @@ def test_pandas_polars_and_duckdb_take_a_long_path_directly(tree: Tree) -> None:
 def test_search_follows_pages_to_its_limit_or_the_end(tree: Tree) -> None:
     with tree.writer() as w:
         ids = append_chain(w, None, 12_000)
-    assert tree.search("log")["id"].to_pylist() == ids[:100]
+    assert tree.search("log")["id"].to_pylist() == ids
     assert tree.search("log", limit=10_500)["id"].to_pylist() == ids[:10_500]
     assert tree.search("log", limit=None)["id"].to_pylist() == ids
     assert tree.search(contains="packet 11900")["id"].to_pylist() == [ids[11_900]]
@@ -163,3 +165,32 @@ def test_trees_are_listed_described_and_dropped(client: rootline.Client) -> None
     client.drop_tree("short-lived")
     with pytest.raises(rootline.UnknownTree):
         tree.writer()
+
+
+def test_a_search_without_a_limit_is_whole_or_refused(tree: Tree, monkeypatch: pytest.MonkeyPatch) -> None:
+    with tree.writer() as w:
+        append_chain(w, None, 5)
+    monkeypatch.setattr("rootline.tree.SEARCH_NODES", 5)
+    assert tree.search("log").num_rows == 5
+    monkeypatch.setattr("rootline.tree.SEARCH_NODES", 4)
+    with pytest.raises(rootline.TooLarge, match="pass a limit"):
+        tree.search("log")
+    assert tree.search("log", limit=None).num_rows == tree.search("log", limit=5).num_rows == 5
+
+
+@pytest.mark.parametrize("wrong", [re.compile("step"), ["step"], ("step",), {"step"}, 1])
+def test_what_is_not_text_is_refused_and_not_searched_for(tree: Tree, wrong: Any) -> None:
+    with tree.writer() as w:
+        (node,) = append_chain(w, None, 1)
+    calls: list[Callable[[], object]] = [
+        lambda: tree.search(contains=wrong),
+        lambda: tree.search_page(contains=wrong),
+        lambda: tree.path(node, contains=wrong),
+        lambda: tree.diff(node, node, contains=wrong),
+        lambda: tree.find_key(wrong),
+    ]
+    for call in calls:
+        with pytest.raises(TypeError):
+            call()
+    buffer: Any = bytearray(b"step")
+    assert tree.search(contains=buffer).num_rows == 1

@@ -69,7 +69,10 @@ def test_threads_share_a_writer(tree: Tree) -> None:
         ({"key": "k" * 1025}, TooLarge, "a key"),
         ({"key": 7}, TypeError, "key"),
         ({"parent": -1}, BadRequest, "not a node id"),
-        ({"parent": "7"}, TypeError, "integer"),
+        ({"parent": "7"}, rootline.UnknownNode, "integer"),
+        ({"parent": 7.0}, TypeError, "integer"),
+        ({"events": [("log", {"a": float("nan")})]}, ValueError, "JSON"),
+        ({"events": [("log", {"a": {1}})]}, TypeError, "JSON"),
     ],
 )
 def test_a_bad_node_is_refused_at_once_and_spoils_nothing(
@@ -103,6 +106,32 @@ def test_changing_a_buffer_after_the_append_changes_nothing(tree: Tree) -> None:
         body[:] = b"after"
         events.clear()
     assert rootline.events(tree.path(node))["body"].to_pylist() == [b"before"]
+
+
+def test_a_dict_is_stored_as_json(tree: Tree) -> None:
+    state: dict[str, Any] = {"term": 3, "leader": "é", "log": [None]}
+    with tree.writer(linger=3600) as w:
+        node = w.append(None, [("state", state), {"kind": "state", "body": {}}])
+        state.clear()
+    bodies = rootline.events(tree.path(node), text=True)["body"].to_pylist()
+    assert bodies == ['{"term":3,"leader":"é","log":[null]}', "{}"]
+
+
+def test_batches_are_cut_to_pass_a_proxys_limit_and_a_node_past_it_is_an_error(
+    tree: Tree, proxy: Proxy
+) -> None:
+    proxy.rule = lambda call: Answer(413, {}, b"<html>") if len(call.body) > 50_000 else call.forward()
+    w = rootline.Client(proxy.url).tree(tree.name).writer(batch_bytes=400_000, linger=3600)
+    bodies, node = [bytes([step % 256]) * (step * 37 % 2000) for step in range(5000)], None
+    for body in bodies:
+        node = leaf = w.append(node, [("log", body)])
+    w.wait_durable()
+    assert rootline.events(tree.path(leaf))["body"].to_pylist() == bodies
+    assert 0 < sum(len(call.body) > 50_000 for call in proxy.calls) < 60, "the limit was not learned"
+
+    w.append(None, [("log", bytes(50_000))])
+    with pytest.raises(TooLarge, match="413"):
+        w.close()
 
 
 def test_lost_replies_and_refusals_are_retried_with_the_same_bytes(tree: Tree, proxy: Proxy) -> None:

@@ -31,14 +31,14 @@ _exit_now = os._exit
 
 def watch(save: Callable[[], None]) -> None:
     _savers.add(save)
-    is_worker = multiprocessing.parent_process() is not None
-    may_handle = is_worker and threading.current_thread() is threading.main_thread()
-    if may_handle and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-        signal.signal(signal.SIGTERM, _on_sigterm)
+    if multiprocessing.parent_process():
+        _replace_sigterm_handler(signal.SIG_DFL, _on_sigterm)
 
 
 def unwatch(save: Callable[[], None]) -> None:
     _savers.discard(save)
+    if not _savers:
+        _replace_sigterm_handler(_on_sigterm, signal.SIG_DFL)
 
 
 def report_loss(message: str) -> None:
@@ -62,6 +62,11 @@ def _save_or_fail() -> None:
             with suppress(Exception):
                 output.flush()
         _exit_now(1)
+
+
+def _replace_sigterm_handler(old: Any, new: Any) -> None:
+    if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == old:
+        signal.signal(signal.SIGTERM, new)
 
 
 def _on_sigterm(number: int, _frame: object) -> None:

@@ -149,29 +149,27 @@ class Outbox:
 
     def _save_at_exit(self) -> None:
         with self._lock:
-            was_told = self._is_told
             try:
                 self._drain(self._stream.transport.retry_for)
             except Exception as error:
-                if not was_told:
-                    self._report_loss(error)
+                self._report_loss(error)
 
     def _stop_if_abandoned(self) -> None:
         if not self._abandoned or self._stopped:
             return
-        if self.failure and not self._is_told:
+        if self.failure:
             self._report_loss(self.failure)
         has_callbacks = self._futures or self._is_notifying
         if self.failure or (self.durable_until == self._open.end_id and not has_callbacks):
             self._stop()
 
     def _report_loss(self, cause: BaseException) -> None:
-        self._is_told = True
-        if count := self._open.end_id - self.durable_until:
+        if not self._is_told and (count := self._open.end_id - self.durable_until):
             exits.report_loss(
                 f"a writer of {self._stream.tree} was not closed, and {count:,} of its nodes "
                 f"from id {self.durable_until} on may not be saved: {cause}"
             )
+            self._is_told = True
 
     def _stop(self) -> None:
         with self._lock:
@@ -180,7 +178,9 @@ class Outbox:
         exits.unwatch(self._save_at_exit)
 
     def _tell_failure(self) -> BaseException | None:
-        self._is_told |= self.failure is not None
+        # What is raised in a callback, or while the process ends, cannot reach the exit status.
+        if self.failure and not (exits.is_ending or self._is_in_callback()):
+            self._is_told = True
         return self.failure
 
     def _cause(self) -> BaseException:
