@@ -50,6 +50,7 @@ impl Node {
         let shares = settings.shares(role);
         let storage = Storage::new(&environment, settings, role);
         storage.store.probe_conditional_writes().await?;
+        storage.witness.start().await?;
         let membership = Membership::join(storage.store.clone(), role, url, &storage.settings).await?;
         let (catalog, messenger) = (Catalog::new(storage.clone()), Messenger(environment.peers));
         let node = Node(Arc::new(Parts {
@@ -247,6 +248,8 @@ impl Node {
                     .map(Reply::Id)
             }
             Request::Ancestries { tree, ids } => {
+                let lifetime = self.0.storage.settings.descriptor_lifetime;
+                self.0.storage.witness.confirm(lifetime / 2, &Trace::default()).await?;
                 Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, &ids)))
             }
             Request::Nudge { tree, incarnation, partition } => {

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use rootline_engine::{Node, Settings, Verification};
+use rootline_engine::{Host, Node, Settings, Verification};
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +24,8 @@ pub struct Cluster {
     pub settings: Mutex<Settings>,
     /// Whether primary data has been damaged, so that `corrupt` is an honest answer.
     pub excuses_corrupt: Mutex<bool>,
+    /// Whether the store has lost writes, so that a node may say so and stop.
+    pub excuses_stops: Arc<AtomicBool>,
     members: Mutex<BTreeMap<String, (Role, Process)>>,
 }
 
@@ -32,6 +36,7 @@ impl Cluster {
             world: world.clone(),
             settings: Mutex::new(settings),
             excuses_corrupt: Mutex::new(false),
+            excuses_stops: Arc::default(),
             members: Mutex::default(),
         });
         for (role, count) in [Role::Ingest, Role::Query, Role::Compact].into_iter().zip(counts) {
@@ -65,6 +70,11 @@ impl Cluster {
 
     pub fn process(&self, name: &str) -> Process {
         self.members.lock()[name].1.clone()
+    }
+
+    /// A real node then exits. This one stays, so that a story can see what it would still answer.
+    pub fn has_stopped(&self, name: &str) -> bool {
+        self.world.network.listener(name).is_ok_and(|(_, node)| node.stopped().now_or_never().is_some())
     }
 
     pub fn pause(&self, name: &str) {
@@ -151,11 +161,19 @@ impl Cluster {
             self.members.lock().insert(name.to_owned(), (role, process.clone()));
             let settings = self.settings.lock().clone();
             match process.call(Node::start(role, name.to_owned(), process.environment(), settings)).await {
-                Ok(node) => return self.world.network.plug_in(process, node),
+                Ok(node) => {
+                    process.spawn(assert_no_false_alarm(node.clone(), self.excuses_stops.clone()).boxed());
+                    return self.world.network.plug_in(process, node);
+                }
                 Err(error) => assert!(error.is_retryable(), "{name} refuses a sound store: {error}"),
             }
             process.kill();
             sleep(Duration::from_millis(500)).await;
         }
     }
+}
+
+async fn assert_no_false_alarm(node: Node, is_excused: Arc<AtomicBool>) {
+    let cause = node.stopped().await;
+    assert!(is_excused.load(Ordering::Relaxed) || !cause.message.contains("has lost"), "{cause}");
 }

@@ -8,6 +8,7 @@ use crate::world::{Request, Verb, World};
 pub enum Object {
     Heartbeat,
     Probe,
+    Witness,
     Descriptor,
     StreamName,
     Manifest,
@@ -25,6 +26,7 @@ impl Object {
         match key.split('/').collect::<Vec<_>>()[..] {
             ["members", ..] => Some(Object::Heartbeat),
             ["probes", ..] => Some(Object::Probe),
+            ["witnesses", _] => Some(Object::Witness),
             ["catalog", _] => Some(Object::Descriptor),
             ["trees", _, "streams", _] => Some(Object::StreamName),
             ["trees", _, "pack-index", "manifest"] => Some(Object::PackManifest),

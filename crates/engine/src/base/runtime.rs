@@ -60,6 +60,10 @@ impl Runtime {
         let _stopped_before = self.stopped.set(cause);
     }
 
+    pub fn unless_stopped(&self) -> Result<()> {
+        self.stopped.get().cloned().map_or(Ok(()), Err)
+    }
+
     pub async fn stopped(&self) -> Error {
         self.stopped.wait().await.clone()
     }

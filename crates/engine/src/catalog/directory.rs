@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
@@ -18,6 +19,8 @@ use crate::format::names;
 use crate::lsm::Storage;
 
 const DESCRIPTOR_READS_IN_FLIGHT: usize = 64;
+/// A descriptor counts only with a confirmation of the store that is at most this much older.
+const WITNESSED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Catalog {
     storage: Arc<Storage>,
@@ -82,13 +85,14 @@ impl Catalog {
             }
             match newest {
                 Some(newest) if newest.id != tree.id || newest.bank_count() != banks => tree = newest,
-                _ => return result,
+                _ => return self.storage.runtime.unless_stopped().and(result),
             }
         }
     }
 
     /// The tree as of a few seconds ago at most.
     pub async fn open(self: &Arc<Self>, name: &str, trace: &Trace) -> Result<Arc<Tree>> {
+        self.storage.runtime.unless_stopped()?;
         if let Some(tree) = self.cached(name) {
             return Ok(tree);
         }
@@ -112,8 +116,14 @@ impl Catalog {
 
     /// Reads the descriptor, and gives the tree if it is live.
     pub async fn read(&self, name: &str, trace: &Trace) -> Result<(Descriptor, Option<Arc<Tree>>)> {
-        let began = Instant::now();
-        let descriptor = self.storage.store.load(&names::descriptor(name), trace).await?;
+        let (Storage { store, witness, .. }, path) = (&*self.storage, names::descriptor(name));
+        let (began, seen) = (Instant::now(), self.open.lock().get(name).map_or(0, |opened| opened.version));
+        let (descriptor, ()): (Descriptor, _) =
+            try_join(store.load(&path, &trace.fork()), witness.confirm(WITNESSED_WITHIN, &trace.fork()))
+                .await?;
+        if descriptor.version < seen {
+            return Err(store.has_lost(&path));
+        }
         let tree = self.install(name, &descriptor, began);
         Ok((descriptor, tree))
     }

@@ -6,39 +6,46 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
 use crate::base::Trace;
-use crate::format::file::{FileWriter, SlotHeader, SlotKind};
-use crate::format::tally::Tally;
-use crate::lsm::{Partition, View};
+use crate::format::file::{File, SlotKind};
+use crate::lsm::{Holes, Partition, View};
 
 /// A busy owner wins every race for the next slot, until it learns that it should stop.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// Appends a fence of this `kind`, and returns a view that holds everything up to it, and its slot.
+/// A slot that this node wrote.
+#[derive(Clone, Copy)]
+pub struct Written {
+    pub number: u64,
+    pub nonce: u64,
+}
+
+/// Appends a fence of this `kind`, and returns a view that holds everything up to it, and the fence.
 /// A log that is closed already is left as it is.
-pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<View>, u64)> {
+pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<View>, Written)> {
     let (trace, began) = (Trace::default(), Instant::now());
-    let mut view = partition.prove_even_if_closed(&trace).await?;
+    // A tree whose log has a hole can still be dropped.
+    let holes = if kind == SlotKind::Close { Holes::Ignored } else { Holes::RuledOut };
+    let confirm = partition.storage.witness.confirm(Duration::ZERO, &trace);
+    let (mut view, ()) = try_join(partition.prove_even_if_closed(holes, &trace), confirm).await?;
     loop {
-        let number = view.end();
+        let (number, nonce) = (view.end(), partition.storage.runtime.random());
         if view.is_closed() {
-            return Ok((view, number));
+            return Ok((view, Written { number, nonce }));
         }
         if began.elapsed() > PATIENCE {
             return Err(Error::unavailable("another node keeps writing to the partition's log"));
         }
         let written_ms = partition.storage.runtime.unix_ms();
-        let header = SlotHeader { number, kind, streams: 0, written_ms, tally: Tally::default() };
-        let won = partition
-            .write_slot(FileWriter::default().finish(Some(header), partition.storage.runtime.random()))
-            .await?;
+        let won = partition.write_slot(File::empty_slot(number, kind, written_ms, nonce)).await?;
         // The slot may have been free only because it was collected. Then the floor has passed it.
-        view = partition.prove_even_if_closed(&trace).await?;
-        if won && view.manifest.floor <= number {
-            return Ok((view, number));
+        view = partition.prove_even_if_closed(Holes::Ignored, &trace).await?;
+        if won && view.manifest.floor <= number && kind == SlotKind::Fence {
+            return Ok((view, Written { number, nonce }));
         }
     }
 }

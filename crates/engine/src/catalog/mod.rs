@@ -7,5 +7,5 @@ pub mod lifecycle;
 mod tree;
 
 pub use directory::{Catalog, Freshness, unknown_tree};
-pub use fence::fence;
+pub use fence::{Written, fence};
 pub use tree::Tree;

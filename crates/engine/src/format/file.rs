@@ -120,6 +120,8 @@ pub enum SlotKind {
     Fence,
     /// A fence after which nobody may write: the tree was dropped.
     Close,
+    /// It replaces a commit that followed slots which the store had lost. It holds nothing, and shows no hole.
+    Void,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -215,6 +217,14 @@ pub struct File {
     pub bytes: Bytes,
     pub prelude: Prelude,
     pub index: Index,
+}
+
+impl File {
+    /// A slot that holds nothing.
+    pub fn empty_slot(number: u64, kind: SlotKind, written_ms: u64, nonce: u64) -> File {
+        let header = SlotHeader { number, kind, streams: 0, written_ms, tally: Tally::default() };
+        FileWriter::default().finish(Some(header), nonce)
+    }
 }
 
 impl FileWriter {

@@ -8,7 +8,7 @@ use super::block::Block;
 use super::descriptor::Descriptor;
 use super::file::{BlockEntry, Index, Prelude};
 use super::manifest::Manifest;
-use super::record::{Beat, Record};
+use super::record::{Beat, Count, Record};
 use super::rows::decode_page;
 use super::stream_name::StreamName;
 
@@ -18,6 +18,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| StreamName::decode(&object).map(|name| format!("{name:?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
+        .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))
         .or_else(|| super::table::describe(&object))
         .or_else(|| describe_file(&object));
     described.ok_or_else(|| {

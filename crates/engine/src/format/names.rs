@@ -14,6 +14,7 @@ pub const FILES_IN_FLIGHT: usize = 8;
 pub const CATALOG: &str = "catalog";
 pub const MEMBERS: &str = "members";
 pub const PROBES: &str = "probes";
+pub const WITNESSES: &str = "witnesses";
 
 pub fn descriptor(tree: &str) -> Path {
     Path::from_iter([CATALOG, tree])
@@ -72,6 +73,10 @@ impl PartitionKey {
 
     pub fn manifest(self) -> Path {
         self.folder().manifest()
+    }
+
+    pub fn log(self) -> Path {
+        self.folder().path().join("log")
     }
 
     pub fn slot(self, number: u64) -> FileKey {

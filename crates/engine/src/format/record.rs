@@ -34,3 +34,20 @@ pub struct Beat(pub u64);
 impl Record for Beat {
     const MAGIC: [u8; 4] = *b"RLHB";
 }
+
+/// What a node's witness holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, serde::Deserialize)]
+pub struct Count {
+    version: u64,
+    pub count: u64,
+}
+
+impl Record for Count {
+    const MAGIC: [u8; 4] = *b"RLWI";
+}
+
+impl Versioned for Count {
+    fn version(&mut self) -> &mut u64 {
+        &mut self.version
+    }
+}

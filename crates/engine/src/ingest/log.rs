@@ -1,21 +1,29 @@
 //! Group commit: everything that is waiting goes into the partition's next slot, one slot at a time.
+//!
+//! A store that was restored takes any slot, though no reader could reach it. So a commit also needs a read,
+//! begun after its batches came, which shows that the slot before is still there.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, Shared, ready};
+use futures::future::{BoxFuture, Shared, join, ready, try_join};
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::base::Reservation;
-use crate::format::file::{FileWriter, Item, SlotHeader, SlotKind};
+use crate::base::{Reservation, Trace};
+use crate::catalog::Written;
+use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::jobs::Nudger;
 use crate::lsm::Partition;
+
+/// After a silence this long, a restore may have spared this log and still have lost the parents of its next nodes.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// What is committed whole or not at all.
 #[derive(Default)]
@@ -49,7 +57,9 @@ pub struct Log {
 }
 
 struct State {
-    next_slot: u64,
+    last: Written,
+    /// When the write of the last slot began.
+    last_began: Instant,
     waiting: VecDeque<Group>,
     writing: bool,
     /// A write lost its slot or may still land, so this log may never write again.
@@ -64,8 +74,14 @@ struct Group {
 }
 
 impl Log {
-    pub fn after_fence(partition: Arc<Partition>, fence: u64, nudger: Arc<Nudger>) -> Arc<Self> {
-        let state = State { next_slot: fence + 1, waiting: VecDeque::new(), writing: false, failed: false };
+    pub fn after_fence(partition: Arc<Partition>, fence: Written, nudger: Arc<Nudger>) -> Arc<Self> {
+        let state = State {
+            last: fence,
+            last_began: Instant::now(),
+            waiting: VecDeque::new(),
+            writing: false,
+            failed: false,
+        };
         Arc::new(Log { partition, nudger, state: Mutex::new(state) })
     }
 
@@ -109,9 +125,9 @@ impl Log {
     }
 
     async fn write_waiting(self: Arc<Self>) {
-        while let Some((group, number)) = self.next_group() {
+        while let Some(group) = self.next_group() {
             let pace = sleep(self.partition.storage.settings.slot_interval);
-            if let Err(error) = self.write(group.entries, group.bytes, number).await {
+            if let Err(error) = self.write(group.entries, group.bytes).await {
                 tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
                 // The slot may have landed all the same.
                 self.nudger.nudge();
@@ -125,16 +141,15 @@ impl Log {
         }
     }
 
-    fn next_group(&self) -> Option<(Group, u64)> {
+    fn next_group(&self) -> Option<Group> {
         let mut state = self.state.lock();
         let group = state.waiting.pop_front();
         state.writing = group.is_some();
-        state.next_slot += u64::from(state.writing);
-        Some((group?, state.next_slot - 1))
+        group
     }
 
-    async fn write(&self, entries: Vec<BoxFuture<'_, Entry>>, bytes: usize, number: u64) -> Result<()> {
-        let storage = &self.partition.storage;
+    async fn write(&self, entries: Vec<BoxFuture<'_, Entry>>, bytes: usize) -> Result<()> {
+        let (storage, number) = (&self.partition.storage, self.state.lock().last.number + 1);
         let (mut items, mut rows, mut tally, mut memory) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
         for entry in entries {
@@ -164,12 +179,40 @@ impl Log {
         };
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
         let file = storage.runtime.compute(bytes / 16, assemble).await;
-        if !self.partition.write_slot(file).await? {
-            return Err(Error::unavailable("another node has taken it over"));
-        }
+        self.commit(file, Written { number, nonce }).await?;
         heads.into_iter().for_each(|head| storage.cache_head(self.partition.key.tree, head));
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.log_slots.inc();
         Ok(())
+    }
+
+    async fn commit(&self, file: File, slot: Written) -> Result<()> {
+        let (partition, storage, trace) = (&self.partition, &self.partition.storage, Trace::default());
+        let (last, silence) = {
+            let State { last, last_began, .. } = &mut *self.state.lock();
+            (std::mem::replace(last, slot), std::mem::replace(last_began, Instant::now()).elapsed())
+        };
+        let lost = || storage.store.has_lost(&partition.key.slot(last.number).path());
+        let check = partition.still_has(last.number, last.nonce, &trace);
+        let won = if silence > SILENCE {
+            match try_join(check, storage.witness.confirm(Duration::ZERO, &trace)).await? {
+                (true, ()) => partition.write_slot(file).await?,
+                (false, ()) => return Err(lost()),
+            }
+        } else {
+            let (won, follows) = join(partition.write_slot(file), check).await;
+            if follows == Ok(false) {
+                if won == Ok(true) {
+                    // Were it deleted, a slow copy of the write could put it back.
+                    let Written { number, nonce } = slot;
+                    let void = File::empty_slot(number, SlotKind::Void, storage.runtime.unix_ms(), nonce);
+                    let path = partition.key.slot(number).path();
+                    let _stops_either_way = storage.store.upload(&path, void.bytes).await;
+                }
+                return Err(lost());
+            }
+            follows.and(won)?
+        };
+        if won { Ok(()) } else { Err(Error::unavailable("another node has taken it over")) }
     }
 }

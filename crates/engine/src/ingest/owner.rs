@@ -64,7 +64,7 @@ impl Owner {
             return Err(unknown_tree(&tree.name));
         }
         tree.storage.metrics.takeovers.inc();
-        tracing::info!(tree = tree.name, partition = number, slot, "took a partition over");
+        tracing::info!(tree = tree.name, partition = number, slot = slot.number, "took a partition over");
         let log = Log::after_fence(partition.clone(), slot, nudger);
         let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
         Ok(Owner {

@@ -148,7 +148,7 @@ impl Partition {
             }
             followed = self.follow_log(trace) => followed?,
         };
-        let view = self.prove(trace).await?;
+        let view = self.prove_for_absence(trace).await?;
         Ok(self.entry_up_to(&view, id, trace).await?.filter(holds))
     }
 

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod bulk;
+mod continuity;
 mod head_cache;
 mod partition;
 mod rows;
@@ -15,6 +16,6 @@ pub mod table;
 mod view;
 
 pub use blocks::BlockPayloads;
-pub use partition::Partition;
+pub use partition::{Holes, Partition};
 pub use storage::Storage;
 pub use view::{Slot, Source, View};

@@ -4,6 +4,9 @@
 //! can refill a collected slot with a fence. Both happen only below the manifest's floor. So a view is
 //! **proven** by finding the log's end and *then* reading a manifest whose floor has not passed that end.
 //! Slots below that floor are dropped from the view, and the others cannot have been collected yet.
+//!
+//! A slot that something else has deleted is a **hole**. It shows by any later slot, which a probe may happen
+//! to find, and a listing always does.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -11,17 +14,19 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::try_join;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::continuity::Continuity;
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Refresher, Trace};
 use crate::format::block::Head;
-use crate::format::file::{Extent, File, Index, Prelude};
+use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::PartitionKey;
 use crate::lsm::Storage;
@@ -35,6 +40,20 @@ const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
 const BUSY_SLOT_INTERVAL: Duration = Duration::from_millis(50);
 const BUSY_FOR: Duration = Duration::from_secs(6);
 
+/// A listing costs as much as twelve probes.
+const LISTING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How a proof treats holes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Holes {
+    /// Lists the log unless it did so lately. Until then, several slots that vanish together look like its end.
+    Watched,
+    /// Lists the log.
+    RuledOut,
+    /// Takes a hole for the end.
+    Ignored,
+}
+
 pub struct Partition {
     pub storage: Arc<Storage>,
     pub key: PartitionKey,
@@ -43,6 +62,7 @@ pub struct Partition {
     pub(super) extended: Notify,
     manifest_reads: Refresher<()>,
     log_reads: Refresher<u64>,
+    pub(super) continuity: Continuity,
     log_probed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
@@ -67,6 +87,7 @@ impl Partition {
             extended: Notify::new(),
             manifest_reads: Refresher::default(),
             log_reads: Refresher::default(),
+            continuity: Continuity::default(),
             log_probed: Mutex::default(),
             node_sought: Mutex::default(),
             slot_prefix_bytes: [1, 4].map(|times| AtomicU32::new(times * SLOT_PREFIX_BYTES.start)),
@@ -107,13 +128,40 @@ impl Partition {
 
     /// A view that holds everything committed before the call.
     pub async fn prove(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
-        unless_closed(self.prove_even_if_closed(trace).await?)
+        unless_closed(self.prove_even_if_closed(Holes::Watched, trace).await?)
     }
 
-    pub async fn prove_even_if_closed(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+    /// The same, for a caller that is about to say that a node does not exist.
+    pub async fn prove_for_absence(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        unless_closed(self.prove_even_if_closed(Holes::RuledOut, trace).await?)
+    }
+
+    pub async fn prove_even_if_closed(self: &Arc<Self>, holes: Holes, trace: &Trace) -> Result<Arc<View>> {
+        let Continuity { furthest, listed, .. } = &self.continuity;
+        let is_due = listed.lock().is_none_or(|listed| listed.elapsed() > LISTING_INTERVAL);
+        let lists = holes == Holes::RuledOut || holes == Holes::Watched && is_due;
+        let (began, mut view) = (Instant::now(), self.find_end(lists, trace).await?);
+        let furthest = furthest.load(SeqCst);
+        if furthest > view.end() && holes != Holes::Ignored {
+            // The slots between may have been written since the end was found.
+            view = self.find_end(false, trace).await?;
+            if furthest > view.end() && !view.is_closed() {
+                *listed.lock() = None;
+                return Err(Fault::Missing(self.key.slot(view.end()).path().into()).into());
+            }
+        }
+        if lists {
+            *listed.lock() = Some(began);
+        }
+        Ok(view)
+    }
+
+    async fn find_end(self: &Arc<Self>, lists: bool, trace: &Trace) -> Result<Arc<View>> {
         loop {
             let end = self.follow_log(trace).await?;
-            self.reload_manifest(trace).await?;
+            let beside = trace.fork();
+            let list = async { if lists { self.list_past_the_end(&beside).await } else { Ok(()) } };
+            try_join(self.reload_manifest(&trace.fork()), list).await?;
             let view = self.known();
             if view.manifest.floor <= end {
                 return Ok(view);
@@ -172,7 +220,12 @@ impl Partition {
         let won = self.storage.store.create_slot(&self.key.slot(header.number).path(), &file).await?;
         if won {
             self.install_slot(
-                Slot { header, index: Arc::new(file.index), bytes: file.bytes.len() as u64 },
+                Slot {
+                    header,
+                    nonce: file.prelude.nonce,
+                    index: Arc::new(file.index),
+                    bytes: file.bytes.len() as u64,
+                },
                 true,
             );
         }
@@ -200,7 +253,12 @@ impl Partition {
     }
 
     async fn read_manifest(self: Arc<Self>, trace: Trace) -> Outcome<()> {
-        self.install_manifest(self.storage.store.load(&self.key.manifest(), &trace).await?);
+        let (seen, path) = (self.known().manifest.version, self.key.manifest());
+        let manifest: Manifest = self.storage.store.load(&path, &trace).await?;
+        if manifest.version < seen {
+            return Err(self.storage.store.has_lost(&path).into());
+        }
+        self.install_manifest(manifest);
         Ok(())
     }
 
@@ -215,6 +273,7 @@ impl Partition {
             let probe =
                 |number| self.storage.runtime.spawn_detached(self.clone().read_slot(number, trace.fork()));
             let mut probes: FuturesOrdered<_> = numbers.clone().map(probe).collect();
+            self.check_last_slot(&trace.fork()).await?;
             for number in numbers {
                 let Some(slot) = probes.next().await.expect("each slot has a probe")? else {
                     return Ok(number);
@@ -243,7 +302,7 @@ impl Partition {
 
     /// Reads a slot's index. A node that is looking for recent nodes also keeps the heads that come with
     /// it, which its next lookups are about to need. They are a tenth of the log, so others leave them.
-    async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
+    pub(super) async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
         let path = self.key.slot(number).path();
         let follows_heads = self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
         let prefix_bytes = &self.slot_prefix_bytes[usize::from(follows_heads)];
@@ -262,6 +321,9 @@ impl Partition {
                 Err(fault) => return Err(fault),
             }
         };
+        if index.slot.as_ref().is_some_and(|slot| slot.kind != SlotKind::Void) {
+            self.continuity.furthest.fetch_max(number, SeqCst);
+        }
         if follows_heads {
             let heads =
                 index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(&read.bytes, 0)?));
@@ -273,7 +335,13 @@ impl Partition {
             let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
             prefix_bytes.store(prefix.clamp(SLOT_PREFIX_BYTES.start, SLOT_PREFIX_BYTES.end), SeqCst);
         }
-        Ok(index.slot.take().map(|header| Slot { header, index: Arc::new(index), bytes: read.meta.size }))
+        let slot = index.slot.take().zip(Prelude::decode(&read.bytes));
+        Ok(slot.map(|(header, Prelude { nonce, .. })| Slot {
+            header,
+            nonce,
+            index: Arc::new(index),
+            bytes: read.meta.size,
+        }))
     }
 }
 

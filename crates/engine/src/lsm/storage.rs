@@ -8,12 +8,13 @@ use super::head_cache::HeadCache;
 use crate::base::metrics::Metrics;
 use crate::base::{Environment, Runtime, Settings};
 use crate::format::block::Head;
-use crate::store::{Cache, Store};
+use crate::store::{Cache, Store, Witness};
 
 pub struct Storage {
     pub settings: Settings,
     pub runtime: Runtime,
     pub store: Store,
+    pub witness: Arc<Witness>,
     pub metrics: Metrics,
     pub(super) heads: HeadCache,
     /// File indexes and row pages: small, and needed before anything else can be read.
@@ -27,8 +28,10 @@ impl Storage {
     pub fn new(environment: &Environment, settings: Settings, role: Role) -> Arc<Self> {
         let (runtime, metrics, shares) =
             (Runtime::new(environment), Metrics::default(), settings.shares(role));
+        let store = Store::new(environment.store.clone(), runtime.clone(), metrics.clone(), &settings);
         Arc::new(Storage {
-            store: Store::new(environment.store.clone(), runtime.clone(), metrics.clone(), &settings),
+            witness: Witness::new(store.clone()),
+            store,
             heads: HeadCache::new(shares.heads),
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),

@@ -26,6 +26,7 @@ pub struct View {
 
 pub struct Slot {
     pub header: SlotHeader,
+    pub nonce: u64,
     pub index: Arc<Index>,
     pub bytes: u64,
 }

@@ -9,6 +9,7 @@ mod race;
 mod tests;
 mod throttling;
 mod window;
+mod witness;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ pub use pace::REWRITE_INTERVAL;
 use parking_lot::Mutex;
 use race::{Lane, Racer};
 use rootline_protocol::{Error, Result};
+pub use witness::Witness;
 
 use crate::base::fault::{Fault, Outcome};
 use crate::base::metrics::{Metrics, Verb};
@@ -162,6 +164,7 @@ impl Store {
     /// Every attempt sends the same bytes. After an error the file may have landed, or may land later, so
     /// the caller must never offer the slot anything else.
     pub async fn create_slot(&self, path: &Path, file: &File) -> Result<bool> {
+        self.runtime().unless_stopped()?;
         let attempt = || {
             let (store, path, bytes, nonce) =
                 (self.clone(), path.clone(), file.bytes.clone(), file.prelude.nonce);
@@ -179,6 +182,25 @@ impl Store {
         };
         let lane = if file.bytes.len() < LARGE_SLOT_BYTES { &self.0.commits } else { &self.0.large_commits };
         self.0.racer.write(lane, path, file.bytes.len(), attempt).await
+    }
+
+    /// The nonce of a log slot, if it is there.
+    pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
+        let decode = |read: Fetched| Prelude::decode(&read.bytes);
+        match self.read_in(&self.0.control, path, Some(Extent::first(PRELUDE_BYTES)), trace, decode).await {
+            Err(Fault::Missing(_)) => Ok(None),
+            prelude => Ok(Some(prelude?.nonce)),
+        }
+    }
+
+    /// Stops this node, which has seen a later state of the object than the store has.
+    pub fn has_lost(&self, path: &Path) -> Error {
+        let cause = Error::unavailable(format!(
+            "the object store has lost a write to {path}: it was restored, emptied or replaced by an older \
+             copy. This node must be started again, since what it remembers no longer holds"
+        ));
+        self.runtime().stop(cause.clone());
+        cause
     }
 
     /// Writes an object whose name nobody else uses.
@@ -248,6 +270,7 @@ impl Store {
 
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.
     pub async fn delete(&self, paths: &[Path]) -> Result<()> {
+        self.runtime().unless_stopped()?;
         let delete = |path: Path| async move {
             let attempt = || {
                 self.0.metrics.count_request(Verb::Delete);

@@ -66,16 +66,8 @@ type Checked = Result<(u64, Sum), String>;
 
 async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<Verification> {
     let (storage, trace) = (&tree.storage, Trace::default());
-    let listed = storage.store.list(&partition.key.folder().path()).await?;
-    let mut view = partition.prove(&trace).await?;
+    let mut view = partition.prove_for_absence(&trace).await?;
     let mut problems = Vec::new();
-    if listed
-        .iter()
-        .filter_map(|object| partition.key.folder().file_at(&object.location))
-        .any(|file| matches!(file.name, FileName::Slot(number) if number >= view.end()))
-    {
-        problems.push(Fault::Missing(partition.key.slot(view.end()).path().into()).to_string());
-    }
 
     // Files that compaction replaces meanwhile are made up for by checking their replacements.
     let mut checked = BTreeMap::<FileName, Checked>::new();

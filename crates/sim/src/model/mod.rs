@@ -26,7 +26,7 @@ pub struct Node {
     saved_as: Option<usize>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Stream {
     nodes: Vec<Node>,
     /// Where the batches that were sent end. The saved part can end nowhere else.
@@ -35,7 +35,7 @@ pub struct Stream {
     pub sealed_at: Option<NodeId>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Model {
     streams: BTreeMap<NodeId, Stream>,
     saved: Vec<NodeId>,

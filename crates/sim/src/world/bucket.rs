@@ -9,7 +9,7 @@ use object_store::path::Path;
 use object_store::{Error, ObjectMeta, PutMode, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Bucket {
     objects: BTreeMap<String, (ObjectMeta, Bytes)>,
     /// As some S3-compatible stores do.

@@ -173,11 +173,14 @@ fn short_listings_with_writes_between_their_pages_lose_nothing() {
         fall_silent(&cluster).await;
         assert_no_garbage(&cluster, &[&tree]).await;
 
-        // No answer rests on a listing.
+        // No answer rests on a listing. One past a log's end can only show a hole.
         let requests = world.store.requests_during(read_back(&tree)).await;
-        assert!(
-            requests.iter().all(|request| request.verb != Verb::List || request.concerns(Object::Heartbeat))
-        );
+        for listing in requests.iter().filter(|request| request.verb == Verb::List) {
+            assert!(
+                listing.concerns(Object::Heartbeat) || listing.key.filename() == Some("log"),
+                "{listing}"
+            );
+        }
     });
 }
 

@@ -118,6 +118,52 @@ fn verify_names_a_slot_that_is_missing_from_the_middle_of_the_log() {
     });
 }
 
+#[test]
+fn a_hole_in_a_log_gives_corrupt_and_no_shorter_log() {
+    for width in [1, 6] {
+        story(|world| async move {
+            let (tree, mut pen) = runs_and_log(&world).await;
+            let cluster = &tree.cluster;
+            cluster.add(Role::Query).await;
+            tree.describe("query-1").await.unwrap();
+            let seen = world.commits().len();
+            pen.write_slowly(width + 1).await;
+            let (hole, sound) = (&world.commits()[seen..seen + width], world.store.bucket.lock().clone());
+            hole.iter().for_each(|key| world.store.bucket.lock().delete(key));
+            *cluster.excuses_corrupt.lock() = true;
+
+            // The second has listed the log lately. Its probes show a narrow hole at once.
+            if width == 1 {
+                assert_corrupt(tree.describe("query-1").await, &hole[0]);
+            }
+            assert_corrupt(tree.path("query-1", pen.leaf()).await, &hole[0]);
+            assert_corrupt(tree.describe("query-0").await, &hole[0]);
+            assert_corrupt(tree.find_key("query-0", "any").await, &hole[0]);
+            cluster.restart("ingest-0").await;
+            assert_corrupt(pen.attempt("ingest-0", 5).await.unwrap(), &hole[0]);
+            assert!(!exists(&world, &hole[0]), "a fence has filled the hole");
+
+            for key in hole {
+                let bytes = sound.get(key).unwrap().1;
+                world.store.bucket.lock().put(&key.as_str().into(), bytes, &Default::default(), 0).unwrap();
+            }
+            tree.describe("query-1").await.unwrap();
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_tree_whose_log_has_a_hole_can_be_dropped() {
+    story(|world| async move {
+        let (tree, _) = runs_and_log(&world).await;
+        let key = world.commits().remove(0);
+        world.store.bucket.lock().delete(&key);
+        tree.drop_tree().await;
+        Pen::start(&tree.create_again(1).await, 5).await;
+    });
+}
+
 /// Sibling roots. A link stores twice their place in the stream, in a byte that stands nowhere else in a small
 /// block's topology.
 const TRUE_ROOT: u8 = 77;

@@ -150,8 +150,11 @@ fn a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected() {
             assert!(!exists(&world, &slot));
 
             cluster.resume("ingest-0");
-            wait(0.5).await;
-            assert!(exists(&world, &slot));
+            let resumed = world.now();
+            while !exists(&world, &slot) {
+                assert!(world.now() - resumed < Duration::from_millis(500), "the slot is not written again");
+                wait(0.001).await;
+            }
             if compactor_crashes {
                 // It accepts the owner's nudge, which is not sent again, and dies before it has deleted.
                 let delete = world.store.trap_all(Mishap::Error, |request| {

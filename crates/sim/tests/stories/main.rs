@@ -13,3 +13,4 @@ mod lifecycle;
 mod named_streams;
 mod properties;
 mod reads;
+mod restores;
