@@ -49,6 +49,7 @@ metrics! {
     unusable_packs: Counter = "Reads of levels that met a missing or damaged file, and were made up for from blocks",
     job_failures: Counter = "Compaction jobs that failed",
     collected_objects: Counter = "Objects deleted by collection",
+    stalled_listings: Counter = "Searches for orphans whose listing did not end, although the store answers",
     merge_lag_milliseconds: Gauge = "Age of the oldest unmerged append in this compact node's partitions",
     pack_lag_milliseconds: Gauge = "Age of the oldest append that this compact node's packer has not seen",
     live_members: Gauge = "Nodes whose heartbeat this node sees",

@@ -46,14 +46,19 @@ pub struct Settings {
     pub merge_fan_in: usize,
     /// Runs under this size form the lowest tier.
     pub smallest_tier_bytes: u64,
-    /// Runs of this size are left alone: merging needs as much free space again.
-    pub largest_run_bytes: u64,
-    /// Appends to a partition get 429 once its log or its runs pass any of these three.
+    /// A run of this many bytes or files is merged no more, and leaves the manifest for the archive.
+    pub full_run_bytes: u64,
+    pub full_run_files: usize,
+    /// Appends to a partition get 429 once its log or its recent runs pass any of these four.
     pub backlog_slots: usize,
     pub backlog_bytes: u64,
     pub backlog_runs: usize,
+    pub backlog_files: usize,
     /// How long a replaced file stays, so that running queries need not look for its replacement.
     pub collection_grace: Duration,
+    /// So often, a busy partition's next so many objects are listed in search of orphans.
+    pub orphan_search_interval: Duration,
+    pub orphan_search_objects: usize,
 
     /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
     pub anchor_spacing: u32,
@@ -123,7 +128,7 @@ impl Settings {
                 page_rows: 256,
                 file_rows: 1 << 17,
                 list_entries: 8192,
-                root_segments: 48,
+                root_segments: 32,
             },
             slot_interval: Duration::from_millis(4),
             slot_bytes: 8 << 20,
@@ -132,11 +137,15 @@ impl Settings {
             merge_interval: Duration::from_secs(2),
             merge_fan_in: 8,
             smallest_tier_bytes: 4 * MIB,
-            largest_run_bytes: 8192 * MIB,
+            full_run_bytes: 256 * MIB,
+            full_run_files: 24,
             backlog_slots: 2048,
             backlog_bytes: 256 * MIB,
             backlog_runs: 96,
+            backlog_files: 768,
             collection_grace: Duration::from_secs(12),
+            orphan_search_interval: Duration::from_secs(60),
+            orphan_search_objects: 2000,
             anchor_spacing: 64,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
@@ -167,6 +176,7 @@ impl Settings {
             merge_interval: Duration::from_millis(300),
             merge_fan_in: 2,
             smallest_tier_bytes: 1024,
+            full_run_files: 3,
             collection_grace: Duration::ZERO,
             anchor_spacing: 4,
             ..Settings::for_memory(256 * MIB)

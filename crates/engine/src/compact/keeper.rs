@@ -6,21 +6,23 @@ use std::time::Duration;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
-use super::jobs::Jobs;
-use super::{Compactor, policy};
+use super::orphans::Search;
+use super::{Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
-use crate::jobs::collect::Collector;
+use crate::format::manifest::Manifest;
+use crate::jobs::{Worker, holder};
+use crate::lsm::View;
 
 pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Result<()> {
     let (storage, partition) = (&tree.storage, tree.partition(number));
-    let mut jobs = Jobs::new(partition.clone(), compactor.budgets.clone());
-    let (mut collector, mut log_merged) = (Collector::new(storage.clone(), partition.key), Instant::now());
+    let mut worker = Worker::new(storage.clone(), partition.key.folder(), holder(&compactor.membership.url));
+    let (mut orphans, mut log_merged) = (Search::new(partition.clone()), Instant::now());
 
     while compactor.keeps(tree, number).await? {
         let view = match partition.prove(&Trace::default()).await {
             // Long merges outlive a short outage.
-            Err(error) if error.is_retryable() && !jobs.is_idle() => continue,
+            Err(error) if error.is_retryable() && !worker.is_idle() => continue,
             view => view?,
         };
         compactor.note_waiting(view.key, view.unmerged_since_ms());
@@ -28,16 +30,21 @@ pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Resul
         if log_merge.is_some() {
             log_merged = Instant::now();
         }
-        let published = jobs.has_results();
-        jobs.update_manifest(&view, log_merge, u64::MAX).await?;
-        let is_clean = collector.is_clean_after(&partition.known().manifest);
-        if view.tail.is_empty() && is_clean && jobs.is_idle() && !published {
+        let next = |manifest: &Manifest| policy::next_work(manifest, &log_merge, u64::MAX, &storage.settings);
+        let start = |manifest: &Manifest, claim| {
+            let view = View { manifest: Arc::new(manifest.clone()), ..View::clone(&view) };
+            jobs::run(partition.files(), compactor.budgets.clone(), view, claim)
+        };
+        // A partition has one keeper, so any other member's claim is lost.
+        if let Some(manifest) = worker.update(&*view.manifest, |_, _| true, next, start).await? {
+            partition.install_manifest(manifest);
+        }
+        let known = partition.known();
+        let is_settled = worker.collect(&known.manifest) && known.tail.is_empty() && worker.is_idle();
+        if orphans.is_over(&known.manifest, is_settled) {
             break;
         }
-        // What was just published may have made more due.
-        if !published {
-            jobs.wait(until_next_survey(storage.settings.merge_interval, log_merged)).await;
-        }
+        worker.wait(until_next_survey(storage.settings.merge_interval, log_merged)).await;
     }
     Ok(())
 }

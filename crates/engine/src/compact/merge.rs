@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -13,12 +14,13 @@ use rootline_protocol::{Code, Result};
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Budget, Settings};
 use crate::format::block::Block;
-use crate::format::file::Item;
-use crate::format::manifest::{Claim, Manifest, Run};
+use crate::format::file::{Item, SlotKind};
+use crate::format::manifest::{Manifest, Run};
 use crate::format::tally::{Sum, Tally};
 use crate::lsm::Storage;
 use crate::lsm::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
 use crate::lsm::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
+use crate::lsm::table::Files;
 use crate::lsm::{Source, View};
 
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
@@ -30,19 +32,12 @@ pub struct Budgets {
     /// Two budgets, so that long merges of runs never hold up the log's. Those mostly wait for the store, so how
     /// many fit at once bounds the rate of appends.
     logs: Budget,
-    runs: Budget,
-    /// Held by a merge of gigabytes. A tree's partitions all come to one at once, and each needs its size
-    /// again in the store, and keeps its memory from the small merges for minutes.
-    long_merge: tokio::sync::Mutex<()>,
+    pub runs: Budget,
 }
 
 impl Budgets {
     pub fn new(bytes: u64) -> Self {
-        Budgets {
-            logs: Budget::new(bytes / 3 * 2),
-            runs: Budget::new(bytes / 3),
-            long_merge: Default::default(),
-        }
+        Budgets { logs: Budget::new(bytes / 3 * 2), runs: Budget::new(bytes / 3) }
     }
 }
 
@@ -56,6 +51,8 @@ pub struct Merged {
 struct LogSummary {
     tally: Tally,
     streams: u32,
+    /// The slots that are no fences.
+    commits: Vec<u64>,
 }
 
 impl Merged {
@@ -64,24 +61,24 @@ impl Merged {
         if let Some(log) = &self.log {
             manifest.tally.add(&log.tally);
             manifest.streams = manifest.streams.max(log.streams);
+            manifest.jobs.discard_slots(log.commits.iter().copied());
             manifest.floor = self.run.slots.end;
         }
     }
 }
 
-/// Merges `runs`, or if there are none the claimed slots of `view`'s log.
+/// Merges the runs that hold the `claimed` slots, or if there are none, those slots of `view`'s log.
 pub async fn merge(
-    storage: Arc<Storage>,
-    budgets: Arc<Budgets>,
-    view: Arc<View>,
-    runs: Vec<Run>,
-    claim: Claim,
+    files: Files,
+    budgets: &Budgets,
+    view: &View,
+    claimed: Range<u64>,
+    job: u64,
 ) -> Result<Merged> {
-    let slots: Vec<_> = view
-        .tail
-        .iter()
-        .filter(|slot| runs.is_empty() && claim.slots.contains(&slot.header.number))
-        .collect();
+    let storage = files.storage.clone();
+    let runs: Vec<_> = view.manifest.runs_in(&claimed).collect();
+    let slots: Vec<_> =
+        view.tail.iter().filter(|slot| runs.is_empty() && claimed.contains(&slot.header.number)).collect();
     let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
     let from_slots =
         slots.iter().map(|slot| (vec![view.slot_source(slot)], slot.index.sum, [slot.header.written_ms; 2]));
@@ -90,9 +87,7 @@ pub async fn merge(
     let output_bytes = (UPLOADS_IN_FLIGHT + 2) as u64 * storage.settings.file_bytes as u64;
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
     let needs = |input_bytes: u64, held: u64| held + output_bytes.min(2 * input_bytes);
-    let run_bytes: u64 = runs.iter().map(Run::bytes).sum();
-    let is_long = run_bytes > storage.settings.largest_run_bytes / 2;
-    let _turn = if is_long { Some(budgets.long_merge.lock().await) } else { None };
+    let run_bytes: u64 = runs.iter().map(|run| run.bytes()).sum();
     let _memory = if runs.is_empty() {
         let bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
@@ -104,7 +99,7 @@ pub async fn merge(
         budgets.runs.reserve(needs(run_bytes, held)).await
     };
 
-    let mut writer = RunWriter::new(storage.clone(), view.key, claim.job);
+    let mut writer = RunWriter::new(storage.clone(), view.key, job);
     let mut log = LogSummary::default();
     merge_items(&storage, &inputs, &mut writer).await?;
     let mut rows =
@@ -116,7 +111,7 @@ pub async fn merge(
     if sum != sums.into_iter().sum() {
         return Err(Code::Corrupt.error(format!(
             "the merge of slots {:?} in {} does not balance",
-            claim.slots,
+            claimed,
             view.key.folder()
         )));
     }
@@ -124,10 +119,10 @@ pub async fn merge(
 
     for slot in &slots {
         log.tally.add(&slot.header.tally);
+        log.commits.extend((slot.header.kind == SlotKind::Commit).then_some(slot.header.number));
         log.streams = log.streams.max(slot.header.streams);
     }
-    let run =
-        Run { slots: claim.slots, first_ms: times[0][0], last_ms: times[times.len() - 1][1], sum, files };
+    let run = Run { slots: claimed, first_ms: times[0][0], last_ms: times[times.len() - 1][1], sum, files };
     Ok(Merged { run, log: runs.is_empty().then_some(log) })
 }
 

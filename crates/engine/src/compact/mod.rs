@@ -2,12 +2,14 @@
 //!
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
 //! It hears of work from the partition's owner, and sweeps all trees when members change, in case a node died
-//! before it could tell or finish. `keeper` looks after one partition: `policy` picks its merges, `jobs`
-//! claims and publishes them, and `merge` does them.
+//! before it could tell or finish. `keeper` looks after one partition: `policy` picks its `jobs`, which
+//! `merge` runs or `archive` them, and `orphans` finds what collection has missed.
 
+mod archive;
 mod jobs;
 mod keeper;
 mod merge;
+mod orphans;
 mod policy;
 
 use std::collections::BTreeMap;

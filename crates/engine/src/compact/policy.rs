@@ -1,17 +1,66 @@
-//! Picks the next merges from a view. Does no I/O.
+//! Picks a partition's next jobs from a view. Does no I/O.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::base::Settings;
-use crate::format::manifest::{Manifest, Run};
+use crate::format::manifest::{Manifest, Run, Work};
 use crate::lsm::{Slot, View};
 
 /// Bounds a merge's memory: each input has reads in flight.
 const MOST_RUNS_IN_A_MERGE: usize = 24;
 /// A merge of the log holds its input in memory, up to this many files' worth.
 const MOST_FILES_IN_A_LOG_MERGE: u64 = 4;
+
+/// Runs wait to be archived while one of the archive's tables has this many runs to merge.
+const MOST_TABLE_BACKLOG: usize = 24;
+/// Each claim takes room in the manifest.
+const MOST_CLAIMS: usize = 12;
+/// From this [`Manifest::backlog_percent`] on, runs would soon stop the appends.
+const CROWDED: usize = 66;
+
+/// A job that is due and not claimed. `log_merge` is what [`log_merge`] has picked from a recent view.
+pub fn next_work(
+    manifest: &Manifest,
+    log_merge: &Option<Range<u64>>,
+    held_from: u64,
+    settings: &Settings,
+) -> Option<Work> {
+    let is_open = |slots: &Range<u64>| slots.start == manifest.floor && !manifest.is_claimed(slots);
+    let has_full_run = || manifest.runs.iter().any(|run| run.is_full(settings));
+    // With this, no mix of runs stops the appends for good.
+    let is_stuck =
+        || manifest.backlog_percent(settings) >= CROWDED && !manifest.is_claimed(&(0..manifest.floor));
+    if manifest.closed {
+        return None;
+    }
+    (log_merge.clone().filter(is_open).map(Work::Merge))
+        .or_else(|| archive_oldest(manifest).filter(|_| has_full_run()))
+        .or_else(|| run_merge(manifest, held_from, settings).map(Work::Merge))
+        .or_else(|| archive_oldest(manifest).filter(|_| is_stuck()))
+        .or_else(|| table_merge(manifest, settings).filter(|_| manifest.jobs.claims.len() < MOST_CLAIMS))
+}
+
+/// Runs are archived in order, so a small one goes if a full one is behind it.
+fn archive_oldest(manifest: &Manifest) -> Option<Work> {
+    let (oldest, archive) = (manifest.runs.first()?, &manifest.archive);
+    let has_room = archive.pointers.backlog().max(archive.rows.backlog()) < MOST_TABLE_BACKLOG;
+    (has_room && !manifest.is_claimed(&oldest.slots)).then(|| Work::Archive(oldest.slots.clone()))
+}
+
+fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
+    let (mut of_pointers, mut of_rows) = (Vec::new(), Vec::new());
+    for claim in &manifest.jobs.claims {
+        match &claim.work {
+            Work::Pointers(merge) => of_pointers.push(merge),
+            Work::Rows(merge) => of_rows.push(merge),
+            Work::Merge(_) | Work::Archive(_) => {}
+        }
+    }
+    (manifest.archive.pointers.next_merge(of_pointers, &settings.table).map(Work::Pointers))
+        .or_else(|| manifest.archive.rows.next_merge(of_rows, &settings.table).map(Work::Rows))
+}
 
 /// The slots at the start of the log that are due to become a run.
 pub fn log_merge(view: &View, waited: Duration, settings: &Settings) -> Option<Range<u64>> {
@@ -43,9 +92,9 @@ pub fn run_merge(manifest: &Manifest, held_from: u64, settings: &Settings) -> Op
         0 => 0,
         multiple => 1 + multiple.ilog(settings.merge_fan_in as u64),
     };
-    let is_crowded = manifest.runs.len() >= settings.backlog_runs / 3 * 2;
+    let is_crowded = manifest.backlog_percent(settings) >= CROWDED;
     let is_free = |run: &Run| {
-        run.bytes() < settings.largest_run_bytes
+        !run.is_full(settings)
             && (run.slots.end <= held_from || is_crowded && run.slots.start > held_from)
             && !manifest.is_claimed(&run.slots)
     };
@@ -74,7 +123,7 @@ mod tests {
 
     #[test]
     fn uneven_runs_stay_few_and_are_rewritten_few_times() {
-        let settings = Settings::for_memory(1 << 30);
+        let settings = Settings { full_run_bytes: 8 << 30, ..Settings::for_memory(1 << 30) };
         let mut manifest = Manifest::default();
         let (mut appended, mut rewritten) = (0, 0);
         for slot in 0..5000 {

@@ -7,7 +7,7 @@ use rootline_protocol::{Code, Result};
 use super::block::Block;
 use super::descriptor::Descriptor;
 use super::file::{BlockEntry, Index, Prelude};
-use super::manifest::Manifest;
+use super::manifest::{Manifest, Run};
 use super::record::{Beat, Count, Record};
 use super::rows::decode_page;
 use super::stream_name::StreamName;
@@ -17,6 +17,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
     let described = (Descriptor::decode(&object).map(|descriptor| format!("{descriptor:#?}\n")))
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| StreamName::decode(&object).map(|name| format!("{name:?}\n")))
+        .or_else(|| Run::decode(&object).map(|run| format!("{run:#?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
         .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))
         .or_else(|| super::table::describe(&object))

@@ -5,6 +5,8 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::names::{FileName, job_of};
+
 /// At about 7 bytes each, these keep a root small when deletes fail for long.
 const MOST_GARBAGE: usize = 2048;
 
@@ -86,6 +88,19 @@ impl<W> Jobs<W> {
             self.forget_garbage_before(self.collected + 1);
             self.overflowed += 1;
         }
+    }
+
+    /// Whether the file is a claimed job's, or is waiting to be deleted.
+    pub fn accounts_for(&self, file: FileName) -> bool {
+        let is_in = |garbage: &Garbage| match (garbage, file) {
+            (&Garbage::Files { first, count }, FileName::Data(number))
+            | (&Garbage::Slots { first, count }, FileName::Slot(number)) => {
+                (first..first + u64::from(count)).contains(&number)
+            }
+            _ => false,
+        };
+        let is_of = |claim: &Claim<W>| matches!(file, FileName::Data(name) if claim.job == job_of(name));
+        self.claims.iter().any(is_of) || self.garbage.iter().any(is_in)
     }
 
     /// Where the entries of `garbage` stand among all that there have been.

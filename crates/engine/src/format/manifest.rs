@@ -1,14 +1,20 @@
-//! A partition's manifest: its runs, where its log starts, and the jobs that may still publish files.
+//! A partition's manifest: its archive and recent runs, where its log starts, and its jobs.
 
 use std::ops::{Range, RangeInclusive};
 
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::archive::{Archive, Totals};
 use super::file::File;
+use super::jobs::Jobs;
 use super::record::{Record, Versioned};
 use super::rows::Row;
+use super::table::{self, Merge, Table};
 use super::tally::{Sum, Tally};
+use super::{after_header, upgrade};
+use crate::base::Settings;
+use crate::base::wire::unframe;
 
 /// An absent manifest reads as the default one. Once written it is never deleted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,11 +26,28 @@ pub struct Manifest {
     pub streams: u32,
     /// The tree was dropped, and everything here is garbage.
     pub closed: bool,
-    /// Oldest first. Together they hold the slots below the floor, each once.
+    pub archive: Archive,
+    /// Oldest first. Together they hold the slots from the archive's end to the floor, each once.
     pub runs: Vec<Run>,
     pub tally: Tally,
-    pub next_job: u64,
-    pub claims: Vec<Claim>,
+    pub jobs: Jobs<Work>,
+    /// The key in the folder after which the search for orphans goes on.
+    pub searched_to: String,
+    /// Runs below this slot came from an earlier format, or waited for those. They hold up no append.
+    pub inherited_below: u64,
+    /// It came from an earlier format, whose packs are still to be deleted.
+    pub may_have_packs: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Work {
+    /// Writes one run for these slots: from the log if they start at the floor, else from runs.
+    Merge(Range<u64>),
+    /// Archives the oldest run, which has these slots.
+    Archive(Range<u64>),
+    /// Merges in the archive's tables.
+    Pointers(Merge),
+    Rows(Merge),
 }
 
 impl Manifest {
@@ -34,27 +57,50 @@ impl Manifest {
 
     /// Puts `run` in the place of the runs that hold its slots, if any do.
     pub fn replace_runs(&mut self, run: Run) {
-        self.runs.retain(|old| !run.slots.contains(&old.slots.start));
+        let replaced = self.runs.extract_if(.., |old| run.slots.contains(&old.slots.start));
+        self.jobs.discard_files(replaced.flat_map(|old| old.files).map(|file| file.name));
         self.runs.insert(self.runs.partition_point(|old| old.slots.start < run.slots.start), run);
     }
 
     /// When the slot before the floor was written.
     pub fn floor_ms(&self) -> u64 {
-        self.runs.last().map_or(0, |run| run.last_ms)
+        self.runs.last().map_or(self.archive.totals.last_ms, |run| run.last_ms)
     }
 
     pub fn is_claimed(&self, slots: &Range<u64>) -> bool {
-        self.claims.iter().any(|claim| claim.slots.start < slots.end && slots.start < claim.slots.end)
+        self.jobs.claims.iter().any(|claim| match &claim.work {
+            Work::Merge(taken) | Work::Archive(taken) => taken.start < slots.end && slots.start < taken.end,
+            _ => false,
+        })
     }
 
-    pub fn claim(&mut self, slots: Range<u64>, token: u64) {
-        self.claims.push(Claim { job: self.next_job, token, slots });
-        self.next_job += 1;
+    /// How full the manifest is of runs or of their files, in percent. Appends wait at 100.
+    pub fn backlog_percent(&self, settings: &Settings) -> usize {
+        let runs = &self.runs[self.runs.partition_point(|run| run.slots.end <= self.inherited_below)..];
+        let files: usize = runs.iter().map(|run| run.files.len()).sum();
+        (100 * runs.len() / settings.backlog_runs).max(100 * files / settings.backlog_files)
     }
 
-    /// Removes the claim, and says whether it was there.
-    pub fn release(&mut self, claim: &Claim) -> bool {
-        self.claims.extract_if(.., |held| held == claim).count() > 0
+    /// The data files whose names are in the manifest itself.
+    pub fn named_files(&self) -> impl Iterator<Item = u64> {
+        let of_runs = self.runs.iter().flat_map(|run| &run.files).map(|file| file.name);
+        of_runs.chain(self.table_segments().map(|(name, ..)| name))
+    }
+
+    /// How many data files are live, and their bytes.
+    pub fn stored(&self) -> (u64, u64) {
+        let of_runs = self.runs.iter().map(|run| (run.files.len() as u64, run.bytes()));
+        let all = of_runs.chain(self.table_segments().map(|(_, files, bytes)| (files, bytes)));
+        let Totals { files, bytes, .. } = self.archive.totals;
+        all.fold((files, bytes), |total, more| (total.0 + more.0, total.1 + more.1))
+    }
+
+    /// The name, files and bytes of each.
+    fn table_segments(&self) -> impl Iterator<Item = (u64, u64, u64)> {
+        fn of<R: table::Row>(table: &Table<R>) -> impl Iterator<Item = (u64, u64, u64)> {
+            table.segments().map(|segment| (segment.name, segment.files, segment.bytes))
+        }
+        of(&self.archive.pointers).chain(of(&self.archive.rows))
     }
 }
 
@@ -72,6 +118,11 @@ pub struct Run {
 impl Run {
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| u64::from(file.bytes)).sum()
+    }
+
+    /// Whether it is merged no more, and is to be archived.
+    pub fn is_full(&self, settings: &Settings) -> bool {
+        self.bytes() >= settings.full_run_bytes || self.files.len() >= settings.full_run_files
     }
 }
 
@@ -98,20 +149,17 @@ impl RunFile {
     }
 }
 
-/// The right to publish files named after `job`. Whoever removes a claim makes its files garbage.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Claim {
-    pub job: u64,
-    /// Random, so that a claimant whose reply was lost can recognise its claim.
-    pub token: u64,
-    /// The job writes one run for these slots: from the log if they start at the floor, else from runs.
-    pub slots: Range<u64>,
-}
-
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"RLMF";
-    /// Its layout is that of format 1, but a program that cannot read its files must stop here.
-    const VERSION: u16 = super::LATEST;
+    const VERSION: u16 = 3;
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let record = unframe(bytes)?;
+        match after_header(record, Self::MAGIC, 2) {
+            Some(old) => upgrade::manifest(old),
+            None => postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok(),
+        }
+    }
 }
 
 impl Versioned for Manifest {

@@ -1,5 +1,6 @@
 //! The bytes of every stored object. `docs/formats.md` draws the layouts.
 
+pub mod archive;
 pub mod block;
 pub mod contents;
 pub mod descriptor;
@@ -14,6 +15,7 @@ pub mod span;
 pub mod stream_name;
 pub mod table;
 pub mod tally;
+mod upgrade;
 
 /// The format that this program writes.
 pub const LATEST: u16 = 3;

@@ -61,6 +61,13 @@ pub fn job_of(data_file: u64) -> u64 {
     data_file >> FILE_NUMBER_BITS
 }
 
+/// The directory of a partition that a listing meets after the key `after`'s. Empty after the last.
+pub fn next_directory(after: &str) -> String {
+    let directories =
+        (1..DATA_DIRECTORIES).map(|number| format!("data/{number:02x}")).chain(["log".to_owned()]);
+    directories.into_iter().find(|directory| directory.as_str() > after).unwrap_or_default()
+}
+
 /// All that an incarnation of a tree stores.
 pub fn tree_folder(tree: u64) -> Path {
     format!("trees/{tree:016x}").into()

@@ -44,6 +44,15 @@ impl Term {
         Term([tag << 62 | (hash >> 66) as u64, hash as u64])
     }
 
+    pub fn of(row: &Row) -> Term {
+        Term([row[0], row[1]])
+    }
+
+    /// For a filter.
+    pub fn hash(self) -> u64 {
+        self.0[0] ^ self.0[1]
+    }
+
     pub fn row(self, id: NodeId) -> Row {
         [self.0[0], self.0[1], id]
     }
@@ -61,6 +70,10 @@ pub fn mark(anchor: Link) -> Row {
     [MARK, anchor.depth.into(), anchor.id]
 }
 
+pub fn is_mark(row: &Row) -> bool {
+    row[0] == MARK
+}
+
 pub fn marked_anchor(&[_, depth, id]: &Row) -> Link {
     Link { depth: depth as u32, id }
 }
@@ -73,24 +86,32 @@ pub fn sum_row(row: &Row) -> Sum {
     Sum(row.iter().fold(0, |hash, &number| mix(hash ^ number)))
 }
 
-/// A page stores each number as its difference from the one in the row before, compressed.
 pub fn encode_page(rows: &[Row]) -> Vec<u8> {
-    let (mut plain, mut previous) = (Vec::with_capacity(size_of_val(rows)), Row::default());
+    let mut plain = Vec::with_capacity(size_of_val(rows));
+    encode_steps(rows, &mut plain);
+    frame(compress(&plain))
+}
+
+pub fn decode_page(page: &[u8]) -> Option<Vec<Row>> {
+    Some(decode_steps(&decompress(unframe(page)?)?))
+}
+
+/// Stores each number as its difference from the one in the row before.
+pub fn encode_steps(rows: &[Row], plain: &mut Vec<u8>) {
+    let mut previous = Row::default();
     for row in rows {
         plain.extend(
             row.iter().zip(previous).flat_map(|(now, before)| now.wrapping_sub(before).to_le_bytes()),
         );
         previous = *row;
     }
-    frame(compress(&plain))
 }
 
-pub fn decode_page(page: &[u8]) -> Option<Vec<Row>> {
-    let plain = decompress(unframe(page)?)?;
+pub fn decode_steps(plain: &[u8]) -> Vec<Row> {
     let mut row = Row::default();
     let rows = plain.as_chunks::<8>().0.as_chunks::<3>().0.iter().map(|steps| {
         row = std::array::from_fn(|column| row[column].wrapping_add(u64::from_le_bytes(steps[column])));
         row
     });
-    Some(rows.collect())
+    rows.collect()
 }

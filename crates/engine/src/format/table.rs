@@ -1,9 +1,11 @@
 //! A table of small sorted rows: the state that a root record embeds, and the files that it names.
 //!
 //! ```text
-//! file:  index (first keys, page lengths, Bloom filter) | page | page | ...
-//! list:  segments
+//! file:  label | index (page lengths, Bloom filter, first keys) | page | page | ...
+//! list:  label | segments
 //! ```
+//!
+//! The **label** has the object's first key, by which a table can tell whether the object is its own.
 
 use std::fmt::Debug;
 
@@ -16,14 +18,15 @@ use serde::{Deserialize, Serialize};
 use super::file::Extent;
 use super::{VERSION, after_header};
 use crate::base::id::mix;
-use crate::base::wire::{compress, decompress, frame, unframe};
+use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 
+/// No label is longer, so a key must not take over 400 bytes.
+pub const LABEL_BYTES: u32 = 512;
 const FILE_MAGIC: [u8; 4] = *b"RLTF";
 const LIST_MAGIC: [u8; 4] = *b"RLTL";
 /// About one false positive in 200.
 const FILTER_BITS_PER_HASH: usize = 12;
 
-/// Rows with equal keys are duplicates: a table keeps any one of them.
 pub trait Row: Clone + Debug + PartialEq + Send + Sync + 'static {
     type Key: Ord + Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static;
 
@@ -33,6 +36,9 @@ pub trait Row: Clone + Debug + PartialEq + Send + Sync + 'static {
     /// Writes a page of rows that are in order. The table compresses it.
     fn encode(rows: &[Self], page: &mut Vec<u8>);
     fn decode(page: &[u8]) -> Option<Vec<Self>>;
+
+    /// Takes in a row with the same key. By default that is a duplicate.
+    fn absorb(&mut self, _other: &Self) {}
 
     fn memory_bytes(&self) -> usize {
         size_of::<Self>()
@@ -44,7 +50,7 @@ pub trait Row: Clone + Debug + PartialEq + Send + Sync + 'static {
 pub struct Table<R: Row> {
     /// Small runs of files, which merge with one another.
     pub young: Vec<Vec<Segment<R::Key>>>,
-    /// The files of runs that grew large enough to move into the first level. They may overlap.
+    /// The segments of runs that grew large enough to move into the first level. They may overlap.
     pub ripe: Vec<Segment<R::Key>>,
     /// Each is one run, and may hold several times the rows of the one before.
     pub levels: Vec<Vec<Segment<R::Key>>>,
@@ -56,13 +62,20 @@ impl<R: Row> Default for Table<R> {
     }
 }
 
+impl<R: Row> Table<R> {
+    /// What the root names.
+    pub fn segments(&self) -> impl Iterator<Item = &Segment<R::Key>> {
+        self.young.iter().chain([&self.ripe]).chain(&self.levels).flatten()
+    }
+}
+
 /// A key range of one run: a file of rows, or a list of smaller segments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Segment<K> {
     pub name: u64,
     pub first: K,
     pub last: K,
-    /// These three count all the files of rows that it stands for.
+    /// These three count itself and all that it lists.
     pub rows: u64,
     pub bytes: u64,
     pub files: u64,
@@ -110,7 +123,7 @@ pub struct FileIndex<K> {
 
 impl<K: DeserializeOwned> FileIndex<K> {
     pub fn decode(file: &[u8], index_end: u32) -> Option<Self> {
-        let fields = after_header(unframe(file.get(..index_end as usize)?)?, FILE_MAGIC, VERSION)?;
+        let fields = unframe(after_label(file.get(..index_end as usize)?, FILE_MAGIC)?)?;
         let ((lengths, filter), keys): ((Vec<u32>, &[u8]), _) = postcard::take_from_bytes(fields).ok()?;
         let first_keys: Vec<K> = postcard::from_bytes(&decompress(keys)?).ok()?;
         let (pages, filter) = (extents(index_end, &lengths), Filter::from_bytes(filter)?);
@@ -154,9 +167,9 @@ pub fn encode_file<R: Row>(name: u64, rows: &[R], page_rows: usize) -> (Segment<
         filter.insert_hash(mix(hash));
     }
 
-    let mut index = [header(FILE_MAGIC), plain(&(lengths, filter.as_bytes()))].concat();
+    let mut index = plain(&(lengths, filter.as_bytes()));
     index.extend(compress(&plain(&first_keys)));
-    let mut file = frame(index);
+    let mut file = [label(FILE_MAGIC, &first_keys[0]), frame(index)].concat();
     let body = Body::Rows { index_end: file.len() as u32 };
     file.extend(pages.concat());
     let (first, last, bytes) = (rows[0].key(), rows[rows.len() - 1].key(), file.len() as u64);
@@ -177,44 +190,64 @@ pub fn decode_file<R: Row>(file: &Bytes, index_end: u32) -> Option<Vec<R>> {
 
 /// `entries` must be in order, and not empty.
 pub fn encode_list<K: Clone + Serialize>(name: u64, entries: &[Segment<K>]) -> (Segment<K>, Bytes) {
-    let list = frame([header(LIST_MAGIC), compress(&plain(entries))].concat());
-    let total = |count: fn(&Segment<K>) -> u64| entries.iter().map(count).sum();
+    let list = [label(LIST_MAGIC, &entries[0].first), frame(compress(&plain(entries)))].concat();
+    let total = |count: fn(&Segment<K>) -> u64| entries.iter().map(count).sum::<u64>();
     let segment = Segment {
         name,
         first: entries[0].first.clone(),
         last: entries[entries.len() - 1].last.clone(),
         rows: total(|entry| entry.rows),
-        bytes: total(|entry| entry.bytes),
-        files: total(|entry| entry.files),
+        bytes: total(|entry| entry.bytes) + list.len() as u64,
+        files: total(|entry| entry.files) + 1,
         body: Body::List { entries: entries.len() as u32, bytes: list.len() as u32 },
     };
     (segment, list.into())
 }
 
 pub fn decode_list<K: DeserializeOwned>(list: &[u8]) -> Option<Vec<Segment<K>>> {
-    postcard::from_bytes(&decompress(after_header(unframe(list)?, LIST_MAGIC, VERSION)?)?).ok()
+    postcard::from_bytes(&decompress(unframe(after_label(list, LIST_MAGIC)?)?)?).ok()
 }
 
 /// Whether every checksum of a whole file matches.
 pub fn is_sound(file: &Bytes) -> bool {
     let is_sound = |frame: Extent| frame.within(file, 0).is_some_and(|frame| unframe(&frame).is_some());
     let frames = || {
-        let lengths: Vec<u32> = postcard::from_bytes(after_header(file, FILE_MAGIC, VERSION)?).ok()?;
-        let index_end = lengths.iter().try_fold(file.len() as u32, |rest, page| rest.checked_sub(*page))?;
-        Some(extents(index_end, &lengths).into_iter().chain([Extent::first(index_end)]))
+        let index = after_label(file, FILE_MAGIC)?;
+        let lengths: Vec<u32> = postcard::from_bytes(index).ok()?;
+        let len = lengths.iter().try_fold(index.len() as u32, |rest, page| rest.checked_sub(*page))?;
+        let index = Extent { start: (file.len() - index.len()) as u32, len };
+        Some(extents(index.end(), &lengths).into_iter().chain([index]))
     };
     frames().is_some_and(|mut frames| frames.all(is_sound))
 }
 
 /// What can be told of a sound file or list without knowing its type of row.
 pub fn describe(object: &Bytes) -> Option<String> {
-    let is_list = unframe(object).is_some_and(|list| after_header(list, LIST_MAGIC, VERSION).is_some());
+    let is_list = after_label(object, LIST_MAGIC).and_then(unframe).is_some();
     let kind = if is_list { "list of files" } else { is_sound(object).then_some("file of rows")? };
     Some(format!("a table's {kind}, of {} bytes\n", object.len()))
 }
 
-fn header(magic: [u8; 4]) -> Vec<u8> {
-    [&magic[..], &VERSION.to_le_bytes()].concat()
+/// The encoded first key of the file or list that starts with these bytes.
+pub fn first_key(start: &[u8]) -> Option<&[u8]> {
+    [FILE_MAGIC, LIST_MAGIC].into_iter().find_map(|magic| Some(split_label(start, magic)?.0))
+}
+
+fn label(magic: [u8; 4], first_key: &impl Serialize) -> Vec<u8> {
+    let mut label = [&magic[..], &VERSION.to_le_bytes()].concat();
+    label.field(&plain(first_key));
+    frame(label)
+}
+
+/// The key in the label, and what follows the label.
+fn split_label(object: &[u8], magic: [u8; 4]) -> Option<(&[u8], &[u8])> {
+    let mut reader = Reader(after_header(object, magic, VERSION)?);
+    let (key, _checksum) = (reader.field()?, reader.bytes(size_of::<u32>())?);
+    unframe(&object[..object.len() - reader.0.len()]).map(|_| (key, reader.0))
+}
+
+fn after_label(object: &[u8], magic: [u8; 4]) -> Option<&[u8]> {
+    Some(split_label(object, magic)?.1)
 }
 
 fn plain(value: &(impl Serialize + ?Sized)) -> Vec<u8> {

@@ -252,7 +252,7 @@ impl Owner {
         let settings = &storage.settings;
         if view.tail.len() < settings.backlog_slots
             && view.tail_bytes() < settings.backlog_bytes
-            && view.manifest.runs.len() < settings.backlog_runs
+            && view.manifest.backlog_percent(settings) < 100
         {
             return Ok(());
         }

@@ -1,19 +1,13 @@
-//! Deletes the files that no manifest needs. Nothing else deletes a tree's files.
-//!
-//! The collector lists first, then reads the manifest. A listed file that this manifest shows neither live
-//! nor claimed can never become live: a job claims before it writes, and job numbers are not reused.
-//! The grace period only spares running queries the detour; one that finds a file gone looks up its nodes
-//! again by id.
+//! Empties dropped trees, a page of their listing at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{RemoteHandle, try_join_all};
+use futures::future::try_join_all;
+use itertools::Itertools;
 use object_store::ObjectMeta;
+use object_store::path::Path;
 use rootline_protocol::Result;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -25,52 +19,6 @@ use crate::store::{Fetched, PAGE_OBJECTS};
 
 /// No fence is this big, so larger slots are deleted unread.
 const FENCE_BYTES: u32 = 96;
-const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
-
-/// Collects one partition in the background, for as long as its manifest keeps changing.
-pub struct Collector {
-    storage: Arc<Storage>,
-    key: PartitionKey,
-    files: Sweeps,
-}
-
-#[derive(Default)]
-struct Sweeps {
-    /// With the state that it set out to clean.
-    running: Option<(RemoteHandle<Result<()>>, u64)>,
-    cleaned: Option<u64>,
-}
-
-impl Collector {
-    pub fn new(storage: Arc<Storage>, key: PartitionKey) -> Self {
-        Collector { storage, key, files: Sweeps::default() }
-    }
-
-    /// Whether all the garbage that this manifest shows is gone. If not, it will be.
-    pub fn is_clean_after(&mut self, manifest: &Manifest) -> bool {
-        let (storage, key) = (&self.storage, self.key);
-        let sweep = || storage.runtime.spawn_child(collect_until_clean(storage.clone(), key));
-        self.files.has_cleaned(manifest.version, sweep)
-    }
-}
-
-impl Sweeps {
-    fn has_cleaned(&mut self, state: u64, start: impl FnOnce() -> RemoteHandle<Result<()>>) -> bool {
-        if let Some((running, began_at)) = &mut self.running
-            && let Some(ended) = running.now_or_never()
-        {
-            self.cleaned = ended
-                .inspect_err(|error| tracing::warn!(%error, "collection failed"))
-                .ok()
-                .map(|()| *began_at);
-            self.running = None;
-        }
-        if self.cleaned != Some(state) && self.running.is_none() {
-            self.running = Some((start(), state));
-        }
-        self.cleaned == Some(state)
-    }
-}
 
 /// Empties a partition of a dropped tree. Its fences and its closed manifest stay, to stop stalled writers.
 pub async fn collect_dropped(storage: &Arc<Storage>, key: PartitionKey) -> Result<()> {
@@ -79,79 +27,74 @@ pub async fn collect_dropped(storage: &Arc<Storage>, key: PartitionKey) -> Resul
         Ok(())
     };
     storage.store.swap(&key.manifest(), close).await?;
-    collect_until_clean(storage.clone(), key).await
+    empty(storage, key).await
+}
+
+/// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.
+pub async fn collect_stragglers(storage: Arc<Storage>, key: PartitionKey) -> Result<()> {
+    sleep(storage.settings.store_deadline).await;
+    let manifest: Manifest = storage.store.load(&key.manifest(), &Trace::default()).await?;
+    if manifest.closed { empty(&storage, key).await } else { Ok(()) }
 }
 
 /// Deletes all of a dropped tree that is not in a partition: its levels, or the packs of earlier formats.
 pub async fn collect_derived(storage: &Storage, tree: u64) -> Result<()> {
     let folder = names::tree_folder(tree);
     // A partition's folder is a number, and every other sorts after this.
-    let mut after = folder.clone().join("A");
-    loop {
-        let listed = storage.store.list_page(&folder, &after, PAGE_OBJECTS).await?;
-        let doomed: Vec<_> = listed.into_iter().map(|object| object.location).collect();
-        let Some(last) = doomed.last() else { return Ok(()) };
-        storage.store.delete(&doomed).await?;
-        storage.metrics.collected_objects.inc_by(doomed.len() as u64);
-        after = last.clone();
+    delete_listed(storage, &folder, folder.clone().join("A"), |_| async { Ok(true) }).await.map(drop)
+}
+
+/// Deletes the derived data of formats 1 and 2, which nothing reads.
+pub async fn collect_packs(storage: &Storage, tree: u64) -> Result<()> {
+    for folder in ["pack-index", "packs"].map(|name| names::tree_folder(tree).join(name)) {
+        delete_listed(storage, &folder, folder.clone(), |_| async { Ok(true) }).await?;
     }
+    Ok(())
 }
 
-/// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.
-pub async fn collect_stragglers(storage: Arc<Storage>, key: PartitionKey) -> Result<()> {
-    sleep(storage.settings.store_deadline).await;
-    collect_until_clean(storage, key).await
+pub async fn delete(storage: &Storage, paths: impl Iterator<Item = Path>) -> Result<()> {
+    let paths = paths.collect_vec();
+    storage.store.delete(&paths).await?;
+    storage.metrics.collected_objects.inc_by(paths.len() as u64);
+    Ok(())
 }
 
-async fn collect_until_clean(storage: Arc<Storage>, key: PartitionKey) -> Result<()> {
-    let (store, grace) = (&storage.store, storage.settings.collection_grace);
-    // When each file was first seen to be garbage; `None` for a fence, which stays.
-    let mut garbage_since = BTreeMap::<FileName, Option<Instant>>::new();
+/// Goes on until a listing finds nothing to delete: jobs may still be uploading.
+async fn empty(storage: &Storage, key: PartitionKey) -> Result<()> {
+    let folder = key.folder();
+    let is_doomed = |object: ObjectMeta| async move {
+        match folder.file_at(&object.location) {
+            Some(file) => Ok(!is_fence(storage, file, object.size).await?),
+            None => Ok(false),
+        }
+    };
+    sleep(storage.settings.collection_grace).await;
+    while delete_listed(storage, &folder.path(), folder.path(), is_doomed).await? {}
+    Ok(())
+}
+
+/// Says whether it has deleted anything.
+async fn delete_listed<F: Future<Output = Result<bool>>>(
+    storage: &Storage,
+    folder: &Path,
+    mut after: Path,
+    is_doomed: impl Fn(ObjectMeta) -> F,
+) -> Result<bool> {
+    let mut has_deleted = false;
     loop {
-        let listed = store.list(&key.folder().path()).await?;
-        let manifest: Manifest = store.load(&key.manifest(), &Trace::default()).await?;
-        let (storage, known) = (&storage, &garbage_since);
-        let classify = |(file, bytes): (FileKey, u64)| async move {
-            let since = match known.get(&file.name) {
-                Some(&since) => since,
-                None => (!is_fence(storage, file, bytes).await?).then(Instant::now),
-            };
-            Result::<_>::Ok((file.name, since))
-        };
-        garbage_since =
-            try_join_all(unneeded(key, &listed, &manifest).map(classify)).await?.into_iter().collect();
-        if garbage_since.values().all(Option::is_none) {
-            return Ok(());
-        }
-
-        let due =
-            garbage_since.extract_if(.., |_, since| since.is_some_and(|since| since.elapsed() >= grace));
-        let doomed: Vec<_> = due.map(|(name, _)| FileKey { folder: key.folder(), name }.path()).collect();
-        store.delete(&doomed).await?;
-        storage.metrics.collected_objects.inc_by(doomed.len() as u64);
-        sleep(SHORTEST_PAUSE.max(grace / 4)).await;
+        let page = storage.store.list_page(folder, &after, PAGE_OBJECTS).await?;
+        let verdicts = try_join_all(page.iter().cloned().map(&is_doomed).collect_vec()).await?;
+        has_deleted |= verdicts.contains(&true);
+        let doomed = page.iter().zip(verdicts).filter(|(_, is_doomed)| *is_doomed);
+        let doomed = doomed.map(|(object, _)| object.location.clone()).collect_vec();
+        delete(storage, doomed.into_iter()).await?;
+        let Some(last) = page.get(PAGE_OBJECTS - 1) else { return Ok(has_deleted) };
+        after = last.location.clone();
     }
-}
-
-/// The listed files that `manifest` has no use for, with their sizes. Fences are among them.
-fn unneeded(
-    key: PartitionKey,
-    listed: &[ObjectMeta],
-    manifest: &Manifest,
-) -> impl Iterator<Item = (FileKey, u64)> {
-    let live: BTreeSet<u64> = manifest.runs.iter().flat_map(|run| &run.files).map(|file| file.name).collect();
-    let files =
-        listed.iter().filter_map(move |object| Some((key.folder().file_at(&object.location)?, object.size)));
-    files.filter(move |(file, _)| match file.name {
-        FileName::Slot(number) => manifest.closed || number < manifest.floor,
-        FileName::Data(name) => {
-            !live.contains(&name) && !manifest.claims.iter().any(|claim| claim.job == names::job_of(name))
-        }
-    })
 }
 
 /// Whether a file must stay as a fence. In doubt it does.
-async fn is_fence(storage: &Storage, file: FileKey, bytes: u64) -> Result<bool> {
+pub async fn is_fence(storage: &Storage, file: FileKey, bytes: u64) -> Result<bool> {
     if !matches!(file.name, FileName::Slot(_)) || bytes > FENCE_BYTES.into() {
         return Ok(false);
     }

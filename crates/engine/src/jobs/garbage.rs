@@ -12,6 +12,7 @@ use itertools::Itertools;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
+use super::collect;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::file::Extent;
@@ -80,7 +81,7 @@ async fn delete(storage: Arc<Storage>, folder: Folder, garbage: Vec<Garbage>) ->
             Garbage::Job(job) => delete_job(&storage, folder, job).await?,
         }
     }
-    delete_files(&storage, files).await
+    collect::delete(&storage, files.iter().map(|file| file.path())).await
 }
 
 /// A job numbers its files from zero, and has only so many in flight. So a longer gap is its end.
@@ -106,13 +107,7 @@ async fn delete_job(storage: &Storage, folder: Folder, job: u64) -> Result<()> {
     }
     // From the end, so that an interruption leaves no gap.
     while let Some(files) = windows.pop() {
-        delete_files(storage, files).await?;
+        collect::delete(storage, files.iter().map(|file| file.path())).await?;
     }
-    Ok(())
-}
-
-async fn delete_files(storage: &Storage, files: Vec<FileKey>) -> Result<()> {
-    storage.store.delete(&files.iter().map(|file| file.path()).collect_vec()).await?;
-    storage.metrics.collected_objects.inc_by(files.len() as u64);
     Ok(())
 }

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{RemoteHandle, select_all};
+use futures::{FutureExt, TryFutureExt};
 use rootline_protocol::Result;
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,7 +25,7 @@ use crate::format::names::Folder;
 use crate::format::record::Versioned;
 use crate::lsm::Storage;
 
-/// After a failed job, so that a damaged input is not reread in a tight loop.
+/// A failed job keeps its claim this long, so that a damaged input is not reread in a tight loop.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 
 /// A swapped record that names files, which claimed jobs write.
@@ -149,7 +149,8 @@ impl<T: Root> Worker<T> {
         let Some(root) = root else { return Ok(None) };
         self.note_claims(&root);
         for claim in root.jobs().claims.iter().filter(|claim| tokens.contains(&claim.token)) {
-            let job = storage.runtime.spawn_child(start(&root, claim.clone()));
+            let job = start(&root, claim.clone()).or_else(|error| sleep(FAILURE_DELAY).map(|()| Err(error)));
+            let job = storage.runtime.spawn_child(job);
             self.jobs.insert(claim.job, Job::Running(job));
         }
         Ok(Some(root))
@@ -167,11 +168,7 @@ impl<T: Root> Worker<T> {
         }
         let ended = timeout(longest, select_all(running)).await.map(|(ended, ..)| ended);
         if let Ok((number, result)) = ended {
-            let failed = result.is_err();
             self.end(number, result);
-            if failed {
-                sleep(FAILURE_DELAY).await;
-            }
         }
     }
 

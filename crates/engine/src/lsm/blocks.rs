@@ -10,9 +10,9 @@ use futures::stream::FuturesUnordered;
 use rootline_protocol::{NodeId, Payloads, Result};
 use tokio::time::Instant;
 
-use super::{Partition, View};
-use crate::base::Trace;
+use super::{Partition, Source, View};
 use crate::base::fault::{Fault, Outcome, broken_links};
+use crate::base::{Trace, id};
 use crate::format::block::Head;
 use crate::format::contents::decode_body;
 use crate::format::file::BlockEntry;
@@ -89,10 +89,11 @@ impl Partition {
     /// The last entry of `id`'s stream that starts at or before `id`.
     ///
     /// A stream's ids rise from older files to newer ones, so each index at hand rules out the files on
-    /// one side of it. The indexes that remain are read in one batch.
+    /// one side of it. The indexes that remain are read in one batch, and the archive is asked beside them.
     pub async fn entry_up_to(&self, view: &View, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
         let mut best = in_tail(view, id);
         let mut unread = Vec::new();
+        let is_archived = view.manifest.archive.totals.last_id >= Some(id::stream_start(id));
         if best.is_none() {
             for source in view.run_sources_for(id) {
                 match source.cached_index(&self.storage).as_ref().map(|index| index.around(id)) {
@@ -106,17 +107,23 @@ impl Partition {
                 }
             }
         }
-        let mut reads: FuturesUnordered<_> = (unread.into_iter().map(|source| (source, trace.fork())))
-            .map(|(source, trace)| async move { (source.file, source.index(&self.storage, &trace).await) })
-            .collect();
+        // `None` stands for the archive.
+        let unread = unread.into_iter().map(Some).chain((best.is_none() && is_archived).then_some(None));
+        let read = async |source: Option<Source>, trace: Trace| {
+            let source =
+                if source.is_some() { source } else { self.archived_source(view, id, &trace).await? };
+            let Some(source) = source else { return Outcome::Ok(None) };
+            let index = source.index(&self.storage, &trace).await?;
+            Ok(index.around(id).0.map(|&entry| Location { file: source.file, entry }))
+        };
+        let mut reads: FuturesUnordered<_> = unread.map(|source| read(source, trace.fork())).collect();
         let mut failure = None;
         while !best.is_some_and(|best| best.entry.ids().contains(&id)) {
             match reads.next().await {
-                Some((file, Ok(index))) => {
-                    let found = index.around(id).0.map(|&entry| Location { file, entry });
+                Some(Ok(found)) => {
                     best = best.into_iter().chain(found).max_by_key(|location| location.entry.first_id);
                 }
-                Some((_, Err(fault))) => failure = Some(fault),
+                Some(Err(fault)) => failure = Some(fault),
                 None => return failure.map_or(Ok(best), Err),
             }
         }

@@ -1,8 +1,9 @@
-//! One partition as an LSM tree: its log and its runs, and finding nodes and rows in them.
+//! One partition as an LSM tree: its log, its recent runs and its archive, and finding nodes and rows in them.
 //!
 //! A committed node never changes, so whatever is *found*, in any cache or view, is right. Only an
 //! *absence* needs a proof that the view is fresh; [`Partition::prove`] gives it.
 
+mod archive;
 mod blocks;
 mod bulk;
 mod continuity;

@@ -233,18 +233,21 @@ impl Partition {
     }
 
     /// Repeats `read` while it meets files that compaction has replaced. Such a file is missing, or looks
-    /// damaged if it was a slot that a stalled contender has refilled with a fence.
+    /// damaged if it was a slot that a stalled contender has refilled with a fence. A file that fails again
+    /// after the manifest was reread is live, and so really damaged.
     pub async fn despite_compaction<T, F>(self: &Arc<Self>, trace: &Trace, read: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Outcome<T>>,
     {
+        let mut failed = Vec::new();
         loop {
             let outcome = read().await;
             let Err(Fault::Missing(path) | Fault::Damaged(path)) = &outcome else { return Ok(outcome?) };
-            self.reload_manifest(trace).await?;
-            if self.known().sources().any(|source| source.file.path().as_ref() == path) {
+            if failed.contains(path) {
                 return Ok(outcome?);
             }
+            failed.push(path.clone());
+            self.reload_manifest(trace).await?;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use rootline_protocol::Result;
 
 use super::{Partition, Source, View};
@@ -13,7 +13,7 @@ use crate::format::rows::{Row, decode_page};
 use crate::store::Fetched;
 
 impl Partition {
-    /// The first `limit` rows in `range`, from the view at hand or a later one.
+    /// The first `limit` rows in `range`, from the view at hand or a later one. The archive has no marks.
     pub async fn rows(
         self: &Arc<Self>,
         range: &RangeInclusive<Row>,
@@ -25,7 +25,9 @@ impl Partition {
             let scans = sorted_sources(&view, range)
                 .into_iter()
                 .map(|files| self.scan(files, range, limit, trace.fork()));
-            let mut rows = try_join_all(scans).await?.concat();
+            let (recent, mut rows) =
+                try_join(try_join_all(scans), self.archived_rows(&view, range, limit, trace.fork())).await?;
+            rows.extend(recent.into_iter().flatten());
             rows.sort_unstable();
             rows.truncate(limit);
             Ok(rows)

@@ -73,7 +73,7 @@ impl View {
     }
 
     pub fn run_source(&self, file: &RunFile) -> Source {
-        Source { file: self.key.data(file.name), index: Err(Extent::first(file.index_end)) }
+        Source::unread(self.key.data(file.name), file.index_end)
     }
 
     pub fn run_sources(&self, run: &Run) -> Vec<Source> {
@@ -87,13 +87,13 @@ impl View {
         files.map(|file| self.run_source(file)).collect()
     }
 
-    /// Every file, oldest first.
+    /// Every file that is not archived, oldest first.
     pub fn sources(&self) -> impl Iterator<Item = Source> {
         let runs = self.manifest.runs.iter().flat_map(|run| self.run_sources(run));
         runs.chain(self.tail.iter().map(|slot| self.slot_source(slot)))
     }
 
-    /// For each run, newest first, the one file that could hold `id`'s stream's last entry up to `id`.
+    /// For each recent run, newest first, the one file that could hold `id`'s stream's last entry up to `id`.
     pub fn run_sources_for(&self, id: NodeId) -> impl Iterator<Item = Source> {
         self.manifest.runs.iter().rev().filter_map(move |run| {
             let starts_by_id = |file: &RunFile| file.ids.as_ref().is_some_and(|ids| *ids.start() <= id);
@@ -104,6 +104,10 @@ impl View {
 }
 
 impl Source {
+    pub(super) fn unread(file: FileKey, index_end: u32) -> Source {
+        Source { file, index: Err(Extent::first(index_end)) }
+    }
+
     pub fn cached_index(&self, storage: &Storage) -> Option<Arc<Index>> {
         self.index.clone().ok().or_else(|| storage.indexes.get(&Stored(self.file, 0)))
     }

@@ -14,14 +14,13 @@ pub async fn describe(tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription>
     let views = tree.prove_all(trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
     let tally = total(&views);
-    let run_bytes = |view: &Arc<View>| view.manifest.runs.iter().map(|run| run.bytes()).sum::<u64>();
     Ok(TreeDescription {
         nodes: tally.nodes(),
         max_depth: tally.max_depth,
         nodes_by_level: (0..tally.levels.len()).map(|level| tally.levels[level..].iter().sum()).collect(),
         partitions: tree.partition_count(),
-        files: views.iter().map(|view| view.sources().count() as u64).sum(),
-        bytes: views.iter().map(|view| run_bytes(view) + view.tail_bytes()).sum(),
+        files: views.iter().map(|view| view.manifest.stored().0 + view.tail.len() as u64).sum(),
+        bytes: views.iter().map(|view| view.manifest.stored().1 + view.tail_bytes()).sum(),
         merge_lag_s,
         pack_lag_s: merge_lag_s,
         kinds_truncated: tally.kinds_truncated,

@@ -1,5 +1,6 @@
 //! Checks a whole tree: every checksum, every link and the counts. It may run beside a live cluster.
 
+mod archive;
 mod links;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use crate::lsm::{Partition, Source, View};
 
 const MEMORY_BYTES: u64 = 4 << 30;
 const PARTITIONS_IN_FLIGHT: usize = 8;
+const RUNS_AT_ONCE: usize = 16;
 const FILES_IN_FLIGHT: usize = 4;
 const BLOCKS_IN_FLIGHT: usize = 64;
 
@@ -65,51 +67,101 @@ fn as_problem(error: Error) -> Result<String> {
 type Checked = Result<(u64, Sum), String>;
 
 async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<Verification> {
-    let (storage, trace) = (&tree.storage, Trace::default());
+    let (folder, trace) = (partition.key.folder(), Trace::default());
     let mut view = partition.prove_for_absence(&trace).await?;
-    let mut problems = Vec::new();
+    let mut findings = Findings::default();
 
     // Files that compaction replaces meanwhile are made up for by checking their replacements.
-    let mut checked = BTreeMap::<FileName, Checked>::new();
+    let (mut checked, mut archived_to) = (BTreeMap::<FileName, Checked>::new(), 0);
     loop {
-        let unchecked: Vec<_> =
-            view.sources().filter(|source| !checked.contains_key(&source.file.name)).collect();
-        let check = |source: Source| {
-            let (name, tree) = (source.file.name, tree.clone());
-            storage.runtime.spawn_child(async move { (name, verify_file(&tree, source).await) })
-        };
-        let mut checks = stream::iter(unchecked).map(check).buffer_unordered(FILES_IN_FLIGHT);
-        let mut missing = Vec::new();
-        while let Some((name, result)) = checks.next().await {
-            match result {
-                Ok(totals) => drop(checked.insert(name, Ok(totals))),
-                Err(fault @ Fault::Missing(_)) => missing.push((name, fault)),
-                Err(fault) => drop(checked.insert(name, Err(as_problem(fault.into())?))),
+        while archived_to < view.manifest.archive.end {
+            let read = || async {
+                partition.archived_runs(&partition.known(), archived_to, RUNS_AT_ONCE, &trace).await
+            };
+            let runs = partition.despite_compaction(&trace, read).await?;
+            if runs.first().is_none_or(|run| run.slots.start != archived_to) {
+                return Err(Code::Corrupt.error(format!("the archive of {folder} lacks slot {archived_to}")));
+            }
+            view = partition.known();
+            for run in runs {
+                let sources = view.run_sources(&run);
+                let missing = check_files(&tree, sources.iter().cloned(), &mut checked).await?;
+                checked.extend(missing);
+                sources
+                    .iter()
+                    .filter_map(|source| checked.remove(&source.file.name))
+                    .for_each(|file| findings.add(file));
+                archived_to = run.slots.end;
             }
         }
+        let missing = check_files(&tree, view.sources(), &mut checked).await?;
         if missing.is_empty() {
             break;
         }
         partition.reload_manifest(&trace).await?;
         view = partition.known();
-        checked.extend(missing.into_iter().map(|(name, fault)| (name, Err(fault.to_string()))));
+        checked.extend(missing);
     }
+    view.sources().filter_map(|source| checked.remove(&source.file.name)).for_each(|file| findings.add(file));
 
-    let results: Vec<_> = view.sources().map(|source| &checked[&source.file.name]).collect();
-    problems.extend(results.iter().filter_map(|result| result.as_ref().err().cloned()));
-    let (nodes, sums): (Vec<u64>, Vec<Sum>) =
-        results.iter().filter_map(|result| result.as_ref().ok().copied()).unzip();
-    let nodes = nodes.iter().sum();
-    if problems.is_empty() && (nodes, sums.into_iter().sum()) != recorded_totals(&view) {
-        problems.push(format!("the files of {} do not add up to its totals", partition.key.manifest()));
+    let Findings { mut found, sum } = findings;
+    let adds_up = !found.problems.is_empty() || (found.nodes, sum) == recorded_totals(&view);
+    match archive::tables_add_up(&partition).await {
+        Ok(true) if adds_up => {}
+        Ok(_) => {
+            found.problems.push(format!("the files of {} do not add up to its totals", folder.manifest()))
+        }
+        Err(error) => found.problems.push(as_problem(error)?),
     }
-    Ok(Verification { nodes, files: results.len() as u64, problems, repairs: Vec::new() })
+    found.files = view.manifest.stored().0 + view.tail.len() as u64;
+    Ok(found)
+}
+
+#[derive(Default)]
+struct Findings {
+    found: Verification,
+    sum: Sum,
+}
+
+impl Findings {
+    fn add(&mut self, file: Checked) {
+        match file {
+            Ok((nodes, sum)) => {
+                self.found.nodes += nodes;
+                self.sum += sum;
+            }
+            Err(problem) => self.found.problems.push(problem),
+        }
+    }
+}
+
+/// Checks the files that are not `checked` yet, and returns those that are missing.
+async fn check_files(
+    tree: &Arc<Tree>,
+    sources: impl Iterator<Item = Source>,
+    checked: &mut BTreeMap<FileName, Checked>,
+) -> Result<Vec<(FileName, Checked)>> {
+    let unchecked: Vec<_> = sources.filter(|source| !checked.contains_key(&source.file.name)).collect();
+    let check = |source: Source| {
+        let (name, for_file) = (source.file.name, tree.clone());
+        tree.storage.runtime.spawn_child(async move { (name, verify_file(&for_file, source).await) })
+    };
+    let mut checks = stream::iter(unchecked).map(check).buffer_unordered(FILES_IN_FLIGHT);
+    let mut missing = Vec::new();
+    while let Some((name, result)) = checks.next().await {
+        match result {
+            Ok(totals) => drop(checked.insert(name, Ok(totals))),
+            Err(fault @ Fault::Missing(_)) => missing.push((name, Err(fault.to_string()))),
+            Err(fault) => drop(checked.insert(name, Err(as_problem(fault.into())?))),
+        }
+    }
+    Ok(missing)
 }
 
 fn recorded_totals(view: &View) -> (u64, Sum) {
     let sums =
         view.manifest.runs.iter().map(|run| run.sum).chain(view.tail.iter().map(|slot| slot.index.sum));
-    (view.tally().nodes(), sums.sum())
+    (view.tally().nodes(), sums.chain([view.manifest.archive.totals.of_runs]).sum())
 }
 
 async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {

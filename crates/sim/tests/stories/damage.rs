@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use rootline_engine::Settings;
 use rootline_protocol::{Code, EventFilter, Format, NodeId, PathQuery, Result, Role};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
@@ -226,7 +227,9 @@ fn a_false_link_under_a_good_checksum_gives_corrupt_and_no_path() {
 #[test]
 fn a_merge_whose_nodes_do_not_balance_is_not_published() {
     story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        // The run must stay unarchived, and its block must have room for any next node.
+        let settings = Settings { block_bytes: 8192, full_run_files: usize::MAX, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let [mut middle, _] = three_streams(&tree).await;
         let (key, head) = head_of(&tree, middle.leaf()).await;
 

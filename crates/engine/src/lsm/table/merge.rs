@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::plan::{REWRITES_IN_FLIGHT, RIPE_FILES};
-use super::{Merge, Row, Segment, Table, Writer, owner};
+use super::{Merge, Row, Segment, Table, Writer, in_order, owner};
 use crate::base::fault::Outcome;
 use crate::base::{TableSettings, Trace};
 use crate::format::table::Body;
@@ -93,8 +93,7 @@ impl Job<'_> {
         let count = runs.iter().map(Vec::len).sum();
         let join = move || {
             let mut rows = Vec::with_capacity(count);
-            let merged = runs.into_iter().kmerge_by(|a, b| a.key() < b.key());
-            rows.extend(merged.dedup_by(|a, b| a.key() == b.key()));
+            rows.extend(in_order(runs.into_iter().map(Vec::into_iter)));
             rows
         };
         Ok(self.writer.files.storage.runtime.compute(count * size_of::<R>(), join).await)

@@ -11,7 +11,8 @@
 //! page. `plan` picks merges, `merge` does and publishes them, `write` makes files and `read` finds rows.
 //!
 //! What always holds:
-//! - Rows are never changed or deleted, so it does not matter which run holds one, or whether two do.
+//! - Rows are never changed or deleted, so it does not matter which run holds one. Those with equal keys
+//!   become one where they meet.
 //! - In a level, a segment **owns** the keys from its first up to the next segment's first, and the first
 //!   segment also owns all before. A merge adds rows only to segments that it has claimed and that own them,
 //!   so merges that share no segment can be published in any order.
@@ -24,6 +25,7 @@ mod write;
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 pub use merge::Merged;
 pub use write::Writer;
 
@@ -39,11 +41,6 @@ pub struct Files {
 }
 
 impl<R: Row> Table<R> {
-    /// What the root names.
-    pub fn segments(&self) -> impl Iterator<Item = &Segment<R::Key>> {
-        self.runs().flatten()
-    }
-
     /// Duplicates count until they meet in a merge.
     pub fn rows(&self) -> u64 {
         rows_of(self.segments())
@@ -60,7 +57,8 @@ impl<R: Row> Table<R> {
     /// About how many runs wait above the levels. It stays under 24 while merges keep up. Each costs every
     /// lookup a filter and the root some bytes, so whoever adds runs should wait when it is far more.
     pub fn backlog(&self) -> usize {
-        self.young.len() + self.ripe.len().div_ceil(plan::RIPE_FILES)
+        let ripe_files: u64 = self.ripe.iter().map(|segment| segment.files).sum();
+        self.young.len() + (ripe_files as usize).div_ceil(plan::RIPE_FILES)
     }
 
     /// Each is in order, and its segments do not overlap.
@@ -72,6 +70,17 @@ impl<R: Row> Table<R> {
 
 fn rows_of<'a, K: 'a>(segments: impl IntoIterator<Item = &'a Segment<K>>) -> u64 {
     segments.into_iter().map(|segment| segment.rows).sum()
+}
+
+/// Merges rows that are in order.
+fn in_order<R: Row>(runs: impl Iterator<Item = impl Iterator<Item = R>>) -> impl Iterator<Item = R> {
+    runs.kmerge_by(|a, b| a.key() < b.key()).coalesce(|mut row, next| {
+        if row.key() != next.key() {
+            return Err((row, next));
+        }
+        row.absorb(&next);
+        Ok(row)
+    })
 }
 
 /// The position of the segment that owns `key`.

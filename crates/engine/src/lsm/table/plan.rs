@@ -109,13 +109,18 @@ impl<R: Row> Planner<'_, R> {
         })
     }
 
-    /// The oldest ripe file that can move, with others whose rows go to much the same place.
+    /// The oldest ripe segment that can move. A file takes others along whose rows go to much the same place.
     fn ripe(&self) -> Option<Merge> {
         let free = self.table.ripe.iter().filter(|file| !self.busy.contains(&file.name)).collect_vec();
-        free.iter().enumerate().find_map(|(at, file)| {
-            let overlapping =
-                free[at..].iter().filter(|other| other.first <= file.last && file.first <= other.last);
-            self.down(0, overlapping.copied().take(RIPE_FILES).collect()).or_else(|| self.down(0, vec![file]))
+        free.iter().enumerate().find_map(|(at, &oldest)| {
+            let is_beside = |other: &&Segment<R::Key>| {
+                !oldest.is_list()
+                    && !other.is_list()
+                    && other.first <= oldest.last
+                    && oldest.first <= other.last
+            };
+            let together = free[at..].iter().copied().filter(is_beside).take(RIPE_FILES).collect();
+            self.down(0, together).or_else(|| self.down(0, vec![oldest]))
         })
     }
 

@@ -11,15 +11,22 @@ use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 
-use super::{Files, Row, Segment, Table, owner};
+use super::{Files, Row, Segment, Table, in_order, owner};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::format::file::Extent;
-use crate::format::table::{Body, FileIndex, decode_file, decode_list, decode_page, is_sound};
+use crate::format::file::{self, Extent};
+use crate::format::manifest::Run;
+use crate::format::record::Record;
+use crate::format::table::{
+    Body, FileIndex, LABEL_BYTES, decode_file, decode_list, decode_page, first_key, is_sound,
+};
 use crate::store::{Cached, Fetched, Stored};
 
 /// Reading this much takes a millisecond or two longer than its index alone, and saves a round.
 const WHOLE_FILE_BYTES: u64 = 128 << 10;
+
+/// Of each run, in one step of a long scan.
+const MOST_PAGES: usize = 32;
 
 pub struct Scanned<R: Row> {
     /// Every row of the range before `rest`, in order. With a hash, rows that lack it may be left out.
@@ -41,9 +48,12 @@ impl<R: Row> Table<R> {
     ) -> Outcome<Vec<Option<R>>> {
         let sought = keys.iter().enumerate().sorted_by(|a, b| a.1.0.cmp(&b.1.0)).collect_vec();
         let lookups = self.runs().map(|run| files.get_in::<R>(run, &sought, trace.fork())).collect_vec();
-        let mut rows = vec![None; keys.len()];
+        let mut rows = vec![None::<R>; keys.len()];
         for (place, row) in try_join_all(lookups).await?.into_iter().flatten() {
-            rows[place] = Some(row);
+            match &mut rows[place] {
+                Some(first) => first.absorb(&row),
+                none => *none = Some(row),
+            }
         }
         Ok(rows)
     }
@@ -73,8 +83,42 @@ impl<R: Row> Table<R> {
                 &from_start[..from_start.partition_point(is_before_end)]
             })
         });
-        let rows = rows.kmerge_by(|a, b| a.key() < b.key()).dedup_by(|a, b| a.key() == b.key());
-        Ok(Scanned { rows: rows.cloned().collect(), rest })
+        Ok(Scanned { rows: in_order(rows.map(Iterator::cloned)).collect(), rest })
+    }
+
+    /// The first `limit` rows in `range`.
+    pub async fn first(
+        &self,
+        files: &Files,
+        mut range: RangeInclusive<R::Key>,
+        hash: Option<u64>,
+        limit: usize,
+        trace: &Trace,
+    ) -> Outcome<Vec<R>> {
+        let mut found = Vec::new();
+        while found.len() < limit {
+            let pages = (limit - found.len()).div_ceil(files.storage.settings.table.page_rows);
+            let Scanned { rows, rest } = self.scan(files, &range, hash, pages.min(MOST_PAGES), trace).await?;
+            found.extend(rows.into_iter().take(limit - found.len()));
+            let Some(rest) = rest else { break };
+            range = rest..=range.end().clone();
+        }
+        Ok(found)
+    }
+
+    /// Whether the file or list with this name and [`Files::label`] is part of the table.
+    pub async fn holds(&self, files: &Files, name: u64, label: &[u8]) -> Outcome<bool> {
+        let Ok(key) = postcard::from_bytes::<R::Key>(label) else { return Ok(false) };
+        let around = |run: &[Segment<R::Key>]| run.get(owner(run, &key)).cloned();
+        let mut segments = self.runs().filter_map(around).collect_vec();
+        while let Some(segment) = segments.pop() {
+            if segment.name == name {
+                return Ok(true);
+            } else if segment.is_list() && segment.first <= key && key <= segment.last {
+                segments.extend(around(&files.list(&segment, &Trace::default()).await?.0));
+            }
+        }
+        Ok(false)
     }
 
     /// Every file and list. It reads all the lists, so it is for checks and rare sweeps.
@@ -135,6 +179,21 @@ impl<K: Ord> Opened<K> {
 }
 
 impl Files {
+    /// The first key of a table's file or list, encoded. `None` if it is gone, or is a run's file or record.
+    pub async fn label(&self, name: u64) -> Outcome<Option<Vec<u8>>> {
+        let decode = |read: Fetched| match first_key(&read.bytes) {
+            Some(key) => Some(Some(key.to_vec())),
+            None => {
+                [file::MAGIC, Run::MAGIC].iter().any(|magic| read.bytes.starts_with(magic)).then_some(None)
+            }
+        };
+        let path = self.folder.data(name).path();
+        match self.storage.store.read(&path, Extent::first(LABEL_BYTES), &Trace::default(), decode).await {
+            Err(Fault::Missing(_)) => Ok(None),
+            read => read,
+        }
+    }
+
     /// All the rows of a file, checked and not cached.
     pub async fn all_rows<R: Row>(&self, file: &Segment<R::Key>) -> Outcome<Vec<R>> {
         let (key, rows) = (self.folder.data(file.name), file.rows);

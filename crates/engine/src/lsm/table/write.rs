@@ -15,6 +15,9 @@ use crate::base::TableSettings;
 use crate::format::names::{self, FILES_IN_FLIGHT};
 use crate::format::table::{encode_file, encode_list};
 
+/// As many merges can move one run down at once.
+const LONG_RUN_SEGMENTS: usize = 4 * plan::RIPE_FILES;
+
 /// Numbers a job's files from zero and leaves few gaps, so that those of a revoked job can be found.
 pub struct Writer {
     pub files: Files,
@@ -53,6 +56,16 @@ impl Writer {
             self.file(size_of_val(&rows[part.clone()]), move |name| encode_file(name, &rows[part], page_rows))
         };
         try_join_all(even_parts(count, file_rows).map(write)).await
+    }
+
+    /// The files of several calls of [`Self::run`], with rising keys, as one run that a root has room for.
+    pub async fn long_run<K>(&self, files: Vec<Segment<K>>) -> Result<Vec<Segment<K>>>
+    where
+        K: Clone + Serialize + Send + 'static,
+    {
+        let parts =
+            files.chunks(files.len().div_ceil(LONG_RUN_SEGMENTS).max(1)).map(<[_]>::to_vec).collect_vec();
+        Ok(try_join_all(parts.into_iter().map(|part| self.lists(part))).await?.concat())
     }
 
     /// The fewest segments that stand for these.
