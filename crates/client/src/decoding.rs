@@ -25,6 +25,7 @@ pub(crate) struct BatchCache {
 }
 
 struct Kept {
+    format: Format,
     message: Box<[u8]>,
     rows: Rows,
 }
@@ -47,14 +48,17 @@ impl BatchCache {
     }
 
     /// The rows of a message in Rootline's own schema, if it has come before.
-    fn look_up(&self, message: &Bytes) -> Option<Arc<Kept>> {
-        let key = self.hasher.hash_one(message.get(..KEY_BYTES)?);
+    fn look_up(&self, format: Format, message: &Bytes) -> Option<Arc<Kept>> {
+        let key = self.hasher.hash_one((format, message.get(..KEY_BYTES)?));
         let kept = match self.entries.get(&key) {
-            Some(Some(kept)) if *kept.message == **message => return Some(kept),
+            Some(Some(kept)) if kept.format == format && *kept.message == **message => return Some(kept),
             // The clone has no spare capacity. A batch that is malformed fails in the reply's own decoder.
-            Some(None) => reply::decode_arrow_part(message.clone())
-                .ok()
-                .map(|rows| Arc::new(Kept { message: (**message).into(), rows: rows.clone() })),
+            Some(None) => reply::decode_chunks(
+                format,
+                [reply::opening(format), message.clone(), reply::closing(format)],
+            )
+            .ok()
+            .map(|rows| Arc::new(Kept { format, message: (**message).into(), rows: rows.clone() })),
             _ => None,
         };
         self.entries.insert(key, kept.clone());
@@ -62,8 +66,9 @@ impl BatchCache {
     }
 }
 
-/// Decodes one Arrow reply as it arrives.
+/// Decodes one reply as it arrives.
 pub(crate) struct PathDecoder<'a> {
+    format: Format,
     cache: Option<&'a BatchCache>,
     /// Holds the rows that follow `rows`.
     decoder: reply::Decoder,
@@ -77,7 +82,8 @@ pub(crate) struct PathDecoder<'a> {
 impl<'a> PathDecoder<'a> {
     pub fn new(format: Format, cache: Option<&'a BatchCache>) -> Self {
         PathDecoder {
-            cache: cache.filter(|_| format == Format::Arrow),
+            format,
+            cache: cache.filter(|_| format != Format::Json),
             decoder: reply::Decoder::new(format),
             rows: Rows::default(),
             partial: BytesMut::new(),
@@ -92,12 +98,13 @@ impl<'a> PathDecoder<'a> {
             && length <= self.partial.len()
         {
             let message = self.partial.split_to(length).freeze();
-            if let Some(kept) = self.among_own_batches.then(|| cache.look_up(&message)).flatten() {
+            if let Some(kept) = self.among_own_batches.then(|| cache.look_up(self.format, &message)).flatten()
+            {
                 append(&mut self.rows, &self.decoder.push(Bytes::new())?)?;
                 append(&mut self.rows, &kept.rows)?;
             } else {
-                self.among_own_batches |= message == reply::opening(Format::Arrow);
-                self.among_own_batches &= message != reply::closing(Format::Arrow);
+                self.among_own_batches |= message == reply::opening(self.format);
+                self.among_own_batches &= message != reply::closing(self.format);
                 self.decoder.read(message)?;
             }
         }

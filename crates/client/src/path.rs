@@ -20,6 +20,7 @@ pub struct Path {
 #[derive(Clone, Debug)]
 pub struct RawPath<Chunks = Vec<Bytes>> {
     pub summary: PathSummary,
+    /// A node that does not know the compact format sends Arrow instead.
     pub format: Format,
     /// The body, cut wherever the socket's reads ended.
     pub chunks: Chunks,
@@ -40,17 +41,17 @@ impl Client {
     /// The nodes from the root to `leaf`, as narrowed by `query`. A reply that is not whole is retried.
     pub async fn path(&self, tree: &str, leaf: NodeId, query: &PathQuery) -> Result<Path> {
         let read = |mut reply: Reply| async move {
-            let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
             let format = Format::from_content_type(&reply.head.headers);
             let mut decoder = PathDecoder::new(format, self.batches.as_deref());
             while let Some(chunk) = reply.chunk().await? {
                 decoder.read(chunk).map_err(undecodable)?;
             }
+            let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
             let rows = decoder.finish().map_err(undecodable)?;
             check_whole(&summary, &rows, leaf, query)?;
             Ok(Path { summary, rows })
         };
-        self.transport.call(&request(tree, leaf, query, Format::Arrow)?, read).await.result
+        self.transport.call(&request(tree, leaf, query, query.best_format())?, read).await.result
     }
 
     /// The reply's bytes as they came, neither copied nor decoded. A broken transfer is retried.
@@ -76,16 +77,16 @@ impl Client {
         let read = |mut reply: Reply| {
             let mut chunks = new_sink();
             async move {
-                let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
                 while let Some(chunk) = reply.chunk().await? {
                     chunks.extend([chunk]);
                 }
-                Ok((summary, chunks))
+                let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
+                Ok((summary, Format::from_content_type(&reply.head.headers), chunks))
             }
         };
         let Outcome { result, retries } =
             self.transport.call(&request(tree, leaf, query, format)?, read).await;
-        result.map(|(summary, chunks)| RawPath { summary, format, chunks, retries })
+        result.map(|(summary, format, chunks)| RawPath { summary, format, chunks, retries })
     }
 }
 

@@ -196,7 +196,8 @@ impl Node {
 
     pub async fn find_key(&self, tree: &str, key: &str) -> Result<Vec<NodeId>> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| keys::find_key(tree, key, &trace)).await
+        self.query(tree, Freshness::All, &trace, |tree| keys::find_key(&self.0.queries, tree, key, &trace))
+            .await
     }
 
     pub async fn search(&self, tree: &str, query: SearchQuery) -> Result<SearchPage> {
@@ -212,7 +213,10 @@ impl Node {
         kinds: &BTreeSet<String>,
     ) -> Result<BTreeMap<String, Vec<String>>> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| kinds::unknown_kinds(tree, kinds, &trace)).await
+        self.query(tree, Freshness::All, &trace, |tree| {
+            kinds::unknown_kinds(&self.0.queries, tree, kinds, &trace)
+        })
+        .await
     }
 
     pub async fn describe_tree(&self, tree: &str) -> Result<TreeDescription> {

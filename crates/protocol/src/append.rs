@@ -13,7 +13,7 @@ pub fn decode_batch(format: Format, body: Bytes) -> Result<Batch> {
     let mut nodes = Collector::new(Side::Append);
     match format {
         Format::Json => json::read_nodes(&body, &mut nodes)?,
-        Format::Arrow => arrow::Reader::read_append(body, &mut nodes)?,
+        Format::Arrow | Format::Compact => arrow::Reader::read_append(body, &mut nodes)?,
     }
     nodes.into_batch()
 }
@@ -24,7 +24,7 @@ pub fn decoded_size(format: Format, body: &Bytes) -> Result<usize> {
     check_format(format, body)?;
     match format {
         Format::Json => Ok(body.len()),
-        Format::Arrow => arrow::decoded_size(body.clone()),
+        Format::Arrow | Format::Compact => arrow::decoded_size(body.clone()),
     }
 }
 
@@ -51,7 +51,7 @@ fn check_format(format: Format, body: &[u8]) -> Result<()> {
 pub fn encode_batch(format: Format, batch: &Batch) -> Vec<u8> {
     match format {
         Format::Json => json::write_batch(batch),
-        Format::Arrow => arrow::write_batch(batch, false),
+        Format::Arrow | Format::Compact => arrow::write_batch(batch, false),
     }
 }
 

@@ -2,6 +2,7 @@
 //! come, so no input can make it hold much more than a batch, and it knows the place for a message.
 
 use std::mem::take;
+use std::ops::Range;
 
 use crate::error::bad_request;
 use crate::payloads::put_event;
@@ -73,6 +74,18 @@ impl Collector {
         self.event_count = 0;
         self.nodes += 1;
         Ok(())
+    }
+
+    /// Adds a reply's nodes that have no key and no events, at consecutive ids and depths.
+    pub fn add_bare_nodes(&mut self, id: NodeId, depths: Range<u32>) {
+        self.nodes += depths.len();
+        self.rows.ids.extend((0..depths.len() as u64).map(|position| id.wrapping_add(position)));
+        self.rows.payloads.push_empty(depths.len());
+        self.rows.depths.extend(depths);
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.nodes
     }
 
     fn end_appended(&mut self, id: NodeId, parent: Option<NodeId>) -> Result<()> {

@@ -26,14 +26,13 @@ impl PathSummary {
     /// # Panics
     /// If the snapshot's name has a control character.
     pub fn to_headers(&self) -> HeaderMap {
-        HeaderMap::from_iter([
+        let mut headers = HeaderMap::from_iter([
             (NODES, self.nodes.into()),
             (ROWS, self.rows.into()),
             (SNAPSHOT, HeaderValue::from_str(&self.snapshot).expect("a snapshot's name is printable")),
-            (STORE_READS, self.cost.reads.into()),
-            (STORE_BYTES, self.cost.bytes.into()),
-            (STORE_ROUNDS, self.cost.rounds.into()),
-        ])
+        ]);
+        headers.extend(self.cost.to_headers());
+        headers
     }
 
     pub fn from_headers(headers: &HeaderMap) -> Result<Self> {
@@ -53,6 +52,19 @@ impl PathSummary {
 impl Receipt {
     pub fn from_headers(headers: &HeaderMap) -> Result<Self> {
         parse(headers, RECEIPT)
+    }
+}
+
+impl StoreCost {
+    /// The value of `Trailer` on a reply that reads on after its headers, and ends with its whole cost.
+    pub const TRAILER: &str = "rootline-store-reads, rootline-store-bytes, rootline-store-rounds";
+
+    pub fn to_headers(&self) -> HeaderMap {
+        HeaderMap::from_iter([
+            (STORE_READS, self.reads.into()),
+            (STORE_BYTES, self.bytes.into()),
+            (STORE_ROUNDS, self.rounds.into()),
+        ])
     }
 }
 
@@ -84,22 +96,36 @@ impl Format {
         match self {
             Format::Json => "application/json",
             Format::Arrow => "application/vnd.apache.arrow.stream",
+            Format::Compact => "application/vnd.rootline.compact-path",
         }
     }
 
-    /// A body is JSON unless it says that it is Arrow.
-    pub fn from_content_type(headers: &HeaderMap) -> Format {
-        let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        if names(value, Format::Arrow.media_type()) { Format::Arrow } else { Format::Json }
+    /// For `Accept`. Where a node does not know the compact format, it sends Arrow.
+    pub const fn accepted(self) -> &'static str {
+        match self {
+            Format::Compact => "application/vnd.rootline.compact-path, application/vnd.apache.arrow.stream",
+            format => format.media_type(),
+        }
     }
 
-    /// Arrow if `Accept` names it and ranks JSON no higher, or allows it and refuses JSON. Otherwise JSON,
-    /// even where neither is allowed.
+    /// A body is JSON unless it says otherwise.
+    pub fn from_content_type(headers: &HeaderMap) -> Format {
+        let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        let is_named = |format: &Format| names(value, format.media_type());
+        [Format::Arrow, Format::Compact].into_iter().find(is_named).unwrap_or_default()
+    }
+
+    /// Compact if `Accept` names it and ranks nothing higher. Arrow if it names that and ranks JSON no higher,
+    /// or allows it and refuses JSON. Otherwise JSON, even where nothing is allowed.
     pub fn from_accept(headers: &HeaderMap) -> Format {
         let weight = |range| weight_in_accept(headers, range);
         let wildcard = || weight("application/*").or_else(|| weight("*/*"));
         let json = weight(Format::Json.media_type()).or_else(wildcard).unwrap_or(0.0);
         let arrow = weight(Format::Arrow.media_type()).or_else(|| wildcard().filter(|_| json == 0.0));
+        let best = json.max(arrow.unwrap_or(0.0));
+        if weight(Format::Compact.media_type()).is_some_and(|compact| compact > 0.0 && compact >= best) {
+            return Format::Compact;
+        }
         if arrow.is_some_and(|arrow| arrow > 0.0 && arrow >= json) { Format::Arrow } else { Format::Json }
     }
 }

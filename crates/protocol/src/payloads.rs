@@ -147,6 +147,11 @@ impl Payloads {
         self.end_node();
     }
 
+    /// Adds nodes with no key and no events.
+    pub fn push_empty(&mut self, nodes: usize) {
+        self.ends.resize(self.ends.len() + nodes, self.ends.last().copied().unwrap_or(0));
+    }
+
     /// Adds a copy of another node.
     #[inline]
     pub fn push_payload(&mut self, payload: Payload<'_>) {

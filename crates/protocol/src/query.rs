@@ -7,6 +7,8 @@ pub enum Format {
     #[default]
     Json,
     Arrow,
+    /// For paths only: an Arrow stream in which the nodes without a key or events are runs of ids.
+    Compact,
 }
 
 /// Which events a reply keeps. The default keeps all.
@@ -28,6 +30,14 @@ pub struct PathQuery {
     pub to_depth: Option<u32>,
     /// Keeps the last N nodes of what remains.
     pub last: Option<u32>,
+}
+
+impl PathQuery {
+    /// The compact format saves only where most nodes of a reply have nothing to say.
+    pub fn best_format(&self) -> Format {
+        let has_bare_nodes = self.filter != EventFilter::default() && !self.matching_only;
+        if has_bare_nodes { Format::Compact } else { Format::Arrow }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

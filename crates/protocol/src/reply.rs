@@ -11,20 +11,21 @@ pub fn opening(format: Format) -> Bytes {
     match format {
         Format::Json => Bytes::from_static(json::OPENING),
         Format::Arrow => arrow::reply_opening(),
+        Format::Compact => arrow::compact::opening(),
     }
 }
 
 pub fn separator(format: Format) -> Bytes {
     match format {
         Format::Json => Bytes::from_static(b","),
-        Format::Arrow => Bytes::new(),
+        Format::Arrow | Format::Compact => Bytes::new(),
     }
 }
 
 pub fn closing(format: Format) -> Bytes {
     match format {
         Format::Json => Bytes::from_static(json::CLOSING),
-        Format::Arrow => Bytes::from_static(arrow::END_MARKER),
+        Format::Arrow | Format::Compact => Bytes::from_static(arrow::END_MARKER),
     }
 }
 
@@ -37,6 +38,7 @@ pub fn encode_part(format: Format, rows: &Rows) -> Bytes {
     let part = match format {
         Format::Json => json::write_part(rows),
         Format::Arrow => arrow::write_part(rows),
+        Format::Compact => arrow::compact::write_part(rows),
     };
     part.into_boxed_slice().into()
 }
@@ -80,6 +82,7 @@ impl Decoder {
         let reader = match format {
             Format::Json => Reader::Json(json::Reader::default()),
             Format::Arrow => Reader::Arrow(arrow::Reader::default()),
+            Format::Compact => Reader::Arrow(arrow::Reader::compact()),
         };
         Decoder { reader, nodes: Collector::new(Side::Reply) }
     }

@@ -45,10 +45,10 @@ pub struct Args {
     #[arg(long, env = "ROOTLINE_DRAIN", value_name = "SECONDS", default_value_t = 0)]
     drain: u16,
 
-    /// The queries that one caller may have in flight; more get 429
-    #[arg(long, env = "ROOTLINE_MAX_QUERIES", value_name = "N", default_value_t = Limits::DEFAULT_QUERIES)]
+    /// The queries that one caller may have in flight; more get 429 [default: one for each 2 MiB, up to 1024]
+    #[arg(long, env = "ROOTLINE_MAX_QUERIES", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
-    max_queries: u64,
+    max_queries: Option<u64>,
 
     /// While work waits this many milliseconds for the CPU, the largest writers get 429
     #[arg(long, env = "ROOTLINE_MAX_CPU_WAIT", value_name = "MS")]
@@ -119,7 +119,8 @@ impl Args {
             "a node needs at least {MIN_MEMORY}; raise its cgroup's limit"
         );
         let cpu_wait = Duration::from_millis(self.max_cpu_wait);
-        let mut limits = Limits { queries: self.max_queries, cpu_wait, ..Limits::for_memory(memory) };
+        let mut limits = Limits { cpu_wait, ..Limits::for_memory(memory) };
+        limits.queries = self.max_queries.unwrap_or(limits.queries);
         // The other files are connections to the store and to other nodes.
         limits.connections = limits.connections.min((files / 3 * 2) as usize);
         tracing::info!(memory, open_files = files, ?limits, "starting");

@@ -51,7 +51,7 @@ class Decoder:
         return type(self), (self._cache_bytes,)
 
     def decode(self, chunks: Iterator[bytes]) -> pa.Table:
-        """An Arrow IPC stream of nodes, as `NODE_SCHEMA`."""
+        """An Arrow IPC stream of nodes, as `NODE_SCHEMA`, or of runs, with a chunk for each record batch."""
         stream = messages(chunks)
         schema = b"".join(next(stream, []))
         parts: list[pa.Table] = []
@@ -115,6 +115,8 @@ def _begins(whole: bytes, slices: Message) -> bool:
 
 def _decode(schema: bytes, batches: Message) -> pa.Table:
     table = pa.ipc.open_stream(pa.py_buffer(b"".join([schema, *batches])), options=ONE_THREAD).read_all()
+    if "jump" in table.schema.names:
+        return table
     return table.select(tables.NODE_SCHEMA.names).cast(tables.NODE_SCHEMA)
 
 

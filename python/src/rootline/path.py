@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rootline import tables
+from rootline import compact, tables
 from rootline.decoding import Decoder
 from rootline.errors import IncompleteReply, UnexpectedReply
 from rootline.reports import PathSummary
@@ -31,7 +31,10 @@ class PathQuery:
             "to_depth": self.to_depth,
             "last": self.last,
         }
-        return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, {"Accept": ARROW}, streams=True)
+        # The compact format saves only where most nodes of the reply have nothing to say.
+        has_bare_nodes = (self.kinds is not None or self.contains is not None) and not self.matching_only
+        headers = {"Accept": f"{compact.MEDIA_TYPE}, {ARROW}" if has_bare_nodes else ARROW}
+        return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, headers, streams=True)
 
     def read(self, reply: Reply, decoder: Decoder) -> pa.Table:
         try:
@@ -39,11 +42,17 @@ class PathQuery:
                 int(reply.headers[f"Rootline-{name}"])
                 for name in ("Rows", "Nodes", "Store-Reads", "Store-Bytes", "Store-Rounds")
             )
-            summary = PathSummary(nodes, reply.headers["Rootline-Snapshot"], *cost)
+            reads, bytes_read, rounds = cost
+            snapshot, is_partial = reply.headers["Rootline-Snapshot"], "Trailer" in reply.headers
+            summary = PathSummary(nodes, snapshot, reads, bytes_read, rounds, is_partial)
         except (KeyError, ValueError) as cause:
             raise UnexpectedReply(f"{reply.url} sent a path without Rootline's headers ({cause})") from None
         try:
             table = decoder.decode(reply.chunks())
+            if reply.headers.get("Content-Type") == compact.MEDIA_TYPE:
+                if (count := compact.count(table)) != rows:
+                    raise IncompleteReply(f"the path from {reply.url} has {count:,} of its {rows:,} rows")
+                table = compact.expand(table)
         except (pa.ArrowException, OSError, KeyError) as cause:
             raise IncompleteReply(f"the path from {reply.url} cannot be decoded: {cause}") from cause
         if flaw := self._flaw(table, rows, nodes):

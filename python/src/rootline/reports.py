@@ -67,6 +67,8 @@ class PathSummary:
     store_reads: int
     store_bytes: int
     store_rounds: int
+    #: The node read on while it sent the reply, and the three counts may leave out those reads.
+    cost_is_partial: bool = False
 
 
 @dataclass(frozen=True)

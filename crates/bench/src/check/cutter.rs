@@ -16,7 +16,7 @@ static ROW_FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(ROW_START));
 
 /// Hands on each piece as slices of the chunks that it came in, so nothing is copied.
 pub struct Cutter {
-    format: Format,
+    pub format: Format,
     /// What has not come yet of the reply's opening.
     opening: Bytes,
     piece: Vec<Bytes>,
@@ -30,6 +30,17 @@ impl Cutter {
     }
 
     pub fn push(&mut self, mut chunk: Bytes, mut emit: impl FnMut(&[Bytes])) -> Result<()> {
+        // A release without the compact format sends Arrow, whose opening parts from it within a few bytes.
+        let matched = reply::opening(self.format).len() - self.opening.len();
+        let is_start = |opening: &[u8]| opening.starts_with(&chunk) || chunk.starts_with(opening);
+        if self.format == Format::Compact && !is_start(&self.opening) {
+            let arrow = reply::opening(Format::Arrow);
+            ensure!(
+                arrow.starts_with(&reply::opening(self.format)[..matched]),
+                "the reply has a wrong opening"
+            );
+            (self.format, self.opening) = (Format::Arrow, arrow.slice(matched..));
+        }
         let length = self.opening.len().min(chunk.len());
         ensure!(self.opening.split_to(length) == chunk.split_to(length), "the reply has a wrong opening");
         while let Some(end) = self.end_of_piece(&mut chunk)? {

@@ -78,7 +78,9 @@ impl Pieces {
 
 impl Intake<'_> {
     pub fn finish(mut self) -> Result<Body> {
-        self.cutter?.finish(|slices| self.body.push(self.known, slices))?;
+        let cutter = self.cutter?;
+        self.body.format = cutter.format;
+        cutter.finish(|slices| self.body.push(self.known, slices))?;
         Ok(self.body)
     }
 }

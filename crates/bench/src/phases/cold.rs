@@ -38,7 +38,7 @@ impl Bench<'_> {
             let asks: Vec<_> =
                 clients.into_iter().map(|client| (client, self.tree.deep_leaf(&mut rand::rng()))).collect();
             live.acks.lock().window.start = live.start.elapsed().as_secs_f64();
-            let answers = self.queriers(&self.tree, kinds, Format::Arrow).burst(asks).await?;
+            let answers = self.queriers(&self.tree, kinds, kinds.best_format()).burst(asks).await?;
             live.acks.lock().window.end = live.start.elapsed().as_secs_f64();
             live.stop.cancel();
             Ok(answers)
@@ -64,7 +64,8 @@ impl Bench<'_> {
         for (coldness, state) in Coldness::NAMED {
             let mut bytes = Vec::new();
             for (kinds, events) in [(Kinds::Rare, "rare"), (Kinds::All, "all")] {
-                let (queriers, mut answers) = (self.queriers(&self.tree, kinds, Format::Arrow), Vec::new());
+                let (queriers, mut answers) =
+                    (self.queriers(&self.tree, kinds, kinds.best_format()), Vec::new());
                 for &leaf in &leaves {
                     answers.extend(queriers.burst([(self.cold_client(coldness).await?, leaf)]).await?);
                 }
@@ -81,7 +82,7 @@ impl Bench<'_> {
         let live = self.live(self.pace(), self.args.warmup.into()..f64::INFINITY).await?;
         let ask = async {
             live.until(f64::from(self.args.warmup) + f64::from(self.args.seconds)).await;
-            let queriers = self.queriers(&live.leaves.tree, Kinds::Rare, Format::Arrow);
+            let queriers = self.queriers(&live.leaves.tree, Kinds::Rare, Format::Compact);
             let mut report = self.cold_report();
             for (name, is_fresh) in [("fresh", true), ("older", false)] {
                 let mut answers = Vec::new();

@@ -33,9 +33,11 @@ pub enum Phase {
     Ingest,
     /// Writers alone, as fast as they are acknowledged
     IngestMax,
-    /// Writers, and queriers that ask for rare kinds in Arrow
+    /// Writers, and queriers that ask for rare kinds in the compact format, as our clients do
     Rare,
-    /// The same for all events
+    /// Rare kinds in standard Arrow
+    RareArrow,
+    /// All events in Arrow
     All,
     /// Rare kinds in JSON
     Json,
@@ -91,7 +93,13 @@ impl Phase {
     fn is_calm(self) -> bool {
         matches!(
             self,
-            Phase::Ingest | Phase::IngestMax | Phase::Rare | Phase::All | Phase::Json | Phase::JsonAll
+            Phase::Ingest
+                | Phase::IngestMax
+                | Phase::Rare
+                | Phase::RareArrow
+                | Phase::All
+                | Phase::Json
+                | Phase::JsonAll
         )
     }
 
@@ -147,6 +155,7 @@ impl Bench<'_> {
             Phase::Load | Phase::Settle => load::settle(self.args, self.target).await,
             Phase::Ingest => self.ingest(self.pace()).await,
             Phase::IngestMax => self.ingest(Some(Pace::FlatOut)).await,
+            Phase::RareArrow => mixed(Kinds::Rare, Format::Arrow).await,
             Phase::All => mixed(Kinds::All, Format::Arrow).await,
             Phase::Json => mixed(Kinds::Rare, Format::Json).await,
             Phase::JsonAll => mixed(Kinds::All, Format::Json).await,
@@ -155,7 +164,7 @@ impl Bench<'_> {
             Phase::Cold => self.cold().await,
             Phase::ColdLive => self.cold_live().await,
             Phase::Features => self.features().await,
-            _ => mixed(Kinds::Rare, Format::Arrow).await,
+            _ => mixed(Kinds::Rare, Format::Compact).await,
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use rootline_protocol::{Event, EventFilter, Payloads};
+use rootline_protocol::{Event, EventFilter, Format, PathQuery, Payloads};
 
 use super::{Node, Shape, Stage, Tree, below, mix};
 
@@ -48,6 +48,11 @@ impl Kinds {
         let kept = FORMS.iter().map(|form| form.0).filter(|kind| self.keeps(kind));
         let kinds: BTreeSet<_> = kept.map(String::from).collect();
         EventFilter { kinds: (self != Kinds::All).then_some(kinds), contains: None }
+    }
+
+    /// What our clients ask for.
+    pub fn best_format(self) -> Format {
+        PathQuery { filter: self.filter(), ..PathQuery::default() }.best_format()
     }
 
     fn keeps(self, kind: &str) -> bool {

@@ -172,7 +172,10 @@ impl Transport {
             .map_err(|cause| Code::TooLarge.error(format!("the query does not fit in a URL: {cause}")))?;
         *sent.headers_mut() = HeaderMap::clone(&self.headers);
         let names_format = if request.body.is_empty() { ACCEPT } else { CONTENT_TYPE };
-        sent.headers_mut().insert(names_format, HeaderValue::from_static(request.format.media_type()));
+        sent.headers_mut().insert(names_format, HeaderValue::from_static(request.format.accepted()));
+        if request.body.is_empty() {
+            sent.headers_mut().insert(http::header::TE, HeaderValue::from_static("trailers"));
+        }
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);
         let response = if node.is_given() { self.pool.request(sent) } else { self.proven_pool.request(sent) };

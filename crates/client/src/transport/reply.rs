@@ -26,10 +26,12 @@ impl Reply {
         &self.node.url
     }
 
-    /// The body's next bytes. A broken transfer is an error, never an early end.
+    /// The body's next bytes. A broken transfer is an error, never an early end. Trailers replace headers.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
         let next = async { self.body.frame().await.transpose() };
-        Ok(wait(&self.node, self.timeout, next).await?.map(|frame| frame.into_data().unwrap_or_default()))
+        let Some(frame) = wait(&self.node, self.timeout, next).await? else { return Ok(None) };
+        self.head.headers.extend(frame.trailers_ref().cloned().unwrap_or_default());
+        Ok(Some(frame.into_data().unwrap_or_default()))
     }
 
     pub async fn bytes(mut self) -> Result<Vec<u8>> {

@@ -26,6 +26,16 @@ impl Budget {
         u64::from(self.units) * UNIT
     }
 
+    /// Nothing is free while anyone waits.
+    pub fn free_bytes(&self) -> u64 {
+        self.free.available_permits() as u64 * UNIT
+    }
+
+    /// Gives back all of a reservation but `bytes`.
+    pub fn shrink(reservation: &mut Reservation, bytes: u64) {
+        drop(reservation.split(reservation.num_permits().saturating_sub(bytes.div_ceil(UNIT) as usize)));
+    }
+
     pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         self.free.clone().try_acquire_many_owned(self.units_for(bytes)).ok()
     }

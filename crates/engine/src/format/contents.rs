@@ -85,6 +85,11 @@ impl Contents {
         unpack(&self.digest).filter(|digest| digest.len() == nodes)
     }
 
+    /// About the most that the digest holds, uncompressed and without keys.
+    pub fn most_digest_bytes(&self) -> usize {
+        (self.bytes / DIGEST_SHARE).clamp(DIGEST_BYTES.start, DIGEST_BYTES.end).min(self.bytes)
+    }
+
     pub fn byte_len(&self) -> usize {
         self.kinds.len() + self.digest.len()
     }

@@ -86,6 +86,16 @@ impl Partition {
         self.despite_compaction(trace, read).await
     }
 
+    /// Where the block that holds `id` is, and its body as it is stored.
+    pub async fn body(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Result<(Location, bytes::Bytes)> {
+        let storage = &self.storage;
+        let read = || async {
+            let at = self.locate(id, trace).await?.ok_or_else(|| broken_links(id))?;
+            Ok((at, storage.bodies.frame(&storage.store, at.file, at.entry.body, trace).await?))
+        };
+        self.despite_compaction(trace, read).await
+    }
+
     /// The last entry of `id`'s stream that starts at or before `id`.
     ///
     /// A stream's ids rise from older files to newer ones, so each index at hand rules out the files on

@@ -1,5 +1,6 @@
 //! The deepest node that several paths share.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -7,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, CommonAncestor, NodeId, Result, limits};
 
 use super::Queries;
+use super::admission::Admission;
 use super::allowance::Allowance;
 use super::piece::id_at;
 use super::resolve::{Found, Path, find};
@@ -26,7 +28,7 @@ pub async fn common_ancestor(
     if ids.len() > limits::COMMON_ANCESTOR_IDS {
         return Err(Code::TooLarge.error(format!("ids: at most {} nodes", limits::COMMON_ANCESTOR_IDS)));
     }
-    let tree = &tree;
+    let (tree, admission) = (&tree, Arc::new(queries.long_paths.admission()));
     tree.renew_manifests(trace);
     let leaves = try_join_all(
         ids.iter()
@@ -39,30 +41,62 @@ pub async fn common_ancestor(
     // The paths are the same down to a link that all the towers hold, so only the rest is looked up.
     let start = deepest_shared_link(tree, &leaves)?.map_or(0, |link| link.depth);
 
-    let resolve_one = |leaf: Found| {
-        let trace = trace.fork();
-        async move {
-            Path { queries, tree, leaf: &leaf, allowance: &Allowance::new(queries.clone()) }
-                .resolve(start..end, &trace)
-                .await
-        }
-    };
-    let mut paths = stream::iter(leaves).map(resolve_one).buffer_unordered(PATHS_IN_FLIGHT);
-    let first = paths.try_next().await?.unwrap_or_default();
-    let mut shared_end = end;
-    while let Some(path) = paths.try_next().await? {
-        // Paths that share a node share all above it, so a binary search finds where they part.
-        let mut same_until = start;
-        while same_until < shared_end {
-            let middle = same_until.midpoint(shared_end);
-            if id_at(&first, middle) == id_at(&path, middle) {
-                same_until = middle + 1
-            } else {
-                shared_end = middle
-            }
+    let paths = Paths { queries, tree, leaves: &leaves, admission, trace };
+    match paths.deepest_shared(start..end).await {
+        Err(error) if error.code == Code::TooLarge => {}
+        deepest => return deepest,
+    }
+    // The paths have too many pieces to hold, so first close in on where they part.
+    let (mut depths, safe) = (start..end, Allowance::safe_depths(&paths.admission, paths.in_flight()));
+    while depths.len() > safe as usize {
+        let middle = depths.start.midpoint(depths.end);
+        match paths.deepest_shared(middle..middle + 1).await? {
+            Some(_) => depths.start = middle,
+            None => depths.end = middle,
         }
     }
-    Ok(shared_end.checked_sub(1).and_then(|depth| Some(CommonAncestor { id: id_at(&first, depth)?, depth })))
+    paths.deepest_shared(depths).await
+}
+
+struct Paths<'a> {
+    queries: &'a Arc<Queries>,
+    tree: &'a Arc<Tree>,
+    leaves: &'a [Found],
+    admission: Arc<Admission>,
+    trace: &'a Trace,
+}
+
+impl Paths<'_> {
+    fn in_flight(&self) -> usize {
+        self.leaves.len().min(PATHS_IN_FLIGHT)
+    }
+
+    /// The deepest node at these depths that is on all the paths.
+    async fn deepest_shared(&self, depths: Range<u32>) -> Result<Option<CommonAncestor>> {
+        let (queries, tree, wanted) = (self.queries, self.tree, &depths);
+        let allowance = &Allowance::new(&self.admission, self.in_flight(), depths.len());
+        let resolve_one = |leaf: Found| {
+            let trace = self.trace.fork();
+            async move { Path { queries, tree, leaf: &leaf, allowance }.resolve(wanted.clone(), &trace).await }
+        };
+        let mut paths = stream::iter(self.leaves.to_vec()).map(resolve_one).buffer_unordered(PATHS_IN_FLIGHT);
+        let first = paths.try_next().await?.unwrap_or_default();
+        let mut shared_end = depths.end;
+        while let Some(path) = paths.try_next().await? {
+            // Paths that share a node share all above it, so a binary search finds where they part.
+            let mut same_until = depths.start;
+            while same_until < shared_end {
+                let middle = same_until.midpoint(shared_end);
+                if id_at(&first, middle) == id_at(&path, middle) {
+                    same_until = middle + 1
+                } else {
+                    shared_end = middle
+                }
+            }
+        }
+        let depth = (depths.start..shared_end).next_back();
+        Ok(depth.and_then(|depth| Some(CommonAncestor { id: id_at(&first, depth)?, depth })))
+    }
 }
 
 fn deepest_shared_link(tree: &Tree, leaves: &[Found]) -> Result<Option<Link>> {

@@ -1,152 +1,114 @@
-//! Reads the events of a resolved path.
+//! Reads a step's events from the cache or the store, and leaves them compressed.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use rootline_protocol::{Format, Result, Rows};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use rootline_protocol::Result;
 
-use super::part::{Part, SpanPart};
-use super::piece::{Nodes, Piece};
-use super::resolve::Path;
-use super::select::Selector;
+use super::block::StoredBlock;
+use super::part::{Encoded, SpanPart};
+use super::path::Question;
+use super::read_ahead::{ReadAhead, Room};
+use super::step::{Source, Stay, Step};
 use crate::base::Trace;
-use crate::base::fault::{Outcome, broken_links};
-use crate::levels::{self, Span};
-use crate::lsm::BlockPayloads;
-use crate::skiptree::IdRuns;
+use crate::base::fault::broken_links;
+use crate::levels;
 
-/// Rows from blocks are gathered in parts of about this size, which are encoded in parallel.
-const PART_BYTES: usize = 2 << 20;
-
-#[derive(Clone, Copy)]
-pub struct Loader<'a> {
-    pub path: Path<'a>,
-    pub selector: &'a Arc<Selector>,
-    pub format: Format,
+pub struct Loaded {
+    pub step: Step,
+    pub events: Events,
+    pub room: Room,
 }
 
-impl<'a> Loader<'a> {
-    /// The selected nodes of the pieces, in parts that are not empty.
-    pub fn load(self, pieces: Vec<Piece>, trace: Trace) -> BoxFuture<'a, Result<Vec<Part>>> {
-        async move {
-            // All at once, so that queries which must wait for memory do not each hold a share of it.
-            self.path.allowance.expect(self.estimate(&pieces)).await?;
-            let load = |piece| self.load_piece(piece, trace.fork());
-            let mut loads =
-                stream::iter(pieces).map(load).buffered(self.path.tree.storage.settings.lookups_in_flight);
-            let mut parts = Vec::new();
-            while let Some(more) = loads.try_next().await? {
-                for part in more {
-                    match (parts.last_mut(), part) {
-                        (_, part) if part.rows() == 0 => {}
-                        (Some(Part::Rows(last)), Part::Rows(rows)) if last.memory_bytes() < PART_BYTES => {
-                            last.extend_from(&rows, 0..rows.len());
-                        }
-                        (_, part) => parts.push(part),
-                    }
-                }
-                tokio::task::coop::consume_budget().await;
-            }
-            Ok(parts)
-        }
-        .boxed()
-    }
+pub enum Events {
+    Encoded(Encoded),
+    /// With the body, if the digest does not serve.
+    Span(SpanPart, Option<Bytes>),
+    /// They hold the step's nodes, in order.
+    Blocks(Vec<StoredBlock>),
+    /// The span is missing or damaged, so blocks must stand in.
+    Unusable,
+}
 
-    /// The memory for what is not ready to send: rows, the bodies of spans, and the parts being encoded.
-    fn estimate(&self, pieces: &[Piece]) -> usize {
-        let (mut held, mut largest) = (0, 0);
-        for piece in pieces {
-            match &piece.nodes {
-                Nodes::Stay { node_bytes, .. } => held += self.stay_bytes(&piece.depths, *node_bytes),
-                Nodes::Span(span) => {
-                    let part = self.part_of(span.clone());
-                    if part.ready(self.path.queries).is_none() {
-                        held += if part.needs_body() { span.body.len as usize } else { 0 };
-                        largest = largest.max(part.encoding_bytes());
-                    }
-                }
+/// Waits for room, and gives the reading, which may then go on beside that of later steps.
+pub async fn prepare(
+    question: Arc<Question>,
+    read_ahead: Arc<ReadAhead>,
+    step: Step,
+) -> impl Future<Output = Result<Loaded>> {
+    let (bytes, events) = match &step.source {
+        Source::Span(span) => {
+            let part = SpanPart::new(&question, span, &step.depths);
+            match part.cached() {
+                Some(encoded) => (encoded.bytes.len(), Some(Events::Encoded(encoded))),
+                None if part.needs_body() => (span.body.len as usize, None),
+                None => (0, Some(Events::Span(part, None))),
             }
         }
-        held + largest * super::reply::PARTS_AHEAD
+        Source::Stays { bytes, .. } => (*bytes, None),
+        Source::Forgotten { .. } => unreachable!("a step is resolved again before it is loaded"),
+    };
+    // What is cached may be evicted during a wait, and would then be held outside every budget.
+    let (mut room, events) = match read_ahead.room(bytes).now_or_never() {
+        Some(room) => (room, events),
+        None => {
+            drop(events);
+            (read_ahead.room(bytes).await, None)
+        }
+    };
+    let trace = question.trace.fork();
+    async move {
+        let events = match events {
+            Some(events) => events,
+            None => Box::pin(read(&question, &step, &trace)).await?,
+        };
+        if let Events::Blocks(blocks) = &events {
+            room.shrink(blocks.iter().map(StoredBlock::memory_bytes).sum());
+        }
+        Ok(Loaded { step, events, room })
     }
+}
 
-    /// A filter is taken to leave little; what it does leave is paid for once that is known.
-    fn stay_bytes(&self, depths: &Range<u32>, node_bytes: u32) -> usize {
-        depths.len()
-            * (Rows::ROW_BYTES + if self.selector.keeps_all_events() { node_bytes as usize } else { 0 })
-    }
-
-    fn part_of(&self, span: Arc<Span>) -> SpanPart {
-        SpanPart { span, selector: self.selector.clone(), format: self.format, body: None }
-    }
-
-    async fn load_piece(self, Piece { depths, nodes }: Piece, trace: Trace) -> Result<Vec<Part>> {
-        match nodes {
-            Nodes::Stay { depth, ids, node_bytes, .. } => {
-                let ids = ids.slice(depths.start - depth..depths.end - depth);
-
-                let rows = self.load_stay(depths, ids, node_bytes, &trace).await?;
-                self.path.allowance.take(rows.memory_bytes()).await?;
-                Ok(vec![Part::Rows(rows)])
+async fn read(question: &Arc<Question>, step: &Step, trace: &Trace) -> Result<Events> {
+    match &step.source {
+        Source::Span(span) => {
+            let part = SpanPart::new(question, span, &step.depths);
+            if let Some(encoded) = part.cached() {
+                return Ok(Events::Encoded(encoded));
             }
-            Nodes::Span(span) => {
-                match levels::usable(self.path.tree, self.load_span(span, depths.clone(), &trace).await)? {
-                    Some(part) => Ok(vec![part]),
-                    None => {
-                        self.load(self.path.resolve_without_spans(depths, trace.clone()).await?, trace).await
-                    }
-                }
+            if !part.needs_body() {
+                return Ok(Events::Span(part, None));
             }
-        }
-    }
-
-    async fn load_span(self, span: Arc<Span>, depths: Range<u32>, trace: &Trace) -> Outcome<Part> {
-        let (queries, damaged) = (self.path.queries, span.damaged());
-        let is_whole = depths == span.head.depths() && !self.selector.matching_only;
-        let mut part = self.part_of(span);
-        if is_whole && let Some(bytes) = part.ready(queries) {
-            return Ok(Part::Ready { rows: depths.len(), bytes });
-        }
-        if part.needs_body() {
-            part.body = Some(part.read_body(self.path.tree, queries, trace).await?);
-        }
-        if is_whole {
-            self.path.allowance.take(part.body.as_ref().map_or(0, |body| body.len())).await?;
-            return Ok(Part::Span(part));
-        }
-        let rows = queries.runtime.compute(part.span.head.weight(), move || part.rows(depths)).await;
-        let rows = rows.ok_or(damaged)?;
-        self.path.allowance.take(rows.memory_bytes()).await?;
-        Ok(Part::Rows(rows))
-    }
-
-    async fn load_stay(
-        self,
-        depths: Range<u32>,
-        ids: IdRuns,
-        node_bytes: u32,
-        trace: &Trace,
-    ) -> Result<Rows> {
-        let (tree, kinds) = (self.path.tree, self.selector.filter.kinds.as_ref());
-        let is_huge = node_bytes as usize > tree.storage.settings.block_bytes;
-        let (mut rows, mut block) = (Rows::default(), None::<BlockPayloads>);
-        for (depth, id) in depths.zip(ids.iter()) {
-            let block = match &mut block {
-                Some(block) if block.ids.contains(&id) => block,
-                // A head that has left the cache is not worth reading again when the body is needed anyway.
-                block if kinds.is_none() && !is_huge && tree.storage.cached_head(tree.id, id).is_none() => {
-                    block.insert(tree.partition_of(id, trace).await?.all_payloads(id, trace).await?)
-                }
-                block => {
-                    let head = tree.head(id, trace).await?.ok_or_else(|| broken_links(id))?;
-                    let _decoding = self.path.allowance.borrow_for_block(&head, kinds).await;
-                    block.insert(tree.partition_of(id, trace).await?.payloads(id, &head, kinds, trace).await?)
-                }
+            let Some(body) = levels::usable(&question.tree, part.read_body(trace).await)? else {
+                return Ok(Events::Unusable);
             };
-            self.selector.push(&mut rows, depth, id, block.payloads.get((id - block.ids.start) as usize));
+            Ok(part.as_stored(&body).map_or(Events::Span(part, Some(body)), Events::Encoded))
         }
-        Ok(rows)
+        Source::Stays { stays, .. } => {
+            let blocks =
+                try_join_all(stays.iter().map(|stay| read_stay(question, stay, trace.fork()))).await?;
+            Ok(Events::Blocks(blocks.into_iter().flatten().collect()))
+        }
+        Source::Forgotten { .. } => unreachable!("a step is resolved again before it is loaded"),
     }
+}
+
+/// One block, or several from before a merge joined them.
+async fn read_stay(question: &Question, stay: &Stay, trace: Trace) -> Result<Vec<StoredBlock>> {
+    let (tree, kinds) = (&question.tree, question.selector.filter.kinds.as_ref());
+    let (mut blocks, mut end) = (Vec::new(), 0);
+    while let Some(run) = stay.ids.0.iter().find(|run| run.end > end) {
+        let id = run.start.max(end);
+        let mut head = tree.storage.cached_head(tree.id, id);
+        // A head that has left the cache is not worth reading again when the body is needed anyway.
+        if head.is_none() && kinds.is_some() {
+            head = Some(Box::pin(tree.head(id, &trace)).await?.ok_or_else(|| broken_links(id))?);
+        }
+        let block = StoredBlock::read(tree, id, head, kinds, &trace).await?;
+        end = block.ids().end;
+        blocks.push(block);
+    }
+    Ok(blocks)
 }

@@ -1,4 +1,5 @@
-//! A part of a reply. Those that are a whole span are cached as sent, so a warm query encodes almost nothing.
+//! Turns a loaded step into a part of the reply. A part that is a whole span is cached as it is sent, so a
+//! warm query encodes almost nothing.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,110 +7,184 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootline_protocol::{EventFilter, Format, Result, Rows, reply};
 
-use super::Queries;
-use super::select::Selector;
-use crate::base::Trace;
-use crate::base::fault::Outcome;
-use crate::catalog::Tree;
-use crate::levels::{Span, SpanName};
+use super::block::StoredBlock;
+use super::load::{Events, Loaded};
+use super::path::Question;
+use super::read_ahead::Room;
+use super::step::{Source, Stay};
+use crate::base::fault::{Outcome, broken_links};
+use crate::base::{Budget, Reservation, Trace};
+use crate::levels::{self, Span, SpanName};
+use crate::store::Cached;
 
-/// A span in one format and with one filter, or (`None`) its body as it is stored.
-pub type PartKey = (SpanName, Option<(Format, Arc<EventFilter>)>);
+/// A span in one format, with one filter and perhaps only its matching nodes, or (`None`) its stored body.
+pub type PartKey = (SpanName, Option<(Format, Arc<EventFilter>, bool)>);
 
-/// About what a row takes in JSON, besides its events.
-const JSON_ROW_BYTES: usize = 56;
+/// Events exist this many times while they are encoded: decoded, selected, and as they are sent.
+const COPIES: usize = 4;
+/// About what a row takes besides its events, in all those copies.
+const ROW_BYTES: usize = 96;
+/// Less memory than this is not reserved, so that a small query never queues behind large ones.
+const FREE_BYTES: usize = 256 << 10;
 
-/// All that is needed to encode it has been read.
-pub enum Part {
-    Ready { rows: usize, bytes: Bytes },
-    Rows(Rows),
-    Span(SpanPart),
+#[derive(Clone)]
+pub struct Encoded {
+    /// Empty if there are no rows.
+    pub bytes: Bytes,
+    /// The rows' depths, if only matching nodes are kept.
+    pub matches: Option<Arc<[u32]>>,
 }
 
+impl Cached for Encoded {
+    fn weight(&self) -> usize {
+        self.bytes.len() + self.matches.as_deref().map_or(0, size_of_val)
+    }
+}
+
+/// Holds its memory in one of the node's budgets.
+pub struct Part {
+    pub encoded: Encoded,
+    _memory: (Option<Room>, Option<Reservation>),
+}
+
+/// `None` if the step's span cannot be used.
+pub async fn encode(question: Arc<Question>, Loaded { step, events, room }: Loaded) -> Result<Option<Part>> {
+    let bytes = match (&events, &step.source) {
+        (Events::Unusable, _) => return Ok(None),
+        (Events::Encoded(encoded), _) => {
+            return Ok(Some(Part { encoded: encoded.clone(), _memory: (Some(room), None) }));
+        }
+        (Events::Span(part, _), _) => part.encoding_bytes(),
+        (_, Source::Stays { bytes, .. }) => COPIES * bytes + ROW_BYTES * step.depths.len(),
+        _ => unreachable!("only stays are in blocks"),
+    };
+    let queries = question.queries.clone();
+    let mut memory =
+        if bytes > FREE_BYTES { Some(queries.encoding.reserve(bytes as u64).await) } else { None };
+    let encoded = match (events, step.source) {
+        (Events::Span(part, body), _) => levels::usable(&question.tree, Box::pin(part.encode(body)).await)?,
+        (Events::Blocks(blocks), Source::Stays { stays, .. }) => {
+            let work = move || Ok(encode_rows(&question, &select(&question, &stays, step.depths, blocks)?));
+            Some(queries.runtime.compute::<Result<_>>(bytes / COPIES, work).await?)
+        }
+        _ => unreachable!("the others need no encoding"),
+    };
+    Ok(encoded.map(|encoded| {
+        memory.iter_mut().for_each(|memory| Budget::shrink(memory, encoded.weight() as u64));
+        Part { encoded, _memory: (None, memory) }
+    }))
+}
+
+fn encode_rows(question: &Question, rows: &Rows) -> Encoded {
+    Encoded {
+        bytes: if rows.is_empty() { Bytes::new() } else { reply::encode_part(question.format, rows) },
+        matches: question.selector.matching_only.then(|| rows.depths[..].into()),
+    }
+}
+
+/// The selected rows of these stays, from `depths.start` on. One block is decoded at a time.
+fn select(question: &Question, stays: &[Stay], depths: Range<u32>, blocks: Vec<StoredBlock>) -> Result<Rows> {
+    let (mut rows, mut blocks) = (Rows::default(), blocks.into_iter());
+    for stay in stays {
+        let (mut ids, mut payloads) = (0..0, Default::default());
+        for (depth, id) in (stay.depth..).zip(stay.ids.iter()) {
+            if !ids.contains(&id) {
+                let block = blocks.next().filter(|block| block.ids().contains(&id));
+                let block = block.ok_or_else(|| broken_links(id))?;
+                (ids, payloads) = (block.ids(), block.decode()?);
+            }
+            if depth >= depths.start {
+                question.selector.push(&mut rows, depth, id, payloads.get((id - ids.start) as usize));
+            }
+        }
+    }
+    Ok(rows)
+}
+
+/// Some depths of a span, as one question wants them.
 pub struct SpanPart {
-    pub span: Arc<Span>,
-    pub selector: Arc<Selector>,
-    pub format: Format,
-    pub body: Option<Bytes>,
-}
-
-impl Part {
-    pub fn rows(&self) -> usize {
-        match self {
-            Part::Ready { rows, .. } => *rows,
-            Part::Rows(rows) => rows.len(),
-            Part::Span(part) => part.span.head.depths().len(),
-        }
-    }
-
-    pub async fn encode(self, queries: Arc<Queries>, format: Format) -> Result<Bytes> {
-        match self {
-            Part::Ready { bytes, .. } => Ok(bytes),
-            Part::Rows(rows) => Ok(queries
-                .runtime
-                .compute(rows.memory_bytes(), move || reply::encode_part(format, &rows))
-                .await),
-            Part::Span(part) => part.encode(queries).await,
-        }
-    }
+    question: Arc<Question>,
+    span: Arc<Span>,
+    depths: Range<u32>,
 }
 
 impl SpanPart {
+    pub fn new(question: &Arc<Question>, span: &Arc<Span>, depths: &Range<u32>) -> Self {
+        SpanPart { question: question.clone(), span: span.clone(), depths: depths.clone() }
+    }
+
     pub fn needs_body(&self) -> bool {
-        self.is_sent_as_stored() || !self.span.head.contents.digest_has(self.selector.filter.kinds.as_ref())
+        self.is_sent_as_stored()
+            || !self.span.head.contents.digest_has(self.question.selector.filter.kinds.as_ref())
     }
 
-    /// About the memory that encoding it takes.
-    pub fn encoding_bytes(&self) -> usize {
-        let row_bytes = if self.format == Format::Json { JSON_ROW_BYTES } else { Rows::ROW_BYTES };
-        let events = if self.needs_body() { 2 * self.span.head.weight() } else { 0 };
-        if self.is_sent_as_stored() { 0 } else { events + self.span.head.depths().len() * row_bytes }
+    pub fn cached(&self) -> Option<Encoded> {
+        let parts = &self.question.queries.parts;
+        match self.is_sent_as_stored() {
+            true => self.as_stored(&*parts.get::<Bytes>(&(self.span.name, None))?),
+            false => parts.get(&self.key()?).as_deref().cloned(),
+        }
     }
 
-    /// The whole span as it is sent, if that is in the cache.
-    pub fn ready(&self, queries: &Queries) -> Option<Bytes> {
-        let cached = Bytes::clone(&*queries.parts.get::<Bytes>(&self.key())?);
-        if self.is_sent_as_stored() { self.span.head.arrow_part(&cached) } else { Some(cached) }
+    /// The body itself, if that is what the question wants.
+    pub fn as_stored(&self, body: &Bytes) -> Option<Encoded> {
+        let bytes = self.span.head.arrow_part(body).filter(|_| self.is_sent_as_stored())?;
+        Some(Encoded { bytes, matches: None })
     }
 
-    pub async fn read_body(&self, tree: &Tree, queries: &Queries, trace: &Trace) -> Outcome<Bytes> {
+    pub async fn read_body(&self, trace: &Trace) -> Outcome<Bytes> {
+        let Question { queries, tree, .. } = &*self.question;
         let read = |trace| self.span.clone().read_body(tree.storage.store.clone(), trace);
         Ok(Bytes::clone(&*queries.parts.get_or_load((self.span.name, None), trace, read).await?))
     }
 
-    /// The selected rows at these depths.
-    pub fn rows(&self, depths: Range<u32>) -> Option<Rows> {
-        let all = self.span.head.rows(self.body.as_ref())?;
-        let mut rows = Rows {
-            depths: Vec::with_capacity(depths.len()),
-            ids: Vec::with_capacity(depths.len()),
-            ..Rows::default()
+    fn encoding_bytes(&self) -> usize {
+        let (head, contents) = (&self.span.head, &self.span.head.contents);
+        let events = if self.needs_body() { contents.bytes } else { contents.most_digest_bytes() };
+        COPIES * events + ROW_BYTES * head.depths().len()
+    }
+
+    async fn encode(self, body: Option<Bytes>) -> Outcome<Encoded> {
+        let (queries, key) = (self.question.queries.clone(), self.key());
+        let (runtime, bytes) = (queries.runtime.clone(), self.encoding_bytes() / COPIES);
+        let work = move || {
+            let rows = self.rows(body.as_ref()).ok_or_else(|| self.span.damaged())?;
+            Ok(encode_rows(&self.question, &rows))
         };
-        for row in depths.map(|depth| (depth - self.span.head.depth) as usize) {
-            self.selector.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
+        let encoding = async move { runtime.compute(bytes, work).await };
+        match key {
+            Some(key) => {
+                Ok(Encoded::clone(&*queries.parts.get_or_load(key, &Trace::default(), |_| encoding).await?))
+            }
+            None => encoding.await,
+        }
+    }
+
+    fn rows(&self, body: Option<&Bytes>) -> Option<Rows> {
+        let (all, selector) = (self.span.head.rows(body)?, &self.question.selector);
+        if self.is_whole() && selector.keeps_all() {
+            return Some(all);
+        }
+        let mut rows = Rows::default();
+        for row in self.depths.clone().map(|depth| (depth - self.span.head.depth) as usize) {
+            selector.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
         }
         Some(rows)
     }
 
-    async fn encode(self, queries: Arc<Queries>) -> Result<Bytes> {
-        let body = self.body.as_ref().filter(|_| self.is_sent_as_stored());
-        if let Some(stored) = body.and_then(|body| self.span.head.arrow_part(body)) {
-            return Ok(stored);
-        }
-        let (key, runtime) = (self.key(), queries.runtime.clone());
-        let encode = |_| async move {
-            let (damaged, weight) = (self.span.damaged(), self.span.head.weight());
-            let work = move || Some(reply::encode_part(self.format, &self.rows(self.span.head.depths())?));
-            runtime.compute(weight, work).await.ok_or(damaged)
-        };
-        Ok(Bytes::clone(&*queries.parts.get_or_load(key, &Trace::default(), encode).await?))
+    fn is_whole(&self) -> bool {
+        self.depths == self.span.head.depths()
     }
 
     fn is_sent_as_stored(&self) -> bool {
-        self.span.head.is_arrow && self.format == Format::Arrow && self.selector.keeps_all_events()
+        let Question { format, selector, .. } = &*self.question;
+        self.span.head.is_arrow && *format == Format::Arrow && selector.keeps_all() && self.is_whole()
     }
 
-    fn key(&self) -> PartKey {
-        (self.span.name, (!self.is_sent_as_stored()).then(|| (self.format, self.selector.filter.clone())))
+    /// Few paths leave a span at the same node, so only whole ones are cached.
+    fn key(&self) -> Option<PartKey> {
+        let Question { format, selector, .. } = &*self.question;
+        let encoding = || Some((*format, selector.filter.clone(), selector.matching_only));
+        self.is_whole().then(|| (self.span.name, encoding()))
     }
 }

@@ -1,40 +1,187 @@
-//! Encodes a path's parts as the client takes them.
+//! Hands a path's parts to the client as fast as it takes them.
+//!
+//! What has been handed over cannot be taken back, so it is small copies, or whole parts only while a budget
+//! for that has room. Everything else can be made again. A client that falls behind therefore gives it all up
+//! as soon as memory is short, and holds nothing that another query needs.
 
-use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
-use rootline_protocol::{Format, Result, reply};
+use futures::{FutureExt, StreamExt};
+use rootline_protocol::{Error, Result, reply};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::Queries;
-use super::allowance::Allowance;
 use super::part::Part;
+use super::path::Question;
+use super::pipeline::Pipeline;
+use crate::base::{Budget, Reservation};
 
-/// Parts that are encoded at once.
-pub const PARTS_AHEAD: usize = 2;
+const CHUNK_BYTES: usize = 64 << 10;
+/// A client has fallen behind once it is this much later than one that reads at `PACE` bytes a second.
+const SLACK: Duration = Duration::from_millis(500);
+const PACE: f64 = 2e6;
 
-pub fn body(
-    queries: Arc<Queries>,
-    parts: Vec<Part>,
-    format: Format,
-    allowance: Allowance,
-) -> BoxStream<'static, Result<Bytes>> {
-    let encode = move |part: Part| {
-        let _held_until_the_end = &allowance;
-        part.encode(queries.clone(), format)
-    };
-    let mut separator = Bytes::new();
-    let separate =
-        move |part| stream::iter([std::mem::replace(&mut separator, reply::separator(format)), part].map(Ok));
-    let parts = stream::iter(parts).map(encode).buffered(PARTS_AHEAD).map_ok(separate).try_flatten();
-    let whole = stream::iter([Ok(reply::opening(format))])
-        .chain(parts)
-        .chain(stream::iter([Ok(reply::closing(format))]));
-    // After a failure nothing more is sent, least of all the closing.
-    let until_failure = whole.scan(false, |failed, chunk: Result<Bytes>| {
-        ready((!std::mem::replace(failed, chunk.is_err())).then_some(chunk))
+/// `None` is the proper end.
+type Message = Result<Option<Bytes>>;
+
+pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'static, Result<Bytes>> {
+    let (client, messages) = mpsc::channel::<Message>(1);
+    // A task of its own, because the body is not polled while its client does not read.
+    question.queries.runtime.clone().spawn(async move {
+        let mut sender = Sender {
+            question,
+            pipeline,
+            client: client.clone(),
+            chunk: Vec::new(),
+            part: None,
+            slack: SLACK,
+        };
+        let outcome = tokio::select! {
+            biased;
+            () = client.closed() => return,
+            outcome = sender.send_all() => outcome,
+        };
+        drop(sender);
+        let _gone = client.send(outcome.map(|()| None)).await;
     });
-    until_failure.try_filter(|chunk| ready(!chunk.is_empty())).boxed()
+    let next = async |mut messages: mpsc::Receiver<Message>| {
+        let chunk = messages.recv().await.ok_or_else(|| Error::unavailable("the reply was abandoned"))??;
+        Ok(chunk.map(|chunk| (chunk, messages)))
+    };
+    stream::try_unfold(messages, next).boxed()
+}
+
+struct Sender {
+    question: Arc<Question>,
+    pipeline: Pipeline,
+    client: mpsc::Sender<Message>,
+    /// Gathers small parts, and the copies of large ones.
+    chunk: Vec<u8>,
+    part: Option<Current>,
+    /// How much longer the client may keep this waiting before it has fallen behind.
+    slack: Duration,
+}
+
+/// The part that is being sent.
+enum Current {
+    Held(Part),
+    /// With the hash that it must have when it is made again.
+    Dropped(u128),
+}
+
+struct Lent(Bytes, #[expect(dead_code, reason = "held for its drop")] Reservation);
+
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Sender {
+    async fn send_all(&mut self) -> Result<()> {
+        let (format, mut separator) = (self.question.format, Bytes::new());
+        self.chunk.extend_from_slice(&reply::opening(format));
+        while let Some(part) = self.next_part().await? {
+            if !part.encoded.bytes.is_empty() {
+                self.chunk.extend_from_slice(&std::mem::replace(&mut separator, reply::separator(format)));
+                self.send_part(part).await?;
+            } else {
+                self.pipeline.pop();
+            }
+        }
+        self.chunk.extend_from_slice(&reply::closing(format));
+        self.flush().await;
+        Ok(())
+    }
+
+    /// Sends what is gathered if the part takes a while.
+    async fn next_part(&mut self) -> Result<Option<Part>> {
+        if let Some(part) = self.pipeline.first_part().now_or_never() {
+            return part;
+        }
+        self.flush().await;
+        self.pipeline.first_part().await
+    }
+
+    async fn send_part(&mut self, part: Part) -> Result<()> {
+        let (length, mut sent) = (part.encoded.bytes.len(), 0);
+        if length > CHUNK_BYTES
+            && let Some(memory) = self.question.queries.lent.try_reserve(length as u64)
+        {
+            let lent = Bytes::from_owner(Lent(part.encoded.bytes.clone(), memory));
+            drop((part, self.pipeline.pop()));
+            self.flush().await;
+            self.hand_over(lent).await;
+            return Ok(());
+        }
+        self.part = Some(Current::Held(part));
+        while sent < length {
+            if self.chunk.len() >= CHUNK_BYTES {
+                self.flush().await;
+            }
+            if let Some(Current::Dropped(hash)) = self.part {
+                let part =
+                    self.pipeline.first_part().await?.filter(|part| xxh3_128(&part.encoded.bytes) == hash);
+                let changed =
+                    || Error::unavailable("the reply's files changed while its client was not reading");
+                self.part = Some(Current::Held(part.ok_or_else(changed)?));
+            }
+            let Some(Current::Held(part)) = &self.part else { unreachable!("it was just made") };
+            let end = length.min(sent + CHUNK_BYTES - self.chunk.len());
+            self.chunk.reserve_exact(if length < CHUNK_BYTES / 16 {
+                0
+            } else {
+                CHUNK_BYTES - self.chunk.len()
+            });
+            self.chunk.extend_from_slice(&part.encoded.bytes[sent..end]);
+            sent = end;
+        }
+        self.part = None;
+        self.pipeline.pop();
+        Ok(())
+    }
+
+    async fn flush(&mut self) {
+        if !self.chunk.is_empty() {
+            let chunk = std::mem::take(&mut self.chunk).into();
+            self.hand_over(chunk).await;
+        }
+    }
+
+    async fn hand_over(&mut self, chunk: Bytes) {
+        let (client, earned) = (self.client.clone(), Duration::from_secs_f64(chunk.len() as f64 / PACE));
+        loop {
+            let began = Instant::now();
+            let turn = timeout(self.slack, client.reserve()).await;
+            self.slack = self.slack.saturating_sub(began.elapsed());
+            match turn {
+                Ok(turn) => {
+                    break turn.into_iter().zip([chunk]).for_each(|(turn, chunk)| turn.send(Ok(Some(chunk))));
+                }
+                Err(_) => self.give_way().await,
+            }
+        }
+        self.slack = SLACK.min(self.slack + earned);
+        if self.slack == SLACK {
+            self.pipeline.read_ahead.set_paused(false);
+        }
+    }
+
+    /// The client has fallen behind.
+    async fn give_way(&mut self) {
+        self.slack = SLACK / 2;
+        self.pipeline.read_ahead.set_paused(true);
+        let (queries, had_place) = (&self.question.queries, self.question.admission.leave().await);
+        let is_short = |budget: &Budget| budget.free_bytes() < budget.bytes().div_ceil(2);
+        if had_place || is_short(&queries.loading) || is_short(&queries.encoding) {
+            self.pipeline.forget_later_steps();
+            if let Some(Current::Held(part)) = &self.part {
+                self.part = Some(Current::Dropped(xxh3_128(&part.encoded.bytes)));
+            }
+        }
+    }
 }

@@ -5,28 +5,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Code, NodeId, Result, Rows, SearchPage, SearchQuery};
 use tokio::time::Instant;
 
 use super::Queries;
-use super::allowance::Allowance;
+use super::admission::Admission;
+use super::block::StoredBlock;
 use super::describe::total;
 use super::kinds::unknown_in;
+use super::read_ahead::{ReadAhead, Room};
 use super::select::Selector;
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
-use crate::format::rows::Term;
+use crate::format::block::Head;
+use crate::format::rows::{Row, Term};
 
 /// A page ends early, with a cursor, this long after its first candidates are known, or after this many
-/// candidates or bytes. Were finding them counted, a slow index would leave each page one block.
+/// candidates, or when its memory is used. Were finding them counted, a slow index would leave each page one block.
 const PAGE_TIME: Duration = Duration::from_secs(2);
 const PAGE_CANDIDATES: usize = 16_384;
-const PAGE_BYTES: usize = 32 << 20;
 const PARTITIONS_IN_FLIGHT: usize = 8;
 const BLOCKS_IN_FLIGHT: usize = 128;
+/// A block exists as it is stored, decoded, and as its matches.
+const COPIES: usize = 3;
 
 /// Nodes come in the order of their ids, and the cursor is the first id that the page does not cover.
 pub async fn search(
@@ -37,12 +42,13 @@ pub async fn search(
 ) -> Result<SearchPage> {
     let bad_cursor = |_| Code::BadRequest.error("cursor: not one that a search returned");
     let mut next_id: NodeId = query.cursor.as_deref().map_or(Ok(0), str::parse).map_err(bad_cursor)?;
+    let admission = queries.scans.admission();
     let tally = total(&tree.prove_all(trace).await?);
     let kinds = query.filter.kinds.as_ref();
-    let mut page = SearchPage {
-        unknown_kinds: kinds.map(|kinds| unknown_in(&tally, kinds)).unwrap_or_default(),
-        ..SearchPage::default()
-    };
+    let mut page = SearchPage::default();
+    if let Some(kinds) = kinds {
+        page.unknown_kinds = unknown_in(queries, &admission, tally, kinds).await?;
+    }
     let terms = match kinds {
         Some(kinds) => kinds
             .iter()
@@ -52,26 +58,31 @@ pub async fn search(
         None => vec![Term::ANY_EVENT],
     };
 
-    let (selector, allowance) = (Selector::new(query.filter.clone(), true), Allowance::new(queries.clone()));
-    allowance.expect(BLOCKS_IN_FLIGHT * tree.storage.settings.block_bytes).await?;
+    let selector = Arc::new(Selector::new(query.filter.clone(), true));
+    let scan = Scan { tree, selector, admission, read_ahead: ReadAhead::new(&queries.loading) };
+    let page_bytes = scan.admission.most_bytes() / 2;
     let (mut examined, mut began) = (0, None);
     // One candidate more than the limit tells a last page from a full one.
-    let mut batch = query.limit + 1;
+    let candidate_bytes = PARTITIONS_IN_FLIGHT * terms.len().max(1) * size_of::<Row>();
+    let largest_batch = (page_bytes / candidate_bytes).clamp(BLOCKS_IN_FLIGHT, PAGE_CANDIDATES);
+    let mut batch = largest_batch.min(query.limit + 1);
     loop {
-        let candidates = candidates(&tree, &terms, next_id, batch, trace).await?;
+        scan.admission.hold(batch * candidate_bytes).await?;
+        let candidates = candidates(&scan.tree, &terms, next_id, batch, trace).await?;
         let began = *began.get_or_insert_with(Instant::now);
         let is_last_batch = candidates.len() < batch;
-        let read = |id| matches_around(&tree, id, &selector, &allowance, trace.fork());
-        let mut blocks = stream::iter(candidates).map(read).buffered(BLOCKS_IN_FLIGHT);
-        while let Some((rows, block_end)) = blocks.try_next().await? {
+        let mut blocks = scan.blocks(candidates, trace);
+        while let Some(Matches { rows, end, _room }) = blocks.try_next().await? {
             for row in rows.ids.partition_point(|&id| id < next_id)..rows.len() {
-                if page.rows.len() >= query.limit || page.rows.memory_bytes() >= PAGE_BYTES {
+                if page.rows.len() >= query.limit || page.rows.memory_bytes() > page_bytes {
                     return Ok(SearchPage { cursor: Some(rows.ids[row].to_string()), ..page });
                 }
-                selector.push(&mut page.rows, rows.depths[row], rows.ids[row], rows.payloads.get(row));
+                page.rows.extend_from(&rows, row..row + 1);
             }
-            next_id = next_id.max(block_end);
+            next_id = next_id.max(end);
             examined += 1;
+            // Small blocks are decoded on this thread.
+            tokio::task::coop::consume_budget().await;
             if began.elapsed() > PAGE_TIME {
                 return Ok(SearchPage { cursor: Some(next_id.to_string()), ..page });
             }
@@ -79,7 +90,7 @@ pub async fn search(
         if is_last_batch || examined >= PAGE_CANDIDATES {
             return Ok(SearchPage { cursor: (!is_last_batch).then(|| next_id.to_string()), ..page });
         }
-        batch = (8 * batch).min(PAGE_CANDIDATES);
+        batch = (8 * batch).min(largest_batch);
     }
 }
 
@@ -117,30 +128,66 @@ async fn candidates(
     Ok(ids)
 }
 
-/// The matching nodes of the block that holds `id`, and where that block ends.
-async fn matches_around(
-    tree: &Tree,
-    id: NodeId,
-    selector: &Selector,
-    allowance: &Allowance,
-    trace: Trace,
-) -> Result<(Rows, NodeId)> {
-    let head = tree.head(id, &trace).await?.ok_or_else(|| broken_links(id))?;
-    let _decoding = allowance.borrow_for_block(&head, selector.filter.kinds.as_ref()).await;
-    let block = tree
-        .partition_of(id, &trace)
-        .await?
-        .payloads(id, &head, selector.filter.kinds.as_ref(), &trace)
-        .await?;
-    // One of the two may be from before a merge joined the block to its neighbours.
-    let ids = head.ids().start.max(block.ids.start)..head.ids().end.min(block.ids.end);
-    let mut rows = Rows::default();
-    for (id, position) in ids.clone().zip(block.positions(ids.clone())) {
-        let payload = block.payloads.get(position);
-        if selector.keeps(payload) {
-            selector.push(&mut rows, head.topology.depth(id).ok_or_else(|| broken_links(id))?, id, payload);
-        }
+/// What the reads of one page share.
+struct Scan {
+    tree: Arc<Tree>,
+    selector: Arc<Selector>,
+    admission: Admission,
+    read_ahead: Arc<ReadAhead>,
+}
+
+/// A block's matching nodes, and the id after its last one.
+struct Matches {
+    rows: Rows,
+    end: NodeId,
+    _room: Room,
+}
+
+impl Scan {
+    /// The matches of the block around each id, in order.
+    fn blocks<'a>(&'a self, ids: Vec<NodeId>, trace: &'a Trace) -> BoxStream<'a, Result<Matches>> {
+        let find_head = move |id| {
+            let trace = trace.fork();
+            async move { Ok((id, self.tree.head(id, &trace).await?.ok_or_else(|| broken_links(id))?, trace)) }
+        };
+        let admit = move |(id, head, trace): (NodeId, Arc<Head>, Trace)| async move {
+            let bytes = StoredBlock::decoded_bytes(&head, self.selector.filter.kinds.as_ref());
+            self.admission.work(bytes).await?;
+            let room = self.read_ahead.room(COPIES * bytes).await;
+            Ok(self.matches(id, head, bytes, room, trace))
+        };
+        let heads = stream::iter(ids).map(find_head).buffered(BLOCKS_IN_FLIGHT);
+        heads.and_then(admit).try_buffered(BLOCKS_IN_FLIGHT).boxed()
     }
-    allowance.take(rows.memory_bytes().saturating_sub(tree.storage.settings.block_bytes)).await?;
-    Ok((rows, ids.end))
+
+    async fn matches(
+        &self,
+        id: NodeId,
+        head: Arc<Head>,
+        bytes: usize,
+        mut room: Room,
+        trace: Trace,
+    ) -> Result<Matches> {
+        let (selector, kinds) = (self.selector.clone(), self.selector.filter.kinds.as_ref());
+        let block = StoredBlock::read(&self.tree, id, Some(head.clone()), kinds, &trace).await?;
+        let select = move || {
+            let (payloads, first, mut rows) = (block.decode()?, block.ids().start, Rows::default());
+            // One of the two may be from before a merge joined the block to its neighbours.
+            let ids = head.ids().start.max(first)..head.ids().end.min(block.ids().end);
+            for id in ids.clone() {
+                let payload = payloads.get((id - first) as usize);
+                if selector.keeps(payload) {
+                    selector.push(
+                        &mut rows,
+                        head.topology.depth(id).ok_or_else(|| broken_links(id))?,
+                        id,
+                        payload,
+                    );
+                }
+            }
+            room.shrink(rows.memory_bytes());
+            Ok(Matches { rows, end: ids.end, _room: room })
+        };
+        self.tree.storage.runtime.compute(bytes, select).await
+    }
 }

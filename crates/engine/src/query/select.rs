@@ -22,6 +22,10 @@ impl Selector {
         Selector { filter: Arc::new(filter), matching_only, kinds, text }
     }
 
+    pub fn keeps_all(&self) -> bool {
+        self.keeps_all_events() && !self.matching_only
+    }
+
     pub fn keeps_all_events(&self) -> bool {
         self.filter.kinds.is_none() && self.text.is_none()
     }

@@ -4,6 +4,7 @@
 //! its stream readers take a stream cut between messages as complete and put no cap on decompression.
 
 mod columns;
+pub(crate) mod compact;
 mod frames;
 mod last_schema;
 mod read;

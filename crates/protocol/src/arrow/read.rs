@@ -10,7 +10,7 @@ use arrow_schema::SchemaRef;
 use bytes::Bytes;
 
 use super::frames::{END_MARKER, Frame, Frames};
-use super::{columns, last_schema, malformed, schema, sizes};
+use super::{columns, compact, last_schema, malformed, schema, sizes};
 use crate::collector::{Collector, Side};
 use crate::{Result, limits, rules};
 
@@ -27,9 +27,14 @@ pub(crate) struct Reader {
     dictionaries: HashMap<i64, ArrayRef>,
     expanded_bytes: usize,
     copied_bytes: usize,
+    is_compact: bool,
 }
 
 impl Reader {
+    pub fn compact() -> Self {
+        Reader { is_compact: true, ..Reader::default() }
+    }
+
     /// Reads messages that were cut out of a reply.
     pub fn read_part(part: Bytes, nodes: &mut Collector) -> Result<()> {
         static SCHEMA: LazyLock<SchemaRef> =
@@ -73,7 +78,10 @@ impl Reader {
                 return Err(malformed("big-endian streams are not supported"));
             }
             let sent = arrow_ipc::convert::try_fb_to_schema(sent).map_err(malformed)?;
-            let schema = self.schema.insert(schema::for_decoding(&sent, nodes.side)?);
+            let schema = self.schema.insert(match self.is_compact {
+                true => compact::check_schema(&sent)?,
+                false => schema::for_decoding(&sent, nodes.side)?,
+            });
             if nodes.side == Side::Append {
                 last_schema::remember(&frame.bytes, schema);
             }
@@ -85,7 +93,11 @@ impl Reader {
             let decoded = read_record_batch(&body, batch, schema, &self.dictionaries, None, &version);
             let decoded = decoded.map_err(|cause| sizes::undecodable(cause, batch, &body))?;
             nodes.reserve(decoded.num_rows(), body.len());
-            return columns::collect(&decoded, nodes);
+            return if self.is_compact {
+                compact::collect(&decoded, nodes)
+            } else {
+                columns::collect(&decoded, nodes)
+            };
         }
         let dictionary = header.header_as_dictionary_batch();
         let dictionary = dictionary.ok_or_else(|| malformed("expected a record batch or a dictionary"))?;

@@ -21,17 +21,24 @@ pub(super) static EVENT: LazyLock<FieldRef> =
     LazyLock::new(|| Arc::new(Field::new_list_field(DataType::Struct(EVENT_FIELDS.clone()), false)));
 
 pub(super) static APPEND: LazyLock<SchemaRef> = LazyLock::new(|| {
-    with_payload(Field::new("id", DataType::UInt64, false), Field::new("parent", DataType::UInt64, true))
+    with_payload(vec![
+        Field::new("id", DataType::UInt64, false),
+        Field::new("parent", DataType::UInt64, true),
+    ])
 });
 
 pub(super) static REPLY: LazyLock<SchemaRef> = LazyLock::new(|| {
-    with_payload(Field::new("depth", DataType::UInt32, false), Field::new("id", DataType::UInt64, false))
+    with_payload(vec![
+        Field::new("depth", DataType::UInt32, false),
+        Field::new("id", DataType::UInt64, false),
+    ])
 });
 
-fn with_payload(first: Field, second: Field) -> SchemaRef {
+pub(super) fn with_payload(mut fields: Vec<Field>) -> SchemaRef {
     let key = Field::new("key", DataType::Utf8, true);
     let events = Field::new("events", DataType::List(EVENT.clone()), false);
-    Arc::new(Schema::new(vec![first, second, key, events]))
+    fields.extend([key, events]);
+    Arc::new(Schema::new(fields))
 }
 
 /// Checks the names in a sender's schema, and returns the schema to decode its batches with.

@@ -41,23 +41,32 @@ impl Rows {
     /// If the bodies pass 2 GiB.
     pub fn to_record_batch(&self) -> RecordBatch {
         let (depths, ids) = (UInt32Array::from(self.depths.clone()), UInt64Array::from(self.ids.clone()));
-        record_batch(&schema::REPLY, Arc::new(depths), Arc::new(ids), &self.payloads)
+        record_batch(&schema::REPLY, vec![Arc::new(depths), Arc::new(ids)], &self.payloads)
     }
 }
 
 pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
-    write_between(&[], &rows.to_record_batch(), &ZSTD, &[])
+    compressed_message(&rows.to_record_batch())
+}
+
+pub(super) fn compressed_message(batch: &RecordBatch) -> Vec<u8> {
+    write_between(&[], batch, &ZSTD, &[])
 }
 
 pub(crate) fn write_batch(batch: &Batch, compress: bool) -> Vec<u8> {
     static OPENING: LazyLock<Vec<u8>> = LazyLock::new(|| schema_message(&schema::APPEND));
     let ids = UInt64Array::from_iter_values((0..batch.len() as u64).map(|n| batch.first_id.wrapping_add(n)));
     let parents = UInt64Array::from_iter(&batch.parents);
-    let batch = record_batch(&schema::APPEND, Arc::new(ids), Arc::new(parents), &batch.payloads);
+    let batch = record_batch(&schema::APPEND, vec![Arc::new(ids), Arc::new(parents)], &batch.payloads);
     write_between(&OPENING, &batch, if compress { &ZSTD } else { &PLAIN }, END_MARKER)
 }
 
-fn record_batch(schema: &SchemaRef, first: ArrayRef, second: ArrayRef, payloads: &Payloads) -> RecordBatch {
+/// `columns` are those before the keys and events.
+pub(super) fn record_batch(
+    schema: &SchemaRef,
+    mut columns: Vec<ArrayRef>,
+    payloads: &Payloads,
+) -> RecordBatch {
     let nodes = payloads.len();
     // Guesses that spare most regrowth: about one event a node, with a short kind.
     let events = nodes.min(payloads.byte_len() / 3);
@@ -81,11 +90,11 @@ fn record_batch(schema: &SchemaRef, first: ArrayRef, second: ArrayRef, payloads:
         vec![Arc::new(kinds.finish()), Arc::new(times.finish()), Arc::new(bodies.finish())];
     let items = StructArray::new(schema::EVENT_FIELDS.clone(), fields, None);
     let events = ListArray::new(schema::EVENT.clone(), offsets.finish(), Arc::new(items), None);
-    RecordBatch::try_new(schema.clone(), vec![first, second, Arc::new(keys.finish()), Arc::new(events)])
-        .expect("every column has one entry a node")
+    columns.extend::<[ArrayRef; 2]>([Arc::new(keys.finish()), Arc::new(events)]);
+    RecordBatch::try_new(schema.clone(), columns).expect("every column has one entry a node")
 }
 
-fn schema_message(schema: &SchemaRef) -> Vec<u8> {
+pub(super) fn schema_message(schema: &SchemaRef) -> Vec<u8> {
     let mut tracker = DictionaryTracker::new(false);
     let encoded = IpcDataGenerator {}.schema_to_bytes_with_dictionary_tracker(schema, &mut tracker, &PLAIN);
     let mut message = Vec::new();

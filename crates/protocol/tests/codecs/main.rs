@@ -2,6 +2,7 @@
 
 mod arrow_expansion;
 mod arrow_input;
+mod compact;
 mod fuzz;
 mod http_parts;
 mod json_input;

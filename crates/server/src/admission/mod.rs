@@ -14,6 +14,10 @@ pub use pool::{Caller, Permit, Pool, PoolMetrics};
 const MEMORY_PER_CONNECTION: u64 = 256 << 10;
 /// Room for 4,000 writers and their forwarded appends on any node.
 const MIN_CONNECTIONS: u64 = 10_000;
+/// A query holds up to a quarter of this outside the engine's budgets: what is too little to queue for, and
+/// the chunks on their way to its client.
+const MEMORY_PER_QUERY: u64 = 2 << 20;
+const MOST_QUERIES: u64 = 1024;
 
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -29,7 +33,6 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub const DEFAULT_QUERIES: u64 = 1024;
     /// Refusals cost some throughput, so they begin only where acknowledgements are already far too late.
     pub const DEFAULT_CPU_WAIT_MS: u64 = 1000;
 
@@ -37,7 +40,7 @@ impl Limits {
     pub fn for_memory(bytes: u64) -> Self {
         Limits {
             body_bytes: bytes / 4,
-            queries: Self::DEFAULT_QUERIES,
+            queries: (bytes / MEMORY_PER_QUERY).clamp(1, MOST_QUERIES),
             cpu_wait: Duration::from_millis(Self::DEFAULT_CPU_WAIT_MS),
             connections: (bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS) as usize,
             patience: Duration::from_secs(10),

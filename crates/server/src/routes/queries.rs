@@ -3,13 +3,16 @@
 use axum::Json;
 use axum::body::Body;
 use axum::http::Version;
-use axum::http::header::{CONTENT_TYPE, VARY};
+use axum::http::header::{CONTENT_TYPE, TRAILER, VARY};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
+use http_body::Frame;
+use http_body_util::StreamBody;
 use rootline_engine::PathReply;
 use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, SearchBody, UnknownKinds};
-use rootline_protocol::{Code, Error, Format, PathQuery, Result, SearchQuery, query_string};
+use rootline_protocol::{Code, Error, Format, PathQuery, Result, SearchQuery, StoreCost, query_string};
 
 use super::call::Call;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
@@ -19,7 +22,10 @@ use crate::tokens::Right;
 use crate::transport::download::in_turns;
 
 /// A rendered reply is outside the engine's budget, so it takes one more place for each of these.
-const REPLY_BYTES_PER_PLACE: usize = 1 << 20;
+const REPLY_BYTES_PER_PLACE: usize = 512 << 10;
+/// The most that an id takes as a number and in JSON, and about what a search's rows grow by.
+const ID_BYTES: usize = 32;
+const JSON_GROWTH: usize = 3;
 
 /// The whole path from the root to a node, in order
 ///
@@ -54,11 +60,15 @@ pub async fn path(call: Call) -> Reply<impl IntoResponse> {
 /// Hands the engine's buffers to the socket as they are, and keeps the permit until the last.
 fn stream(reply: PathReply, format: Format, permit: Permit) -> impl IntoResponse {
     // On an error the connection closes without the last chunk of the chunked encoding.
-    let chunks = reply.body.inspect(move |_| {
+    let chunks = in_turns(reply.body).map_ok(move |chunk| {
         let _held = &permit;
+        Frame::data(chunk)
     });
     let headers = [(CONTENT_TYPE, format.media_type()), (VARY, "accept")];
-    (reply.summary.to_headers(), headers, Body::from_stream(in_turns(chunks)))
+    let announced = reply.later_cost.is_some().then_some([(TRAILER, StoreCost::TRAILER)]);
+    // They are sent only to a client that asks for them with `TE: trailers`.
+    let trailers = iter(reply.later_cost).map(|cost| Ok(Frame::trailers(cost().to_headers())));
+    (reply.summary.to_headers(), headers, announced, Body::new(StreamBody::new(chunks.chain(trailers))))
 }
 
 /// The nodes that have a key
@@ -69,8 +79,9 @@ fn stream(reply: PathReply, format: Format, permit: Permit) -> impl IntoResponse
 pub async fn find_key(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
     let (ids, permit) = call.admit(node.find_key(tree, &query_string::parse_key(call.query())?)).await?;
-    let matches = KeyMatches { ids: ids.into_iter().map(Id).collect() };
-    Ok(render(permit, move || serde_json::to_vec(&matches).expect("ids are text")).await?)
+    let bytes = ID_BYTES * ids.len();
+    let write = move || serde_json::to_vec(&KeyMatches { ids: ids.into_iter().map(Id).collect() });
+    Ok(render(permit, bytes, move || write().expect("ids are text")).await?)
 }
 
 /// Searches the whole tree's events
@@ -89,7 +100,7 @@ pub async fn find_key(call: Call) -> Reply<impl IntoResponse> {
 pub async fn search(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
     let (page, permit) = call.admit(node.search(tree, SearchQuery::parse(call.query())?)).await?;
-    Ok(render(permit, move || page.to_json()).await?)
+    Ok(render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_json()).await?)
 }
 
 /// The deepest node that is an ancestor of all these
@@ -120,9 +131,10 @@ pub async fn unknown_kinds(call: Call) -> Reply<Json<UnknownKinds>> {
     Ok(Json(UnknownKinds { unknown_kinds }))
 }
 
-/// Writes JSON that may be large off the I/O threads, and keeps the permit for as long as its bytes live.
+/// Writes JSON that takes about `bytes` off the I/O threads, and keeps the permit for as long as it lives.
 async fn render(
     mut permit: Permit,
+    bytes: usize,
     write: impl FnOnce() -> Vec<u8> + Send + 'static,
 ) -> Result<impl IntoResponse> {
     struct Rendered {
@@ -134,9 +146,12 @@ async fn render(
             &self.json
         }
     }
-    let json = tokio::task::spawn_blocking(write).await;
-    let json = json.map_err(|_| Error::unavailable("writing the reply failed inside the node"))?;
-    permit.resize(1 + (json.len() / REPLY_BYTES_PER_PLACE) as u64)?;
+    let places = |bytes| 1 + (bytes / REPLY_BYTES_PER_PLACE) as u64;
+    permit.resize(places(bytes))?;
+    let written = tokio::task::spawn_blocking(move || (write(), permit)).await;
+    let (json, mut permit) =
+        written.map_err(|_| Error::unavailable("writing the reply failed inside the node"))?;
+    permit.resize(places(json.len()))?;
     Ok(([(CONTENT_TYPE, Format::Json.media_type())], Bytes::from_owner(Rendered { json, _permit: permit })))
 }
 
@@ -146,7 +161,7 @@ mod tests {
 
     use axum::routing::get;
     use axum::{Router, middleware};
-    use futures::stream::{iter, once};
+    use futures::stream::once;
     use prometheus_client::registry::Registry;
     use rootline_protocol::{PathSummary, reply};
     use tokio::sync::Notify;
@@ -172,7 +187,11 @@ mod tests {
             let (opening, closing) = (reply::opening(Format::Arrow), reply::closing(Format::Arrow));
             let body = iter([Ok(opening)]).chain(failure).chain(iter([Ok(closing)])).boxed();
             let permit = queries.admit(Caller::Client(0), 1).unwrap();
-            stream(PathReply { summary: PathSummary::default(), body }, Format::Arrow, permit)
+            stream(
+                PathReply { summary: PathSummary::default(), body, later_cost: None },
+                Format::Arrow,
+                permit,
+            )
         };
         let observed = middleware::from_fn_with_state(Requests::new(&mut registry), observe);
         let router = Router::new().route("/", get(failing_path)).layer(observed);

@@ -50,5 +50,5 @@ pub fn path_query(dice: &Dice, depth: u32) -> PathQuery {
 }
 
 pub fn format(dice: &Dice) -> Format {
-    dice.pick(&[Format::Json, Format::Arrow])
+    dice.pick(&[Format::Json, Format::Arrow, Format::Compact])
 }

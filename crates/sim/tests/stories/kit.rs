@@ -132,6 +132,18 @@ impl Pen {
         ids.end - 1
     }
 
+    /// Appends one batch of nodes that each have this key and one `log` event.
+    pub async fn write_alike(&mut self, nodes: usize, key: Option<&str>, body: &[u8]) -> NodeId {
+        let mut payload = rootline_protocol::Payloads::default();
+        payload.push(key, [rootline_protocol::Event { kind: "log", time: None, body }]);
+        let start = self.tree.model.lock().next_id(self.stream);
+        for _ in 0..nodes {
+            self.tip = Some(self.tree.model.lock().add(self.stream, self.tip, payload.clone()));
+        }
+        self.send(start..start + nodes as u64).await;
+        self.leaf()
+    }
+
     /// Appends batches far enough apart that each becomes a run.
     pub async fn write_slowly(&mut self, batches: usize) {
         for _ in 0..batches {

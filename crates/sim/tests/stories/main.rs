@@ -2,6 +2,7 @@
 //!
 //! `RUST_LOG=debug cargo test -p rootline-sim --test stories NAME -- --nocapture` prints a story's trace.
 
+mod admission;
 mod collection;
 mod commits;
 mod damage;
@@ -14,3 +15,4 @@ mod named_streams;
 mod properties;
 mod reads;
 mod restores;
+mod streaming;

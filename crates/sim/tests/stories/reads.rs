@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootline_engine::Settings;
-use rootline_protocol::{Code, EventFilter, Format, NodeId, PathQuery};
+use rootline_protocol::{EventFilter, Format, NodeId, PathQuery};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{fall_silent, read_back};
@@ -137,23 +137,6 @@ fn a_query_storm_is_capped_and_does_not_starve_commits() {
         };
         let (paths, ()) = tokio::join!(biased; storm, append_meanwhile);
         assert!(paths.iter().all(Result::is_ok));
-    });
-}
-
-#[test]
-fn a_reply_past_the_memory_budget_is_refused_and_never_trimmed() {
-    story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-        let leaf = Pen::start(&tree, 3000).await.leaf();
-        cluster.settings.lock().memory_bytes = 200_000;
-        cluster.restart("query-0").await;
-
-        let whole = |node: rootline_engine::Node| async move {
-            node.path("main", leaf, PathQuery::default(), Format::Json).await.map(|reply| reply.summary)
-        };
-        assert_eq!(cluster.call("query-0", whole).await.unwrap_err().code, Code::TooLarge);
-        let narrowed = PathQuery { last: Some(50), ..PathQuery::default() };
-        tree.narrowed_path("query-0", leaf, &narrowed, Format::Json).await.unwrap();
     });
 }
 

@@ -1,0 +1,118 @@
+//! How far one query may read ahead of what it has used.
+//!
+//! A query that holds nothing waits its turn for one read's memory. It gets more only while it holds less
+//! than is free. So a query alone reads everything in one round, many share the budget about evenly, and
+//! since nobody waits for others while holding any, all of them finish.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use tokio::sync::{Notify, SetOnce};
+
+use crate::base::{Budget, Reservation};
+
+/// This much is outside the budget, so that a small query never queues behind large ones.
+const FREE_BYTES: u64 = 128 << 10;
+/// Enough to keep a fast network busy.
+const MOST_BYTES: u64 = 64 << 20;
+
+pub struct ReadAhead {
+    budget: Arc<Budget>,
+    held: AtomicU64,
+    is_paused: AtomicBool,
+    released: Notify,
+    /// Set once a read has had to wait for the query's earlier ones to be used.
+    pub filled: SetOnce<()>,
+}
+
+/// The memory for one read, which is given back on drop.
+pub struct Room {
+    owner: Arc<ReadAhead>,
+    bytes: u64,
+    reservation: Option<Reservation>,
+}
+
+impl ReadAhead {
+    pub fn new(budget: &Arc<Budget>) -> Arc<Self> {
+        Arc::new(ReadAhead {
+            budget: budget.clone(),
+            held: 0.into(),
+            is_paused: false.into(),
+            released: Notify::new(),
+            filled: SetOnce::new(),
+        })
+    }
+
+    /// While paused, the query gets room for one read at a time.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, SeqCst);
+    }
+
+    /// Rooms must be asked for one at a time, in the order in which they are used.
+    pub async fn room(self: &Arc<Self>, bytes: usize) -> Room {
+        let bytes = bytes as u64;
+        let reservation = loop {
+            let released = pin!(self.released.notified());
+            let held = self.held.load(SeqCst);
+            if held + bytes <= FREE_BYTES {
+                break None;
+            }
+            if held == 0 {
+                break Some(self.budget.reserve(bytes).await);
+            }
+            if !self.is_paused.load(SeqCst)
+                && held + bytes <= self.budget.free_bytes().min(MOST_BYTES)
+                && let Some(reservation) = self.budget.try_reserve(bytes)
+            {
+                break Some(reservation);
+            }
+            let _set_before = self.filled.set(());
+            released.await;
+        };
+        self.held.fetch_add(bytes, SeqCst);
+        Room { owner: self.clone(), bytes, reservation }
+    }
+}
+
+impl Room {
+    /// Keeps only what the read turned out to need.
+    pub fn shrink(&mut self, bytes: usize) {
+        let spare = self.bytes.saturating_sub(bytes as u64);
+        self.bytes -= spare;
+        if let Some(reservation) = &mut self.reservation {
+            Budget::shrink(reservation, self.bytes);
+        }
+        self.owner.held.fetch_sub(spare, SeqCst);
+        self.owner.released.notify_waiters();
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.shrink(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn fill(reader: &Arc<ReadAhead>) -> Vec<Room> {
+        std::iter::from_fn(|| reader.room(1 << 20).now_or_never()).collect()
+    }
+
+    #[test]
+    fn each_reader_leaves_room_for_the_next_and_a_small_one_needs_none() {
+        let budget = Arc::new(Budget::new(32 << 20));
+        let rooms: Vec<_> = (0..7).map(|_| fill(&ReadAhead::new(&budget))).collect();
+        assert_eq!(rooms.iter().map(Vec::len).collect::<Vec<_>>(), [16, 8, 4, 2, 1, 1, 0]);
+        assert!(ReadAhead::new(&budget).room(FREE_BYTES as usize).now_or_never().is_some());
+        drop(rooms);
+        assert_eq!(budget.free_bytes(), 32 << 20);
+        assert!(ReadAhead::new(&budget).room(1 << 40).now_or_never().is_some());
+    }
+}

@@ -1,0 +1,101 @@
+//! A step of a reply: the depths that are read together and become one part. Its size is bounded, unless it
+//! is one span or one node.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::block::StoredBlock;
+use super::path::Question;
+use super::piece::{Nodes, Piece};
+use crate::levels::Span;
+use crate::skiptree::IdRuns;
+
+/// A step's blocks decode to about this many times the usual block...
+const STEP_BLOCKS: usize = 16;
+/// ...and are no more than this many, since each may take a read.
+const STEP_STAYS: usize = 256;
+
+#[derive(Clone)]
+pub struct Step {
+    pub depths: Range<u32>,
+    pub source: Source,
+}
+
+#[derive(Clone)]
+pub enum Source {
+    Span(Arc<Span>),
+    Stays {
+        stays: Arc<[Stay]>,
+        /// About the size of their blocks, decoded.
+        bytes: usize,
+    },
+    /// Proven, but forgotten to save memory. It stands for steps that took `bytes`.
+    Forgotten {
+        bytes: usize,
+    },
+}
+
+/// The path's nodes in one block.
+pub struct Stay {
+    pub depth: u32,
+    pub ids: IdRuns,
+}
+
+impl Step {
+    /// Cuts pieces that are in order into steps.
+    pub fn of_pieces(question: &Question, pieces: Vec<Piece>) -> Vec<Step> {
+        let (tree, kinds) = (&question.tree, question.selector.filter.kinds.as_ref());
+        let block_bytes = tree.storage.settings.block_bytes;
+        let (mut steps, mut stays, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut pieces = pieces.into_iter().peekable();
+        while let Some(Piece { depths, nodes }) = pieces.next() {
+            let (depth, ids, node_bytes) = match nodes {
+                Nodes::Stay { depth, ids, node_bytes, .. } => (depth, ids, node_bytes as usize),
+                Nodes::Span(span) => {
+                    steps.push(Step { depths, source: Source::Span(span) });
+                    continue;
+                }
+            };
+            let ids = ids.slice(depths.start - depth..depths.end - depth);
+            let head = ids.iter().next().and_then(|id| tree.storage.cached_head(tree.id, id));
+            // Only a block of one node is larger than `block_bytes`.
+            bytes +=
+                head.map_or(block_bytes.max(node_bytes), |head| StoredBlock::decoded_bytes(&head, kinds));
+            stays.push(Stay { depth: depths.start, ids });
+            let stay_follows = matches!(pieces.peek(), Some(Piece { nodes: Nodes::Stay { .. }, .. }));
+            if !stay_follows || bytes >= STEP_BLOCKS * block_bytes || stays.len() >= STEP_STAYS {
+                let depths = stays[0].depth..depths.end;
+                let source =
+                    Source::Stays { stays: stays.drain(..).collect(), bytes: std::mem::take(&mut bytes) };
+                steps.push(Step { depths, source });
+            }
+        }
+        steps
+    }
+
+    /// What keeping it keeps in memory.
+    pub fn memory_bytes(&self) -> usize {
+        let stay_bytes = |stay: &Stay| size_of::<Stay>() + size_of_val(&stay.ids.0[..]);
+        size_of::<Step>()
+            + match &self.source {
+                Source::Span(span) => span.head.memory_bytes(),
+                Source::Stays { stays, .. } => stays.iter().map(stay_bytes).sum(),
+                Source::Forgotten { .. } => 0,
+            }
+    }
+
+    /// Adds only this step's depths to `steps`. Neighbours are joined until they stand for `most_bytes`.
+    pub fn forget_into(self, steps: &mut Vec<Step>, most_bytes: usize) {
+        let more = if let Source::Forgotten { bytes } = self.source { bytes } else { self.memory_bytes() };
+        match steps.last_mut() {
+            Some(Step { depths, source: Source::Forgotten { bytes } })
+                if *bytes + more <= most_bytes
+                    && (depths.start == self.depths.end || depths.end == self.depths.start) =>
+            {
+                *depths = depths.start.min(self.depths.start)..depths.end.max(self.depths.end);
+                *bytes += more;
+            }
+            _ => steps.push(Step { depths: self.depths, source: Source::Forgotten { bytes: more } }),
+        }
+    }
+}

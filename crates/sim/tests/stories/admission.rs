@@ -1,0 +1,116 @@
+//! More heavy queries come than a node can serve. All times are on the simulated clock.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{Code, Event, EventFilter, Format, NodeId, PathQuery, Payloads, Result, SearchQuery};
+use rootline_sim::Tree;
+
+use crate::kit::*;
+
+/// Asks a cold, small node 40 times at once. It must finish some, refuse the others promptly, and go on
+/// answering light queries.
+async fn assert_sheds_load<F>(tree: &Arc<Tree>, light: NodeId, heavy: impl Fn(Node) -> F + Copy)
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let (cluster, world) = (&tree.cluster, tree.world());
+    cluster.settings.lock().memory_bytes = 64 << 20;
+    cluster.settings.lock().most_cache_bytes = 200_000;
+    cluster.restart("query-0").await;
+    tree.path("query-0", light).await.unwrap();
+    let began = world.now();
+    let ask = async |_| (cluster.call("query-0", heavy).await, world.now() - began);
+    let bystander = async {
+        wait(1.0).await;
+        let ask = move |node: Node| async move {
+            node.path("main", light, PathQuery::default(), Format::Json).await
+        };
+        cluster.call("query-0", ask).await.unwrap();
+        assert!(world.now() - began < Duration::from_millis(1200));
+    };
+    let (outcomes, ()) = tokio::join!(biased; join_all((0..40).map(ask)), bystander);
+    let refusals: Vec<_> =
+        outcomes.into_iter().filter_map(|(outcome, took)| Some((outcome.err()?, took))).collect();
+    assert!((1..=38).contains(&refusals.len()), "{} refusals", refusals.len());
+    for (refusal, took) in refusals {
+        assert!(
+            refusal.code == Code::Overloaded && took < Duration::from_secs(2),
+            "{refusal} after {took:?}"
+        );
+    }
+}
+
+#[test]
+fn paths_of_very_many_blocks_are_finished_or_refused_in_time() {
+    stories(0..1, |world| async move {
+        let settings = Settings { block_nodes: 1, slot_bytes: 1 << 20, ..Settings::tiny() };
+        let (_, tree) = scene_with(&world, [1, 1, 0], settings).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let (root, leaf) = (pen.leaf(), pen.write(5000).await);
+        let path = move |node: Node| async move {
+            let reply = node.path("main", leaf, PathQuery::default(), Format::Arrow).await?;
+            reply.body.try_collect::<Vec<_>>().await.expect("what was admitted is finished");
+            Ok(())
+        };
+        assert_sheds_load(&tree, root, path).await;
+    });
+}
+
+#[test]
+fn searches_that_match_nothing_are_finished_or_refused_in_time() {
+    stories(0..1, |world| async move {
+        let (_, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let root = pen.leaf();
+        pen.write_alike(200, None, &[b'x'; 50_000]).await;
+        world.store.faults.lock().latency_ms = 100;
+        let search = |node: Node| async move {
+            let filter = EventFilter { kinds: None, contains: Some(b"nothing has this".into()) };
+            node.search("main", SearchQuery { filter, ..SearchQuery::default() }).await.map(drop)
+        };
+        assert_sheds_load(&tree, root, search).await;
+    });
+}
+
+#[test]
+fn look_ups_of_a_very_common_key_are_finished_or_refused_in_time() {
+    stories(0..1, |world| async move {
+        let settings =
+            Settings { block_nodes: 1024, block_bytes: 1 << 16, page_rows: 512, ..Settings::tiny() };
+        let (_, tree) = scene_with(&world, [1, 1, 0], settings).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let root = pen.leaf();
+        pen.write_alike(20_000, Some("idle"), b"").await;
+        tree.find_key("query-0", "idle").await.unwrap();
+        assert_sheds_load(
+            &tree,
+            root,
+            |node: Node| async move { node.find_key("main", "idle").await.map(drop) },
+        )
+        .await;
+    });
+}
+
+#[test]
+fn the_work_on_suggestions_is_bounded_and_every_unknown_kind_is_still_listed() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let (mut pen, mut payload) = (Pen::open(&tree, "query-0").await, Payloads::default());
+        let known: Vec<_> = (0..500).map(|number| format!("{number:0255}")).collect();
+        payload.push(None, known.iter().map(|kind| Event { kind, time: None, body: b"" }));
+        let id = tree.model.lock().add(pen.stream, None, payload);
+        pen.send(id..id + 1).await;
+
+        let typos: BTreeSet<_> = (0..100).map(|number| format!("x{number:0254}")).collect();
+        let ask = |node: Node| async move { node.unknown_kinds("main", &typos).await };
+        let unknown = cluster.call("query-0", ask).await.unwrap();
+        assert_eq!(unknown.len(), 100);
+        assert_eq!(unknown.values().next().unwrap()[0], known[0]);
+        assert!(unknown.values().skip(5).all(Vec::is_empty));
+    });
+}
