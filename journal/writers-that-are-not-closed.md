@@ -27,6 +27,10 @@ The rule chosen: **when a process ends by itself, every node is saved, or a call
 An append with its share of the sending took 2.5 to 3.2 µs of CPU before, and 2.8 to 3.6 µs with the extra call and the table of recent keys
 (three alternating runs of 500,000, with and without keys; busy 32-core AMD EPYC).
 
+Under faults, eight forked workers at a time appended through each other's handed-over nodes and never closed their writers, while nodes were killed
+and frozen and the store went away (two runs of 50 s, 12.6M nodes). Sealing each stream afterwards showed that all 134 workers with status 0 had every node
+saved, and that no future had lied. The 15 with status 1 each printed their loss, and all had `retry_for=1`.
+
 ## Rust
 
 `Drop` cannot wait on an async runtime, and a panic there would break the documented "a dropped writer sends what it holds", as well as any cancelled task.
