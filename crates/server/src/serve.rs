@@ -83,6 +83,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let settings =
         Settings { one_write_a_second: args.store.limits_rewrites(), ..Settings::for_memory(config.memory) };
     let server = Server::listen(config)?;
+    server.follow_tokens(args.tokens);
     // For scripts that asked for port 0.
     output::print(format!("listening on {}", server.url()));
     tokio::select! {

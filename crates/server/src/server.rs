@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use object_store::ObjectStore;
 use parking_lot::RwLock;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use reqwest::Url;
 use rootline_engine::{Node, Settings};
@@ -17,9 +18,11 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::admission::{Bodies, Limits, Pool, PoolMetrics};
 use crate::health::{Health, State};
+use crate::reread::{self, Live};
 use crate::store::{Checkup, Striped};
 use crate::telemetry::process;
 use crate::telemetry::requests::Requests;
+use crate::tokens::TokenArgs;
 use crate::transport::connections::{Connections, listen};
 use crate::transport::is_exposed;
 use crate::transport::peers::HttpPeers;
@@ -51,10 +54,9 @@ impl Config {
                 "refusing to listen on {address}, beyond loopback, without a token: set ROOTLINE_ADMIN_TOKEN"
             );
         }
-        ensure!(
-            tokens.is_open() || !tokens.between_nodes().is_empty(),
-            "nodes need a token for each other too: set ROOTLINE_CLUSTER_TOKEN or ROOTLINE_ADMIN_TOKEN"
-        );
+        if !tokens.is_open() {
+            tokens.check_between_nodes()?;
+        }
         ensure!(
             self.advertise.is_some() || !address.ip().is_unspecified(),
             "other nodes cannot call {address}: say where they reach this one with --advertise"
@@ -82,7 +84,7 @@ pub(crate) struct App {
     pub url: String,
     /// Set once the engine has started.
     pub node: OnceLock<Node>,
-    pub tokens: Tokens,
+    pub tokens: Live<Tokens>,
     pub bodies: Bodies,
     pub queries: Arc<Pool>,
     pub prover: routes::Prover,
@@ -95,6 +97,7 @@ pub struct Server {
     peers: HttpPeers,
     serving: JoinHandle<()>,
     stop: DropGuard,
+    unusable_files: Gauge,
     drain: Duration,
 }
 
@@ -111,6 +114,7 @@ impl Server {
                 format!("{}://{}", if acceptor.is_some() { "https" } else { "http" }, listener.local_addr()?)
             }
         };
+        let (tokens, acceptor) = (Live::new(tokens.into()), Live::new(acceptor.into()));
         let peers = HttpPeers::new(&url, &tls, &tokens)?;
 
         let mut registry = Registry::with_prefix("rootline");
@@ -119,7 +123,10 @@ impl Server {
         let bodies = Bodies::new(Pool::new("appends", limits.body_bytes, &pools), limits.cpu_wait);
         let queries = Pool::new("queries", limits.queries, &pools);
         let requests = Requests::new(&mut registry);
-        let connections = Connections::new(acceptor, limits, &mut registry);
+        let connections = Connections::new(acceptor.clone(), limits, &mut registry);
+        let unusable_files = Gauge::default();
+        let help = "Changes to token files or certificates that this node could not apply";
+        registry.register("unusable_secrets", help, unusable_files.clone());
 
         let health = Health::new(process::role_label(role), &mut registry);
         let (node, registry, prover) = (OnceLock::new(), registry.into(), routes::Prover::new(peers.clone()));
@@ -127,7 +134,26 @@ impl Server {
         let stop = CancellationToken::new();
         let router = routes::router(app.clone(), requests);
         let serving = tokio::spawn(connections.serve(listener, router, stop.clone()));
-        Ok(Server { app, peers, serving, stop: stop.drop_guard(), drain })
+        let (url, callers) = (app.url.clone(), peers.clone());
+        let server = Server { app, peers, serving, stop: stop.drop_guard(), drain, unusable_files };
+        server.spawn(reread::follow(tls.files(), server.unusable_files.clone(), move || {
+            let renewed = tls.acceptor()?;
+            callers.reread_authorities(&url, &tls)?;
+            *acceptor.write() = renewed;
+            Ok(())
+        }));
+        Ok(server)
+    }
+
+    /// Replaces the tokens whenever their files change. No change can leave the node open.
+    pub(crate) fn follow_tokens(&self, sources: TokenArgs) {
+        let tokens = self.app.tokens.clone();
+        self.spawn(reread::follow(sources.files(), self.unusable_files.clone(), move || {
+            let changed = sources.reload()?;
+            changed.check_between_nodes()?;
+            *tokens.write() = changed;
+            Ok(())
+        }));
     }
 
     pub fn url(&self) -> &str {
@@ -167,7 +193,7 @@ impl Server {
     }
 
     /// Runs a task until the server stops.
-    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.token().clone().run_until_cancelled_owned(task));
     }
 

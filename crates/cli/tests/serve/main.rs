@@ -4,6 +4,7 @@ mod clouds;
 mod credentials;
 mod mock;
 mod readiness;
+mod tokens;
 
 use std::process::Stdio;
 use std::time::Duration;

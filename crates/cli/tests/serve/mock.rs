@@ -17,7 +17,7 @@ where
 {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let router = axum::Router::new().fallback(move |request| answer(request));
+    let router = axum::Router::new().fallback(answer);
     tokio::spawn(axum::serve(listener, router).into_future());
     url
 }

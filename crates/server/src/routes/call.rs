@@ -12,7 +12,7 @@ use rootline_protocol::{Code, Error, NodeId, Result, headers, parse_id, validate
 use super::Refusal;
 use crate::admission::{Caller, Permit};
 use crate::server::App;
-use crate::tokens::Right;
+use crate::tokens::{Right, Trees};
 use crate::transport::connections::ClientAddress;
 
 pub struct Call {
@@ -41,13 +41,18 @@ impl FromRequestParts<Arc<App>> for Call {
 }
 
 impl Call {
-    pub fn require(&self, right: Right) -> Result<()> {
+    /// Checks the right on the URL's tree, if it names one, and says on which trees the caller has it.
+    pub fn require(&self, right: Right) -> Result<Trees> {
         // A browser lets any site post to an open node on its machine, and says so in this header.
         let from_other_site = self.headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site");
         if from_other_site && right != Right::Read {
             return Err(Code::Forbidden.error("another site's page may not write here"));
         }
-        self.app.tokens.require(right, &self.app.url, self.headers.get(AUTHORIZATION))
+        let trees = self.app.tokens.read().require(right, &self.app.url, self.headers.get(AUTHORIZATION))?;
+        if self.path_part("tree").is_ok_and(|tree| !trees.includes(tree)) {
+            return Err(Code::Forbidden.error("this token may not do that with this tree"));
+        }
+        Ok(trees)
     }
 
     pub fn node(&self, right: Right) -> Result<&Node> {

@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use rootline_protocol::{ClusterStatus, query_string};
+use rootline_protocol::{ClusterStatus, Code, query_string};
 
 use super::call::Call;
 use super::refusal::Reply;
@@ -23,7 +23,9 @@ pub async fn health(call: Call) -> Reply<&'static str> {
 /// This node's metrics, as Prometheus text
 #[utoipa::path(get, path = "/metrics", tag = "operating", responses((status = 200, body = String)))]
 pub async fn metrics(call: Call) -> Reply<impl IntoResponse> {
-    call.require(Right::Read)?;
+    if !call.require(Right::Read)?.is_all() {
+        return Err(Code::Forbidden.error("the metrics name trees, and need a token for all of them").into());
+    }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &call.app.registry.read())
         .expect("writing to a string cannot fail");

@@ -197,7 +197,7 @@ mod tests {
         let router = Router::new().route("/", get(failing_path)).layer(observed);
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let connections = Connections::new(None, Limits::for_memory(1 << 30), &mut registry);
+        let connections = Connections::new(Default::default(), Limits::for_memory(1 << 30), &mut registry);
         tokio::spawn(connections.serve(listener, router, CancellationToken::new()));
 
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();

@@ -20,7 +20,9 @@ pub struct Done {}
 pub async fn list_trees(call: Call) -> Reply<Json<TreeList>> {
     let node = call.node(Right::Read)?;
     query_string::parse_nothing(call.query())?;
-    let (trees, _permit) = call.admit(node.list_trees()).await?;
+    let (mut trees, _permit) = call.admit(node.list_trees()).await?;
+    let readable = call.require(Right::Read)?;
+    trees.retain(|tree| readable.includes(tree));
     Ok(Json(TreeList { trees }))
 }
 

@@ -22,7 +22,7 @@ use rootline_engine::Environment;
 
 use crate::transport::peers::HttpPeers;
 use crate::transport::{is_exposed, parse_http_url};
-use crate::{TlsArgs, Tokens, host};
+use crate::{TlsArgs, host};
 use bucket::{Bucket, Service};
 pub(crate) use checkup::Checkup;
 use connector::Connector;
@@ -69,7 +69,7 @@ impl StoreArgs {
 
     /// What the engine needs to work on this store from outside the cluster.
     pub async fn environment(&self) -> anyhow::Result<Environment> {
-        let peers = HttpPeers::new("http://", &TlsArgs::default(), &Tokens::default())?;
+        let peers = HttpPeers::new("http://", &TlsArgs::default(), &Default::default())?;
         Ok(host::environment(self.open().await?, peers))
     }
 

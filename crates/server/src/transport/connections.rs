@@ -31,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use super::upload::Upload;
 use crate::Limits;
 use crate::panics::contained;
+use crate::reread::Live;
 
 /// Thousands of writers connect at once. The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
@@ -61,7 +62,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 pub struct Connections {
-    tls: Option<TlsAcceptor>,
+    tls: Live<Option<TlsAcceptor>>,
     limits: Limits,
     started: Instant,
     /// Those that have not been asked to close.
@@ -78,7 +79,7 @@ struct Activity {
 }
 
 impl Connections {
-    pub fn new(tls: Option<TlsAcceptor>, limits: Limits, registry: &mut Registry) -> Arc<Self> {
+    pub fn new(tls: Live<Option<TlsAcceptor>>, limits: Limits, registry: &mut Registry) -> Arc<Self> {
         let (kept, open, evicted): (_, Gauge, Counter) = Default::default();
         registry.register("http_connections", "Open connections from clients and nodes", open.clone());
         registry.register("http_connections_evicted", "Connections closed to make room", evicted.clone());
@@ -145,7 +146,8 @@ impl Connections {
         let mut socket = TimeoutWriter::new(socket);
         socket.set_timeout(Some(self.limits.patience));
         let socket = Box::pin(socket);
-        match &self.tls {
+        let tls = self.tls.read().clone();
+        match tls {
             None => Box::pin(self.speak_http(socket, client, router, activity)).await,
             Some(tls) => {
                 let handshake = Box::pin(timeout(self.limits.patience, tls.accept(socket)));

@@ -11,6 +11,7 @@ use rootline_engine::Peers;
 use rootline_protocol::{Error, Result};
 
 use super::is_exposed;
+use crate::reread::Live;
 use crate::telemetry::logs::Throttle;
 use crate::{TlsArgs, Tokens};
 
@@ -23,14 +24,24 @@ static FAILURES: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 
 #[derive(Clone)]
 pub struct HttpPeers {
-    client: Client,
-    tokens: Tokens,
+    client: Live<Client>,
+    tokens: Live<Tokens>,
     allow_plaintext: bool,
 }
 
 impl HttpPeers {
     /// For the node that advertises `own_url`.
-    pub fn new(own_url: &str, tls: &TlsArgs, tokens: &Tokens) -> anyhow::Result<Self> {
+    pub fn new(own_url: &str, tls: &TlsArgs, tokens: &Live<Tokens>) -> anyhow::Result<Self> {
+        let client = Live::new(Self::client(own_url, tls)?.into());
+        Ok(HttpPeers { client, tokens: tokens.clone(), allow_plaintext: tls.allow_plaintext })
+    }
+
+    pub fn reread_authorities(&self, own_url: &str, tls: &TlsArgs) -> anyhow::Result<()> {
+        *self.client.write() = Self::client(own_url, tls)?;
+        Ok(())
+    }
+
+    fn client(own_url: &str, tls: &TlsArgs) -> anyhow::Result<Client> {
         let mut builder = Client::builder()
             .http1_only()
             .no_proxy()
@@ -40,11 +51,7 @@ impl HttpPeers {
         if let Some(roots) = tls.peer_roots(own_url)? {
             builder = builder.tls_certs_only(roots);
         }
-        Ok(HttpPeers {
-            client: builder.build()?,
-            tokens: tokens.clone(),
-            allow_plaintext: tls.allow_plaintext,
-        })
+        Ok(builder.build()?)
     }
 
     /// The body of a node's prompt 200 to a call that has none.
@@ -60,8 +67,8 @@ impl HttpPeers {
             self.allow_plaintext || !is_exposed(&route),
             "it has no TLS, and this node was started without --allow-plaintext"
         );
-        let mut request = self.client.post(route).body(body);
-        if let Some(pass) = self.tokens.pass_for(url) {
+        let mut request = self.client.read().post(route).body(body);
+        if let Some(pass) = self.tokens.read().pass_for(url) {
             request = request.bearer_auth(pass);
         }
         let reply = request.send().await?;

@@ -29,6 +29,10 @@ pub struct TlsArgs {
 }
 
 impl TlsArgs {
+    pub(crate) fn files(&self) -> Vec<PathBuf> {
+        [&self.tls_cert, &self.tls_key, &self.tls_ca].into_iter().flatten().cloned().collect()
+    }
+
     pub(crate) fn acceptor(&self) -> anyhow::Result<Option<TlsAcceptor>> {
         let Some((cert, key)) = self.tls_cert.as_ref().zip(self.tls_key.as_ref()) else { return Ok(None) };
         let private_key = PrivateKeyDer::from_pem_slice(&read_pem(key)?)

@@ -232,3 +232,24 @@ async fn wrong_tls_files_are_named() {
         assert!(message.contains(cause), "{message}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_nodes_move_to_another_authority_and_outlive_a_broken_file() {
+    let (folder, store) = (tempfile::tempdir().unwrap(), store());
+    let (tls, old_root) = issue(folder.path());
+    let start = async |role| Rig::start(Config { tls: tls.clone(), ..config(role) }, &store).await;
+    let (_ingest, query) = (start(Role::Ingest).await, start(Role::Query).await);
+    let query = Rig { client: admin_client(Some(old_root.clone())), ..query };
+
+    std::fs::write(folder.path().join("key.pem"), "cut off").unwrap();
+    query.wait_for("rootline_unusable_secrets", 1).await;
+    let health = format!("{}/healthz", query.server.url());
+    assert!(admin_client(Some(old_root.clone())).get(&health).send().await.is_ok());
+
+    let query = Rig { client: admin_client(Some(issue(folder.path()).1)), ..query };
+    eventually("the new certificate is served", async || query.get("/healthz").send().await.is_ok()).await;
+    assert!(admin_client(Some(old_root)).get(&health).send().await.is_err());
+    query.wait_for("rootline_unusable_secrets", 0).await;
+    json(query.request(Method::PUT, "/v1/trees/t")).await;
+    query.open_stream().await;
+}

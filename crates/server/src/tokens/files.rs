@@ -1,0 +1,144 @@
+//! Tokens as an operator writes them, in files and variables.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use rootline_protocol::validate_tree_name;
+
+use super::{Right, Token, Tokens, Trees};
+
+/// Tokens are never flags, which anyone on the machine can read in the list of processes.
+#[derive(Clone, Debug, clap::Args)]
+pub struct TokenArgs {
+    /// Tokens that may read, one a line, each perhaps followed by trees=NAME,PREFIX* [or the tokens in ROOTLINE_READ_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    read_token_file: Option<PathBuf>,
+    /// Tokens that may also create trees and append [or ROOTLINE_APPEND_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    append_token_file: Option<PathBuf>,
+    /// Tokens that may also drop trees and set their partitions [or ROOTLINE_ADMIN_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    admin_token_file: Option<PathBuf>,
+    /// Secrets by which nodes know each other; calls use the first [or ROOTLINE_CLUSTER_TOKEN; default: the admin tokens]
+    #[arg(long, value_name = "FILE")]
+    cluster_token_file: Option<PathBuf>,
+}
+
+impl TokenArgs {
+    pub fn files(&self) -> Vec<PathBuf> {
+        let files = [
+            &self.read_token_file,
+            &self.append_token_file,
+            &self.admin_token_file,
+            &self.cluster_token_file,
+        ];
+        files.into_iter().flatten().cloned().collect()
+    }
+
+    /// At start-up an empty secret is a mistake, and must not leave the node open.
+    pub fn load(&self) -> anyhow::Result<Tokens> {
+        self.read(false)
+    }
+
+    /// Emptying a file revokes its last token.
+    pub fn reload(&self) -> anyhow::Result<Tokens> {
+        self.read(true)
+    }
+
+    fn read(&self, may_be_empty: bool) -> anyhow::Result<Tokens> {
+        let load = |right: Right, file: &Option<PathBuf>| {
+            let variable = format!("ROOTLINE_{}_TOKEN", right.name().to_uppercase());
+            let (source, bytes) = match (file, std::env::var_os(&variable)) {
+                (Some(path), _) => {
+                    let bytes = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+                    (path.display().to_string(), bytes)
+                }
+                (None, Some(value)) => (variable, value.into_encoded_bytes()),
+                (None, None) => return Ok(Vec::new()),
+            };
+            let check = |tokens: Vec<Token>| {
+                let is_cluster = right == Right::Cluster;
+                ensure!(!tokens.is_empty() || (may_be_empty && !is_cluster), "there are none");
+                ensure!(
+                    !is_cluster || tokens.iter().all(|token| token.trees.is_all()),
+                    "they cannot be limited to trees"
+                );
+                Ok(tokens)
+            };
+            parse(&bytes).and_then(check).with_context(|| format!("the {} tokens in {source}", right.name()))
+        };
+        Ok(Tokens {
+            read: load(Right::Read, &self.read_token_file)?,
+            append: load(Right::Append, &self.append_token_file)?,
+            admin: load(Right::Admin, &self.admin_token_file)?,
+            cluster: load(Right::Cluster, &self.cluster_token_file)?,
+        })
+    }
+}
+
+fn parse(bytes: &[u8]) -> anyhow::Result<Vec<Token>> {
+    let text = String::from_utf8_lossy(bytes);
+    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
+    let parse = |(number, line): (u32, &str)| parse_line(line).with_context(|| format!("line {number}"));
+    lines.filter(|(_, line)| !line.is_empty()).map(parse).collect()
+}
+
+/// An error never quotes the line, which holds a secret.
+fn parse_line(line: &str) -> anyhow::Result<Token> {
+    const FORM: &str = "expected a token of printable ASCII without spaces, and perhaps trees=NAME,PREFIX* after it; \
+                        save a file as UTF-8, not UTF-16";
+    let (secret, limit) = line.split_once([' ', '\t']).unwrap_or((line, ""));
+    ensure!(secret.bytes().all(|byte| byte.is_ascii_graphic()), FORM);
+    ensure!(!secret.contains("trees="), "trees= must follow its token on the same line, after a space");
+    if limit.is_empty() {
+        return Ok(secret.into());
+    }
+    let patterns = limit.trim().strip_prefix("trees=").context(FORM)?.split(',').map(str::trim);
+    let is_valid = |pattern: &str| validate_tree_name(pattern.strip_suffix('*').unwrap_or(pattern)).is_ok();
+    ensure!(
+        patterns.clone().all(is_valid),
+        "trees= takes trees' names, or their beginnings with a * after them"
+    );
+    Ok(Token { secret: secret.into(), trees: Trees::Only(patterns.map(str::to_owned).collect()) })
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::HeaderValue;
+
+    use super::*;
+
+    #[test]
+    fn a_token_file_reads_the_same_however_it_was_saved() {
+        for saved in ["a1\nb2", "a1\nb2\n", "\u{feff}a1\r\nb2\r\n", "\n a1 \n\n\tb2\n"] {
+            assert_eq!(parse(saved.as_bytes()).unwrap(), ["a1".into(), "b2".into()]);
+        }
+        let refusal = |saved: &[u8]| format!("{:#}", parse(saved).unwrap_err());
+        assert!(refusal(b"\xff\xfea\x001\x00").contains("UTF-16"));
+        for wrong in [
+            "# tokens",
+            "s3cret a",
+            "s3cret trees=",
+            "s3cret trees=*",
+            "s3cret trees=a*b",
+            "s3cret\ntrees=a",
+            "s3cret,trees=a",
+        ] {
+            assert!(!refusal(wrong.as_bytes()).contains("s3cret"));
+        }
+    }
+
+    #[test]
+    fn a_token_has_each_right_on_the_trees_of_the_lines_that_give_it() {
+        let lines = |text: &str| parse(text.as_bytes()).unwrap();
+        let tokens =
+            Tokens { read: lines("t\ttrees=a, team-*"), admin: lines("t trees=b"), ..Tokens::default() };
+        let allowed = |right| {
+            let trees = tokens.require(right, "", Some(&HeaderValue::from_static("Bearer t"))).unwrap();
+            ["a", "ab", "b", "team-1", "team"].map(|tree| trees.includes(tree))
+        };
+        assert_eq!(allowed(Right::Read), [true, false, true, true, false]);
+        assert_eq!(allowed(Right::Append), [false, false, true, false, false]);
+        assert!(tokens.check_between_nodes().is_err(), "a limited admin token stood in for the cluster's");
+    }
+}
