@@ -9,12 +9,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: RootlineNodeNotReady
+        expr: rootline_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the object store. Its log has the cause."
+
       - alert: RootlineRoleMissing
-        expr: absent(rootline_node_info{role="ingest"}) or absent(rootline_node_info{role="compact"})
+        expr: |
+          (
+            label_replace(vector(1), "role", "ingest", "", "")
+              or label_replace(vector(1), "role", "query", "", "")
+              or label_replace(vector(1), "role", "compact", "", "")
+          ) unless on (role) rootline_ready == 1
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "No {{ $labels.role }} node is running."
+          summary: "No {{ $labels.role }} node is ready."
 
       - alert: RootlineDamagedObject
         expr: sum by (instance) (rate(rootline_http_errors_total{code="corrupt"}[10m])) > 0
@@ -89,6 +101,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the store requests of {{ $labels.instance }} fail."
+
+      - alert: RootlineSecretsUnusable
+        expr: rootline_unusable_secrets > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a changed token file or certificate, and keeps the old one."
 
       - alert: RootlineMemoryOverBudget
         expr: rootline_memory_resident_bytes > rootline_memory_budget_bytes

@@ -37,6 +37,7 @@ metrics! {
     failed_listings: Counter = "Listings that were given up",
     store_damaged_reads: Counter = "Reads whose checksum did not match",
     appended_nodes: Counter = "Nodes committed by this node",
+    tree_appended_nodes: By<String, Counter> = "Nodes committed by this node, for each tree that it has open",
     parents_cached: Counter = "Parents of appended nodes that this node had in memory",
     parents_from_owners: Counter = "Parents of appended nodes that another ingest node had in memory",
     parents_from_store: Counter = "Parents of appended nodes that were sought in the object store",
@@ -51,6 +52,7 @@ metrics! {
     collected_objects: Counter = "Objects deleted by collection",
     stalled_listings: Counter = "Searches for orphans whose listing did not end, although the store answers",
     merge_lag_milliseconds: Gauge = "Age of the oldest unmerged append in this compact node's partitions",
+    tree_merge_lag_milliseconds: By<String, Gauge> = "The same, for each tree that has such an append",
     pack_lag_milliseconds: Gauge = "Age of the oldest append that this compact node's packer has not seen",
     live_members: Gauge = "Nodes whose heartbeat this node sees",
 }
@@ -61,6 +63,10 @@ pub enum Verb {
     List,
     Put,
     Delete,
+}
+
+pub fn tree_label(name: &str) -> [(&'static str, String); 1] {
+    [("tree", name.to_owned())]
 }
 
 impl Metrics {

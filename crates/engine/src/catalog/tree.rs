@@ -11,6 +11,7 @@ use rootline_protocol::{NodeId, Result, Role};
 
 use super::unknown_tree;
 use crate::base::fault::broken_links;
+use crate::base::metrics::tree_label;
 use crate::base::{Refresher, Trace, id};
 use crate::cluster::Roster;
 use crate::format::block::Head;
@@ -42,6 +43,13 @@ struct Size {
 impl Size {
     fn of(descriptor: &Descriptor) -> Size {
         Size { partitions: descriptor.current.partitions, banks: descriptor.banks.clone() }
+    }
+}
+
+impl Drop for Tree {
+    /// Otherwise a node's metrics would grow with every tree that it has ever had.
+    fn drop(&mut self) {
+        self.storage.metrics.tree_appended_nodes.remove(&tree_label(&self.name));
     }
 }
 

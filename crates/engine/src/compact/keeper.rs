@@ -25,7 +25,7 @@ pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Resul
             Err(error) if error.is_retryable() && !worker.is_idle() => continue,
             view => view?,
         };
-        compactor.note_waiting(view.key, view.unmerged_since_ms());
+        compactor.note_waiting(tree, view.key, view.unmerged_since_ms());
         let log_merge = policy::log_merge(&view, log_merged.elapsed(), &storage.settings);
         if log_merge.is_some() {
             log_merged = Instant::now();

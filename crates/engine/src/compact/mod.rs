@@ -23,6 +23,7 @@ use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
 
 use crate::base::Trace;
+use crate::base::metrics::tree_label;
 use crate::catalog::{Catalog, Tree, lifecycle};
 use crate::cluster::{Membership, Messenger};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
@@ -41,7 +42,7 @@ pub struct Compactor {
     chores: Chores<Chore>,
     budgets: Arc<Budgets>,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
-    waiting_since_ms: Mutex<BTreeMap<PartitionKey, u64>>,
+    waiting_since_ms: Mutex<BTreeMap<PartitionKey, (String, u64)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,15 +111,22 @@ impl Compactor {
     }
 
     pub fn report_lag(&self) {
-        let oldest = self.waiting_since_ms.lock().values().copied().min();
-        let lag = oldest.map_or(0, |since| self.storage.runtime.age(since).as_millis() as i64);
-        self.storage.metrics.merge_lag_milliseconds.set(lag);
+        let Storage { metrics, runtime, .. } = &*self.storage;
+        let (waiting, mut longest) = (self.waiting_since_ms.lock(), 0);
+        metrics.tree_merge_lag_milliseconds.clear();
+        for (tree, since_ms) in waiting.values() {
+            let lag = runtime.age(*since_ms).as_millis() as i64;
+            let gauge = metrics.tree_merge_lag_milliseconds.get_or_create(&tree_label(tree));
+            gauge.set(lag.max(gauge.get()));
+            longest = longest.max(lag);
+        }
+        metrics.merge_lag_milliseconds.set(longest);
     }
 
-    fn note_waiting(&self, key: PartitionKey, since_ms: Option<u64>) {
+    fn note_waiting(&self, tree: &Tree, key: PartitionKey, since_ms: Option<u64>) {
         let mut waiting = self.waiting_since_ms.lock();
         match since_ms {
-            Some(since_ms) => waiting.insert(key, since_ms),
+            Some(since_ms) => waiting.insert(key, (tree.name.clone(), since_ms)),
             None => waiting.remove(&key),
         };
     }
@@ -138,7 +146,7 @@ impl Compactor {
                 let tree = self.catalog.reopen(tree, &Trace::default()).await?;
                 let result = keeper::keep(self, &tree, *number).await;
                 let key = PartitionKey { tree: tree.id, number: *number };
-                self.note_waiting(key, None);
+                self.note_waiting(&tree, key, None);
                 if !tree.is_still_live().await? {
                     self.storage.runtime.spawn(collect::collect_stragglers(self.storage.clone(), key));
                 } else if !self.keeps(&tree, *number).await? {

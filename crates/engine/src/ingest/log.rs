@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep};
 
+use crate::base::metrics::tree_label;
 use crate::base::{Reservation, Trace};
 use crate::catalog::Written;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
@@ -182,6 +183,7 @@ impl Log {
         self.commit(file, Written { number, nonce }).await?;
         heads.into_iter().for_each(|head| storage.cache_head(self.partition.key.tree, head));
         storage.metrics.appended_nodes.inc_by(nodes);
+        storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&self.nudger.tree.name)).inc_by(nodes);
         storage.metrics.log_slots.inc();
         Ok(())
     }

@@ -15,7 +15,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 pub struct Nudger {
     membership: Arc<Membership>,
     messenger: Messenger,
-    tree: Arc<Tree>,
+    pub tree: Arc<Tree>,
     /// `None` for work on the tree as a whole.
     partition: Option<u16>,
     /// `None` while no task is sending; else whether there is news since the last message.

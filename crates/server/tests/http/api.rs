@@ -1,5 +1,7 @@
 //! Each route, and the errors that the server itself makes.
 
+use std::time::Duration;
+
 use reqwest::Method;
 use rootline_protocol::{Format, PathSummary, Role, reply};
 use rootline_server::{Config, Tokens};
@@ -170,6 +172,32 @@ async fn the_openapi_document_names_real_routes_and_has_every_schema() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn appends_and_lag_are_counted_by_tree_until_the_tree_is_gone() {
+    let store = store();
+    let start = async |role| {
+        let (rig, tiny) = (Rig::listen(config(role)), rootline_engine::Settings::tiny());
+        let (merge_interval, idle_after) = (Duration::from_secs(5), Duration::from_millis(500));
+        let settings = rootline_engine::Settings { merge_interval, idle_after, ..tiny };
+        rig.server.start(vec![store.clone()], settings).await.unwrap();
+        rig
+    };
+    let (compact, ingest) = (start(Role::Compact).await, start(Role::Ingest).await);
+    json(ingest.request(Method::PUT, "/v1/trees/t")).await;
+    let batch = chain(ingest.open_stream().await, 3, b"x");
+    for _ in 0..2 {
+        json(ingest.append(Format::Json, &batch)).await;
+    }
+    let appended = r#"rootline_tree_appended_nodes_total{tree="t"}"#;
+    let lag = r#"rootline_tree_merge_lag_milliseconds{tree="t"}"#;
+    assert_eq!(ingest.metric(appended).await, Some(3.0));
+    eventually("the tree lags", async || compact.metric(lag).await > Some(0.0)).await;
+
+    json(ingest.request(Method::DELETE, "/v1/trees/t")).await;
+    let are_gone = async || ingest.metric(appended).await.is_none() && compact.metric(lag).await.is_none();
+    eventually("the tree's series are gone", are_gone).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_alert_rules_and_the_manual_name_only_metrics_that_exist() {
     let rig = Rig::with_tree(|_| {}).await;
     json(rig.append(Format::Json, &chain(rig.open_stream().await, 1, b"x"))).await;
@@ -178,8 +206,11 @@ async fn the_alert_rules_and_the_manual_name_only_metrics_that_exist() {
     rig.wait_for(appended, 1).await;
 
     let metrics = rig.get("/metrics").send().await.unwrap().text().await.unwrap();
-    let texts =
-        concat!(include_str!("../../../../deploy/alerts.yml"), include_str!("../../../../docs/operating.md"));
+    let texts = concat!(
+        include_str!("../../../../deploy/alerts.yml"),
+        include_str!("../../../../deploy/dashboard.json"),
+        include_str!("../../../../docs/operating.md")
+    );
     let words = texts.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     let names: Vec<_> =
         words.filter(|word| word.starts_with("rootline_") && *word != "rootline_server").collect();

@@ -1,0 +1,17 @@
+# Set the image, the bucket and its credentials here. docs/deploying.md says which two secrets to create.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: rootline
+resources: [nodes.yaml, services.yaml]
+
+images:
+  - name: rootline
+    newName: registry.example.com/rootline
+    newTag: 0.3.0
+
+configMapGenerator:
+  - name: rootline
+    literals:
+      - ROOTLINE_STORE=s3://my-bucket/rootline
+      - ROOTLINE_CREDENTIALS=web-identity
+      - AWS_REGION=eu-west-1

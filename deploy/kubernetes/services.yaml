@@ -1,0 +1,32 @@
+# Bind this account to the role that may use the bucket.
+apiVersion: v1
+kind: ServiceAccount
+metadata: { name: rootline }
+automountServiceAccountToken: false
+---
+# For clients: any ready ingest or query node.
+apiVersion: v1
+kind: Service
+metadata: { name: rootline }
+spec:
+  selector: { app: rootline, serves: clients }
+  ports: [{ name: https, port: 7401 }]
+---
+# A name for each node, which other nodes must be able to call while it starts and drains.
+apiVersion: v1
+kind: Service
+metadata: { name: rootline-nodes }
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app: rootline }
+  ports: [{ name: https, port: 7401 }]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: rootline }
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: { app: rootline }
