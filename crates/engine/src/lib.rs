@@ -20,8 +20,6 @@
 //! | `verify` | checking a whole tree |
 //! | `node` | one of each, behind the engine's public face |
 
-#![allow(dead_code, unused_imports, reason = "the levels' builder is about to use what packs used")]
-
 mod base;
 mod catalog;
 mod cluster;

@@ -51,6 +51,7 @@ impl Node {
         let storage = Storage::new(&environment, settings, role);
         storage.store.probe_conditional_writes().await?;
         storage.witness.start().await?;
+        storage.runtime.spawn(storage.store.clone().keep_time());
         let membership = Membership::join(storage.store.clone(), role, url, &storage.settings).await?;
         let (catalog, messenger) = (Catalog::new(storage.clone()), Messenger(environment.peers));
         let node = Node(Arc::new(Parts {
@@ -67,7 +68,7 @@ impl Node {
                 catalog.clone(),
                 membership.clone(),
                 messenger.clone(),
-                shares.merges,
+                &shares,
             ),
             storage,
             catalog,

@@ -15,10 +15,9 @@ pub enum Object {
     Slot,
     /// A file of a run.
     Data,
-    Pack,
-    /// A file of a run of the pack index.
-    PackIndex,
-    PackManifest,
+    /// A file of spans, of their rows, or of nodes that wait for spans.
+    Level,
+    LevelsManifest,
 }
 
 impl Object {
@@ -29,9 +28,8 @@ impl Object {
             ["witnesses", _] => Some(Object::Witness),
             ["catalog", _] => Some(Object::Descriptor),
             ["trees", _, "streams", _] => Some(Object::StreamName),
-            ["trees", _, "pack-index", "manifest"] => Some(Object::PackManifest),
-            ["trees", _, "pack-index", _, ..] => Some(Object::PackIndex),
-            ["trees", _, "packs", _, ..] => Some(Object::Pack),
+            ["trees", _, "levels", "manifest"] => Some(Object::LevelsManifest),
+            ["trees", _, "levels", _, ..] => Some(Object::Level),
             ["trees", _, _, "manifest"] => Some(Object::Manifest),
             ["trees", _, _, "log", _] => Some(Object::Slot),
             ["trees", _, _, "data", ..] => Some(Object::Data),

@@ -53,7 +53,8 @@ metrics! {
     stalled_listings: Counter = "Searches for orphans whose listing did not end, although the store answers",
     merge_lag_milliseconds: Gauge = "Age of the oldest unmerged append in this compact node's partitions",
     tree_merge_lag_milliseconds: By<String, Gauge> = "The same, for each tree that has such an append",
-    pack_lag_milliseconds: Gauge = "Age of the oldest append that this compact node's packer has not seen",
+    tree_pack_lag_milliseconds: By<String, Gauge> = "The same for the levels of each tree that this compact node works on",
+    pack_lag_milliseconds: Gauge = "Age of the oldest append that is not in the levels, among this compact node's trees",
     live_members: Gauge = "Nodes whose heartbeat this node sees",
 }
 

@@ -2,6 +2,7 @@
 
 mod budget;
 pub mod chunks;
+mod clock;
 pub mod fault;
 mod flights;
 pub mod id;

@@ -14,6 +14,8 @@ use rand::{Rng, SeedableRng};
 use rootline_protocol::{Error, Result};
 use tokio::sync::SetOnce;
 
+use super::clock::Clock;
+
 #[derive(Clone)]
 pub struct Environment {
     /// Must not retry by itself: the engine has to see every failed write. Must list keys in order.
@@ -34,7 +36,7 @@ pub trait Host: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs heavy CPU work away from the I/O threads.
     fn compute(&self, job: Box<dyn FnOnce() + Send>);
-    /// For lag figures and guesses only. All waiting uses `tokio::time`.
+    /// A first guess at the store's time. All waiting uses `tokio::time`.
     fn unix_ms(&self) -> u64;
 }
 
@@ -45,6 +47,7 @@ const INLINE_BYTES: usize = 48 << 10;
 #[derive(Clone)]
 pub struct Runtime {
     host: Arc<dyn Host>,
+    pub clock: Arc<Clock>,
     random: Arc<Mutex<StdRng>>,
     stopped: Arc<SetOnce<Error>>,
 }
@@ -52,7 +55,8 @@ pub struct Runtime {
 impl Runtime {
     pub fn new(environment: &Environment) -> Self {
         let random = Arc::new(Mutex::new(StdRng::seed_from_u64(environment.seed)));
-        Runtime { host: environment.host.clone(), random, stopped: Arc::default() }
+        let clock = Arc::new(Clock::new(environment.host.unix_ms()));
+        Runtime { host: environment.host.clone(), clock, random, stopped: Arc::default() }
     }
 
     /// Says that this node must not go on. The first cause stands.
@@ -117,8 +121,9 @@ impl Runtime {
         receiver.map(|result| result.expect("a compute job panicked")).right_future()
     }
 
+    /// By the store's clock, to within a second or two. For lag figures, pacing and guesses only.
     pub fn unix_ms(&self) -> u64 {
-        self.host.unix_ms()
+        self.clock.unix_ms()
     }
 
     pub fn age(&self, unix_ms: u64) -> Duration {

@@ -62,6 +62,13 @@ pub struct Settings {
 
     /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
     pub anchor_spacing: u32,
+    /// The skiptree's levels that are stored, and then the one whose nodes group the rows of the highest.
+    /// A query reads about 11, 16 and 25 of their spans on a path 400,000 deep.
+    pub stored_levels: [u32; 4],
+    /// How much of the logs makes a window. A longer one decompresses each block fewer times.
+    pub window_interval: Duration,
+    /// A larger span is not copied: a query holds several in memory, and reads each with one request.
+    pub largest_span_bytes: u64,
 
     /// A manifest in use is reread this often.
     pub manifest_refresh: Duration,
@@ -147,6 +154,9 @@ impl Settings {
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
             anchor_spacing: 64,
+            stored_levels: [8, 10, 14, 17],
+            window_interval: Duration::from_millis(3500),
+            largest_span_bytes: 16 * MIB,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
             heartbeat_interval: Duration::from_millis(500),
@@ -179,6 +189,9 @@ impl Settings {
             full_run_files: 3,
             collection_grace: Duration::ZERO,
             anchor_spacing: 4,
+            stored_levels: [2, 4, 6, 7],
+            window_interval: Duration::from_millis(500),
+            largest_span_bytes: 16 << 10,
             ..Settings::for_memory(256 * MIB)
         }
     }
@@ -187,7 +200,7 @@ impl Settings {
         let percents: [u64; 9] = match role {
             Role::Ingest => [28, 5, 2, 1, 4, 15, 23, 0, 0],
             Role::Query => [15, 6, 5, 6, 26, 24, 5, 0, 0],
-            Role::Compact => [8, 5, 1, 1, 1, 3, 1, 24, 36],
+            Role::Compact => [2, 8, 1, 1, 1, 3, 1, 24, 48],
         };
         let [heads, indexes, bodies, spans, parts, replies, appends, merges, levels] =
             percents.map(|p| self.memory_bytes / 100 * p);

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use parking_lot::RwLock;
 use rootline_protocol::{NodeId, Result, Role};
 
+use super::latest::Latest;
 use super::unknown_tree;
 use crate::base::fault::broken_links;
 use crate::base::metrics::tree_label;
@@ -16,9 +17,10 @@ use crate::base::{Refresher, Trace, id};
 use crate::cluster::Roster;
 use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
-use crate::format::names::{self, PartitionKey};
+use crate::format::levels::LevelsManifest;
+use crate::format::names::{self, Folder, PartitionKey};
 use crate::lsm::{Partition, Storage, View};
-use crate::skiptree::Levels;
+use crate::skiptree::{Levels, StoredLevels};
 
 /// A path touches a few dozen partitions at most, so reading ahead pays only in a tree with no more.
 const RENEWED_TOGETHER: usize = 64;
@@ -29,6 +31,7 @@ pub struct Tree {
     pub name: String,
     pub id: u64,
     pub first_stream: u32,
+    pub levels_manifest: Arc<Latest<LevelsManifest>>,
     size: RwLock<Size>,
     descriptor_reads: Refresher<Arc<Descriptor>>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
@@ -55,7 +58,9 @@ impl Drop for Tree {
 
 impl Tree {
     pub fn new(storage: Arc<Storage>, name: &str, descriptor: &Descriptor) -> Arc<Tree> {
+        let levels = Folder::Levels(descriptor.current.id).manifest();
         Arc::new(Tree {
+            levels_manifest: Latest::new(storage.store.clone(), levels, storage.settings.manifest_refresh),
             storage,
             name: name.to_owned(),
             id: descriptor.current.id,
@@ -68,6 +73,10 @@ impl Tree {
 
     pub fn levels(&self) -> Levels {
         Levels { salt: self.id }
+    }
+
+    pub fn stored_levels(&self) -> StoredLevels {
+        StoredLevels { levels: self.levels(), numbers: self.storage.settings.stored_levels }
     }
 
     /// It only grows.
@@ -162,6 +171,7 @@ impl Tree {
     pub fn renew_manifests(&self, trace: &Trace) {
         let all = Some(0..self.partition_count()).filter(|all| all.len() <= RENEWED_TOGETHER);
         all.into_iter().flatten().for_each(|number| self.partition(number).renew_manifest(trace));
+        self.levels_manifest.renew(trace);
     }
 
     /// A view of each partition with the newest manifest, whatever it has of the log.

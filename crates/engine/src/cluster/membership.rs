@@ -78,6 +78,11 @@ impl Membership {
         Ok(membership)
     }
 
+    /// Another one after a restart.
+    pub fn id(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.heartbeat.as_ref().as_bytes())
+    }
+
     pub fn roster(&self) -> Arc<Roster> {
         self.roster.lock().clone()
     }

@@ -28,6 +28,11 @@ impl Roster {
         Roster { members, heartbeats, placements: Mutex::default() }
     }
 
+    /// Whether the member with this [`super::Membership::id`] is alive.
+    pub fn serves(&self, id: u64) -> bool {
+        self.heartbeats.iter().any(|heartbeat| xxh3_64(heartbeat.as_ref().as_bytes()) == id)
+    }
+
     pub fn count(&self, role: Role) -> usize {
         self.members.iter().filter(|member| member.role == role).count()
     }

@@ -6,18 +6,19 @@ use std::time::Duration;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
-use super::orphans::Search;
-use super::{Compactor, jobs, policy};
+use super::{Chore, Compactor, jobs, orphans, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::manifest::Manifest;
-use crate::jobs::{Worker, holder};
+use crate::jobs::{Search, Worker, holder};
+use crate::levels;
 use crate::lsm::View;
 
-pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Result<()> {
+pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> Result<()> {
     let (storage, partition) = (&tree.storage, tree.partition(number));
     let mut worker = Worker::new(storage.clone(), partition.key.folder(), holder(&compactor.membership.url));
-    let (mut orphans, mut log_merged) = (Search::new(partition.clone()), Instant::now());
+    let (mut search, mut log_merged) = (Search::new(storage.clone()), Instant::now());
+    let mut floor = 0;
 
     while compactor.keeps(tree, number).await? {
         let view = match partition.prove(&Trace::default()).await {
@@ -30,7 +31,9 @@ pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Resul
         if log_merge.is_some() {
             log_merged = Instant::now();
         }
-        let next = |manifest: &Manifest| policy::next_work(manifest, &log_merge, u64::MAX, &storage.settings);
+        let held_from = levels::cursor(tree, number).await?;
+        let next =
+            |manifest: &Manifest| policy::next_work(manifest, &log_merge, held_from, &storage.settings);
         let start = |manifest: &Manifest, claim| {
             let view = View { manifest: Arc::new(manifest.clone()), ..View::clone(&view) };
             jobs::run(partition.files(), compactor.budgets.clone(), view, claim)
@@ -40,8 +43,13 @@ pub async fn keep(compactor: &Compactor, tree: &Arc<Tree>, number: u16) -> Resul
             partition.install_manifest(manifest);
         }
         let known = partition.known();
-        let is_settled = worker.collect(&known.manifest) && known.tail.is_empty() && worker.is_idle();
-        if orphans.is_over(&known.manifest, is_settled) {
+        if std::mem::replace(&mut floor, known.manifest.floor) != floor {
+            compactor.request(Chore::Levels { tree: tree.name.clone() });
+        }
+        let is_held = policy::run_merge(&known.manifest, u64::MAX, &storage.settings).is_some();
+        let is_settled =
+            worker.collect(&known.manifest) && known.tail.is_empty() && worker.is_idle() && !is_held;
+        if search.is_over(known.manifest.jobs.next, is_settled, || orphans::search(partition.clone())) {
             break;
         }
         worker.wait(until_next_survey(storage.settings.merge_interval, log_merged)).await;

@@ -19,16 +19,19 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use merge::Budgets;
 use parking_lot::Mutex;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
 
-use crate::base::Trace;
 use crate::base::metrics::tree_label;
+use crate::base::{Shares, Trace};
 use crate::catalog::{Catalog, Tree, lifecycle};
 use crate::cluster::{Membership, Messenger};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::names::{self, PartitionKey};
 use crate::jobs::{Chores, Nudger, collect};
+use crate::levels::Builder;
 use crate::lsm::Storage;
 
 /// The pause between two trees of a sweep, which leaves the store to live work.
@@ -41,6 +44,7 @@ pub struct Compactor {
     messenger: Messenger,
     chores: Chores<Chore>,
     budgets: Arc<Budgets>,
+    levels: Builder,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
     waiting_since_ms: Mutex<BTreeMap<PartitionKey, (String, u64)>>,
 }
@@ -51,6 +55,9 @@ enum Chore {
     Partition {
         tree: String,
         number: u16,
+    },
+    Levels {
+        tree: String,
     },
     /// Finishes a drop, and collects dropped incarnations.
     Retire {
@@ -64,11 +71,12 @@ impl Compactor {
         catalog: Arc<Catalog>,
         membership: Arc<Membership>,
         messenger: Messenger,
-        merge_bytes: u64,
+        shares: &Shares,
     ) -> Arc<Self> {
         Arc::new(Compactor {
             chores: Chores::new(storage.runtime.clone()),
-            budgets: Arc::new(Budgets::new(merge_bytes)),
+            budgets: Arc::new(Budgets::new(shares.merges)),
+            levels: Builder::new(membership.clone(), shares.levels),
             storage,
             catalog,
             membership,
@@ -112,15 +120,19 @@ impl Compactor {
 
     pub fn report_lag(&self) {
         let Storage { metrics, runtime, .. } = &*self.storage;
-        let (waiting, mut longest) = (self.waiting_since_ms.lock(), 0);
-        metrics.tree_merge_lag_milliseconds.clear();
-        for (tree, since_ms) in waiting.values() {
-            let lag = runtime.age(*since_ms).as_millis() as i64;
-            let gauge = metrics.tree_merge_lag_milliseconds.get_or_create(&tree_label(tree));
-            gauge.set(lag.max(gauge.get()));
-            longest = longest.max(lag);
-        }
-        metrics.merge_lag_milliseconds.set(longest);
+        let report = |waiting: &[(String, u64)], by_tree: &Family<_, Gauge>, longest: &Gauge| {
+            let lag = |since_ms: &u64| runtime.age(*since_ms).as_millis() as i64;
+            by_tree.clear();
+            for (tree, since_ms) in waiting {
+                let gauge = by_tree.get_or_create(&tree_label(tree));
+                gauge.set(lag(since_ms).max(gauge.get()));
+            }
+            longest.set(waiting.iter().map(|(_, since_ms)| lag(since_ms)).max().unwrap_or(0));
+        };
+        let mut waiting: Vec<_> = self.waiting_since_ms.lock().values().cloned().collect();
+        report(&waiting, &metrics.tree_merge_lag_milliseconds, &metrics.merge_lag_milliseconds);
+        waiting.extend(self.levels.behind_since_ms());
+        report(&waiting, &metrics.tree_pack_lag_milliseconds, &metrics.pack_lag_milliseconds);
     }
 
     fn note_waiting(&self, tree: &Tree, key: PartitionKey, since_ms: Option<u64>) {
@@ -152,6 +164,16 @@ impl Compactor {
                 } else if !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     Nudger::new(self.membership.clone(), self.messenger.clone(), tree, Some(*number)).nudge();
+                }
+                result
+            }
+            Chore::Levels { tree } => {
+                let tree = self.catalog.open(tree, &Trace::default()).await?;
+                let result = self.levels.build(&tree).await;
+                if !tree.is_still_live().await? {
+                    // Its jobs may have written after the tree was emptied.
+                    sleep(self.storage.settings.store_deadline).await;
+                    return collect::collect_derived(&self.storage, tree.id).await;
                 }
                 result
             }

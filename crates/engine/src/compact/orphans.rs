@@ -1,73 +1,29 @@
-//! The safety net under collection: finds files that no record of garbage names, such as a write that landed
-//! after its file was collected.
-//!
-//! A search lists a few pages of the partition's folder, from where the last one stopped, and *then* reads
-//! the manifest. A listed file that this manifest shows neither live nor claimed can never become live: a job
-//! claims before it writes, and job numbers are not reused.
+//! Tells a partition's orphans from its live files.
 
 use std::sync::Arc;
 
-use futures::future::RemoteHandle;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectMeta;
-use object_store::path::Path;
 use rootline_protocol::Result;
 use rustc_hash::FxHashSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::format::archive::Target;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, FileName};
-use crate::jobs::collect;
+use crate::jobs::{collect, list_for_orphans};
 use crate::lsm::Partition;
 
-/// A listing is stalled once it has failed this often while the manifest could be read.
-const ATTEMPTS: usize = 3;
 const CHECKS_IN_FLIGHT: usize = 32;
 
-/// Searches now and then while a partition is busy, and once more when it has settled.
-pub struct Search {
-    partition: Arc<Partition>,
-    began: Instant,
-    running: Option<RemoteHandle<Result<()>>>,
-    /// The next job's number when the last search began, if the partition had settled by then.
-    covers: Option<u64>,
-}
-
-impl Search {
-    pub fn new(partition: Arc<Partition>) -> Self {
-        Search { partition, began: Instant::now(), running: None, covers: None }
-    }
-
-    /// Whether the partition has settled and been searched since. Starts a search if one is due.
-    pub fn is_over(&mut self, manifest: &Manifest, is_settled: bool) -> bool {
-        if let Some(running) = &mut self.running {
-            let Some(ended) = running.now_or_never() else { return false };
-            self.running = None;
-            if let Err(error) = ended {
-                tracing::warn!(folder = %self.partition.key.folder(), %error, "the search for orphans failed");
-                self.covers = None;
-            }
-        }
-        let (storage, state) = (&self.partition.storage, is_settled.then_some(manifest.jobs.next));
-        if is_settled && self.covers == state {
-            return true;
-        }
-        if is_settled || self.began.elapsed() >= storage.settings.orphan_search_interval {
-            (self.began, self.covers) = (Instant::now(), state);
-            self.running = Some(storage.runtime.spawn_child(search(self.partition.clone())));
-        }
-        false
-    }
-}
-
-async fn search(partition: Arc<Partition>) -> Result<()> {
+pub async fn search(partition: Arc<Partition>) -> Result<()> {
     let (storage, trace) = (&partition.storage, Trace::default());
     let before = partition.known().manifest.clone();
-    let (listed, searched_to) = list(&partition, &before.searched_to).await?;
+    let (listed, searched_to) =
+        list_for_orphans::<Manifest>(storage, partition.key.folder(), &before.searched_to).await?;
     partition.reload_manifest(&trace).await?;
     let find = || async { orphans_among(&partition, &listed, &partition.known().manifest).await };
     let orphans = partition.despite_compaction(&trace, find).await?;
@@ -89,26 +45,6 @@ async fn search(partition: Arc<Partition>) -> Result<()> {
         partition.install_manifest(storage.store.swap(&partition.key.manifest(), note).await?);
     }
     Ok(())
-}
-
-/// The next objects after the key `after`, and where to go on. Both are empty at the folder's ends.
-async fn list(partition: &Arc<Partition>, after: &str) -> Result<(Vec<ObjectMeta>, String)> {
-    let (storage, folder) = (&partition.storage, partition.key.folder());
-    let (start, most) = (Path::from(format!("{folder}/{after}")), storage.settings.orphan_search_objects);
-    for _ in 0..ATTEMPTS {
-        match storage.store.list_page(&folder.path(), &start, most).await {
-            Ok(listed) => {
-                let last = listed.get(most - 1).map(|object| object.location.as_ref());
-                let next =
-                    last.and_then(|last| last.strip_prefix(&format!("{folder}/"))).unwrap_or("").to_owned();
-                return Ok((listed, next));
-            }
-            Err(_) => partition.reload_manifest(&Trace::default()).await?,
-        }
-    }
-    storage.metrics.stalled_listings.inc();
-    tracing::warn!(%start, "a listing does not end; if the bucket has versions, expire its delete markers");
-    Ok((Vec::new(), names::next_directory(after)))
 }
 
 async fn orphans_among(

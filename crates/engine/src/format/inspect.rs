@@ -7,6 +7,7 @@ use rootline_protocol::{Code, Result};
 use super::block::Block;
 use super::descriptor::Descriptor;
 use super::file::{BlockEntry, Index, Prelude};
+use super::levels::{LevelsManifest, NodeList};
 use super::manifest::{Manifest, Run};
 use super::record::{Beat, Count, Record};
 use super::rows::decode_page;
@@ -20,6 +21,11 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| Run::decode(&object).map(|run| format!("{run:#?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
         .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))
+        .or_else(|| LevelsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
+        .or_else(|| {
+            NodeList::decode(&object).map(|list| format!("{} nodes that wait for spans\n", list.0.len()))
+        })
+        .or_else(|| super::span_file::describe(&object))
         .or_else(|| super::table::describe(&object))
         .or_else(|| describe_file(&object));
     described.ok_or_else(|| {

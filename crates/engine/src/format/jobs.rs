@@ -9,6 +9,7 @@ use super::names::{FileName, job_of};
 
 /// At about 7 bytes each, these keep a root small when deletes fail for long.
 const MOST_GARBAGE: usize = 2048;
+const MOST_UNPUBLISHED: usize = 256;
 
 /// `W` describes a job's work.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub struct Jobs<W> {
     pub collected: u64,
     /// How many of those were pushed out undeleted. Only a listing finds their files.
     pub overflowed: u64,
+    /// The last jobs that were never published. Any file of theirs is an orphan.
+    pub unpublished: Vec<u64>,
 }
 
 /// The right to publish files named after `job`. Whoever removes a claim unpublished makes them garbage.
@@ -30,7 +33,7 @@ pub struct Claim<W> {
     pub job: u64,
     /// Random, so that a claimant whose reply was lost can recognise its claim.
     pub token: u64,
-    /// A hash of the URL of the member that runs the job.
+    /// The member that runs the job.
     pub holder: u64,
     pub work: W,
 }
@@ -53,7 +56,14 @@ pub enum Garbage {
 
 impl<W> Default for Jobs<W> {
     fn default() -> Self {
-        Jobs { next: 0, claims: Vec::new(), garbage: Vec::new(), collected: 0, overflowed: 0 }
+        Jobs {
+            next: 0,
+            claims: Vec::new(),
+            garbage: Vec::new(),
+            collected: 0,
+            overflowed: 0,
+            unpublished: Vec::new(),
+        }
     }
 }
 
@@ -83,6 +93,12 @@ impl<W> Jobs<W> {
     }
 
     pub fn discard(&mut self, garbage: Garbage) {
+        if let Garbage::Job(job) = garbage
+            && !self.unpublished.contains(&job)
+        {
+            self.unpublished.drain(..self.unpublished.len().saturating_sub(MOST_UNPUBLISHED - 1));
+            self.unpublished.push(job);
+        }
         self.garbage.push(garbage);
         if self.garbage.len() > MOST_GARBAGE {
             self.forget_garbage_before(self.collected + 1);

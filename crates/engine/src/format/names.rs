@@ -57,6 +57,13 @@ pub fn data_file(job: u64, number: usize) -> u64 {
     job << FILE_NUMBER_BITS | number as u64
 }
 
+/// A job numbers the files that only rows name from here, so that a listing tells them from the others.
+pub const FIRST_VALUE_FILE: usize = 1 << (FILE_NUMBER_BITS - 1);
+
+pub fn is_value_file(data_file: u64) -> bool {
+    data_file & FIRST_VALUE_FILE as u64 != 0
+}
+
 pub fn job_of(data_file: u64) -> u64 {
     data_file >> FILE_NUMBER_BITS
 }

@@ -64,8 +64,8 @@ impl Term {
 }
 
 const MARK: u64 = 1;
+pub const MARKS: RangeInclusive<Row> = [MARK, 0, 0]..=[MARK, u64::MAX, u64::MAX];
 
-/// Marks sort by depth, so an anchor comes after all those above it.
 pub fn mark(anchor: Link) -> Row {
     [MARK, anchor.depth.into(), anchor.id]
 }
@@ -76,10 +76,6 @@ pub fn is_mark(row: &Row) -> bool {
 
 pub fn marked_anchor(&[_, depth, id]: &Row) -> Link {
     Link { depth: depth as u32, id }
-}
-
-pub fn marks_after(mark: Option<Row>) -> RangeInclusive<Row> {
-    mark.map_or([MARK, 0, 0], |[_, depth, id]| [MARK, depth, id + 1])..=[MARK, u64::MAX, u64::MAX]
 }
 
 pub fn sum_row(row: &Row) -> Sum {

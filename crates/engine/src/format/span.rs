@@ -9,7 +9,7 @@ use super::contents::{Contents, decode_body, encode_body};
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 use crate::skiptree::IdRuns;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct SpanHead {
     /// Of its first node.
     pub depth: u32,
@@ -52,11 +52,6 @@ impl SpanHead {
 
     pub fn depths(&self) -> Range<u32> {
         self.depth..self.depth.saturating_add(self.nodes)
-    }
-
-    /// About the memory of its rows.
-    pub fn weight(&self) -> usize {
-        self.contents.bytes + Rows::ROW_BYTES * self.nodes as usize
     }
 
     /// Also knows the parent of the first node.

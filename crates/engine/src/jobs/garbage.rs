@@ -78,14 +78,19 @@ async fn delete(storage: Arc<Storage>, folder: Folder, garbage: Vec<Garbage>) ->
             Garbage::Slots { first, count } => {
                 files.extend((first..).take(count as usize).map(|slot| folder.slot(slot)))
             }
-            Garbage::Job(job) => delete_job(&storage, folder, job).await?,
+            Garbage::Job(job) => {
+                delete_job(&storage, folder, job, 0).await?;
+                if matches!(folder, Folder::Levels(_)) {
+                    delete_job(&storage, folder, job, names::FIRST_VALUE_FILE).await?;
+                }
+            }
         }
     }
     collect::delete(&storage, files.iter().map(|file| file.path())).await
 }
 
-/// A job numbers its files from zero, and has only so many in flight. So a longer gap is its end.
-async fn delete_job(storage: &Storage, folder: Folder, job: u64) -> Result<()> {
+/// A job numbers its files from `start`, and has only so many in flight. So a longer gap is its end.
+async fn delete_job(storage: &Storage, folder: Folder, job: u64, start: usize) -> Result<()> {
     let exists = async |file: FileKey| match storage
         .store
         .read(&file.path(), Extent::first(1), &Trace::default(), |_| Some(()))
@@ -96,7 +101,7 @@ async fn delete_job(storage: &Storage, folder: Folder, job: u64) -> Result<()> {
         _ => Ok(Some(file)),
     };
     let mut windows = Vec::new();
-    for first in (0..).step_by(FILES_IN_FLIGHT + 1) {
+    for first in (start..).step_by(FILES_IN_FLIGHT + 1) {
         let files =
             (first..=first + FILES_IN_FLIGHT).map(|number| folder.data(names::data_file(job, number)));
         let found = try_join_all(files.map(exists).collect_vec()).await?.into_iter().flatten().collect_vec();

@@ -1,14 +1,16 @@
 //! Background work of any kind: hearing of it (`nudger`), keeping at it (`chores`), claiming and
-//! publishing it (`worker`), and deleting what it leaves behind (`garbage`, `collect`).
+//! publishing it (`worker`), and deleting what it leaves behind (`garbage`, `collect`, `orphans`).
 
 mod chores;
 pub mod collect;
 mod garbage;
 mod nudger;
+mod orphans;
 #[cfg(test)]
 mod tests;
 mod worker;
 
 pub use chores::Chores;
 pub use nudger::Nudger;
+pub use orphans::{Search, list_for_orphans};
 pub use worker::{Root, Worker, holder};

@@ -160,6 +160,7 @@ async fn work(files: Files, holder: u64) {
 async fn workers_that_revoke_each_other_keep_every_row_and_leave_no_other_file() {
     let bucket = Arc::new(InMemory::new());
     let node = |seed| Files {
+        is_lossy: false,
         storage: Storage::new(&testing::environment(bucket.clone(), seed), Settings::tiny(), Role::Compact),
         folder: FOLDER,
     };

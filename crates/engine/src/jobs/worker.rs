@@ -76,10 +76,6 @@ impl<T: Root> Worker<T> {
         self.jobs.is_empty()
     }
 
-    pub fn has_results(&self) -> bool {
-        self.jobs.values().any(|job| matches!(job, Job::Finished { .. }))
-    }
-
     /// Deletes in the background the garbage that is due. A later [`Self::update`] strikes it from the root.
     /// One member is enough for a root, and more do no harm. Says whether there is none.
     pub fn collect(&mut self, known: &T) -> bool {

@@ -1,6 +1,37 @@
 //! The skiptree's stored levels: copies of the trunks in path order, so that a query reads dozens of
 //! ranges instead of thousands.
+//!
+//! A node's **span** in a level is its path up to the next ancestor in that level. Each level is a table
+//! with a row for each span, which says where its copy is and links to the spans above it.
+//!
+//! ```text
+//! level 14   [root ........................ c]
+//! level 10   [root ..... a][....... b][.... c][....... d]
+//! level 8    [..][..][.. a][..][... b][..][ c][...][.. d][.. e][.. f]
+//! blocks     |||||||||||||||||||||||||||||||||||||||||||||||||||||||||||| leaf
+//! ```
+//!
+//! The leaf's block names `f`, its marked anchor, and its tower names `e`, `d` and `c`. Each is looked up in
+//! the highest level that holds it, side by side, and the blocks below `f` are read meanwhile.
+//!
+//! `build` makes the spans of one level from the level below, and the lowest from blocks. `schedule` says
+//! what is due, `builder` claims and runs it on any compact node, and `read` finds rows and spans.
+//!
+//! What always holds:
+//! - A row and its span repeat committed nodes, so any copy is right, and building one twice does no harm.
+//! - Only trunks get spans: ingest marks an anchor once a path has gone eight blocks past it.
+//! - No job needs another's output. One that misses a span of the level below builds that too.
+//! - Whatever is missing or damaged is made up for from the level below, or from blocks.
 
+mod build;
+mod builder;
+mod orphans;
+mod progress;
+mod read;
+mod schedule;
 mod span;
 
+pub use builder::Builder;
+pub use progress::{behind_since_ms, cursor};
+pub use read::{Placed, Spans};
 pub use span::{Span, SpanName, usable};

@@ -21,8 +21,17 @@ pub struct SpanName {
     pub level: u8,
     /// Its last node.
     pub id: NodeId,
+    /// Of its first node. Blocks that a merge has joined hide anchors, so a span built again may start higher.
+    pub depth: u32,
 }
 
+impl SpanName {
+    pub(super) fn is_of(&self, head: &SpanHead) -> bool {
+        head.depth == self.depth && head.id_at(head.depths().end - 1) == Some(self.id)
+    }
+}
+
+#[derive(Clone)]
 pub struct Span {
     pub name: SpanName,
     pub head: SpanHead,

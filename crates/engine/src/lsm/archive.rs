@@ -20,7 +20,7 @@ use crate::store::Fetched;
 impl Partition {
     /// Where the partition's tables are.
     pub fn files(&self) -> Files {
-        Files { storage: self.storage.clone(), folder: self.key.folder() }
+        Files { storage: self.storage.clone(), folder: self.key.folder(), is_lossy: false }
     }
 
     /// The run that holds `slot` and those after it, archived or not, up to `most` in all. They are in slot

@@ -1,4 +1,4 @@
-//! Reads the heads or bodies of many blocks at once, with one request for those that lie close together.
+//! Visits the blocks of many nodes at once, with one request for those that lie close together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,92 +7,145 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{NodeId, Result};
+use parking_lot::Mutex;
+use rootline_protocol::{Code, NodeId, Result};
 
 use super::Partition;
-use crate::base::Trace;
-use crate::base::fault::{Outcome, broken_links};
+use super::blocks::Location;
+use crate::base::fault::Outcome;
 use crate::base::wire::unframe;
-use crate::format::block::Head;
-use crate::format::file::{BlockEntry, Extent, Index};
-use crate::format::names::FileKey;
-use crate::store::Stored;
+use crate::base::{Budget, Trace, id};
+use crate::format::file::{BlockEntry, Extent};
+use crate::store::{self, BULK_GAP_BYTES};
 
-/// Reading over a gap of this size takes a millisecond or two, and saves a request.
-const GAP_BYTES: u32 = 128 << 10;
+const STREAMS_IN_FLIGHT: usize = 32;
 const READS_IN_FLIGHT: usize = 64;
 
-/// A block's body as it is stored, and whose it is.
-pub struct Body {
+/// One block's head or body, with the wanted nodes that it holds. Each comes with the caller's own note.
+pub struct Visit<'a, N> {
     pub ids: Range<NodeId>,
-    pub frame: Bytes,
+    pub frame: &'a [u8],
+    pub wanted: &'a [(NodeId, N)],
 }
 
-/// Blocks of one file, in order, that one request reads.
-type Cluster = (FileKey, Vec<BlockEntry>);
+pub struct Visitor<F> {
+    pub section: fn(&BlockEntry) -> Extent,
+    /// For the bytes that are read and not yet visited.
+    pub buffers: Arc<Budget>,
+    /// Runs away from the I/O threads, once for the blocks of each request.
+    pub visit: F,
+}
+
+/// A block, and the positions of the wanted nodes that it holds.
+type Located = (Location, Range<usize>);
 
 impl Partition {
-    /// The heads of the blocks that hold these committed `ids`, in order. Those between them are cached too.
-    pub async fn heads(self: &Arc<Self>, ids: &[NodeId]) -> Result<Vec<Arc<Head>>> {
-        let read = async |(file, wanted): Cluster| {
-            let ids = wanted[0].first_id..=wanted[wanted.len() - 1].first_id;
-            let index = self.storage.indexes.get::<Index>(&Stored(file, 0));
-            let entries = index.as_ref().map_or(&wanted, |index| &index.blocks).iter();
-            let extents = entries.filter(|entry| ids.contains(&entry.first_id) && !entry.is_seal());
-            let decode = |frame: Bytes| Head::decode(&frame).map(Arc::new);
-            let mut heads = self
-                .storage
-                .store
-                .read_frames(file, extents.map(|entry| entry.head).collect(), decode)
-                .await?;
-            heads.iter().for_each(|head| self.storage.heads.insert(self.key.tree, head.clone()));
-            heads.retain(|head| {
-                wanted.binary_search_by_key(&head.ids().start, |entry| entry.first_id).is_ok()
-            });
-            Ok(heads)
-        };
-        let read_all = || async { read_each(self.clusters(ids, |entry| entry.head).await?, &read).await };
-        let mut heads = self.despite_compaction(&Trace::default(), read_all).await?;
-        heads.sort_unstable_by_key(|head| head.ids().start);
-        Ok(heads)
-    }
-
-    /// The bodies of the blocks that hold these committed `ids`, in order. Nothing is cached.
-    pub async fn bodies(self: &Arc<Self>, ids: &[NodeId]) -> Result<Vec<Body>> {
-        let read = async |(file, wanted): Cluster| {
-            let extents = wanted.iter().map(|entry| entry.body).collect();
-            let verify = |frame: Bytes| unframe(&frame).is_some().then_some(frame);
-            let frames = self.storage.store.read_frames(file, extents, verify).await?;
-            Ok(wanted.iter().zip(frames).map(|(entry, frame)| Body { ids: entry.ids(), frame }).collect())
-        };
-        let read_all = || async { read_each(self.clusters(ids, |entry| entry.body).await?, &read).await };
-        let mut bodies = self.despite_compaction(&Trace::default(), read_all).await?;
-        bodies.sort_unstable_by_key(|body: &Body| body.ids.start);
-        Ok(bodies)
-    }
-
-    async fn clusters(
-        self: &Arc<Self>,
-        ids: &[NodeId],
-        extent: fn(&BlockEntry) -> Extent,
-    ) -> Outcome<Vec<Cluster>> {
-        let trace = &Trace::default();
-        let locate =
-            |id| async move { Outcome::Ok(self.locate(id, trace).await?.ok_or_else(|| broken_links(id))?) };
-        let mut found = try_join_all(ids.iter().copied().map(locate)).await?;
-        found.sort_unstable_by_key(|location| (location.file.name, location.entry.first_id));
-        found.dedup_by_key(|location| (location.file.name, location.entry.first_id));
-        let clusters = found.chunk_by(|a, b| {
-            a.file == b.file && extent(&b.entry).start <= extent(&a.entry).end().saturating_add(GAP_BYTES)
+    /// `wanted` must be in order. Nothing is cached, and a block that is damaged is passed over.
+    pub async fn visit_blocks<N, F>(
+        self: Arc<Self>,
+        wanted: Vec<(NodeId, N)>,
+        visitor: Arc<Visitor<F>>,
+    ) -> Result<()>
+    where
+        N: Send + Sync + 'static,
+        F: Fn(&[Visit<N>]) -> Result<()> + Send + Sync + 'static,
+    {
+        let (wanted, section) = (Arc::new(wanted), visitor.section);
+        let mut start = 0;
+        let streams = wanted.chunk_by(|a, b| id::same_stream(a.0, b.0)).map(|stream| {
+            start += stream.len();
+            start - stream.len()..start
         });
-        Ok(clusters.map(|close| (close[0].file, close.iter().map(|at| at.entry).collect())).collect())
-    }
-}
+        let locate = streams.map(|positions| self.locate_sound(&wanted, positions)).collect_vec();
+        let mut blocks = stream::iter(locate).buffer_unordered(STREAMS_IN_FLIGHT).try_concat().await?;
+        blocks.sort_unstable_by_key(|(at, _)| (at.file.name, at.entry.first_id));
 
-async fn read_each<T, F>(clusters: Vec<Cluster>, read: impl Fn(Cluster) -> F) -> Outcome<Vec<T>>
-where
-    F: Future<Output = Outcome<Vec<T>>>,
-{
-    let reads = clusters.into_iter().map(read).collect_vec();
-    stream::iter(reads).buffer_unordered(READS_IN_FLIGHT).try_concat().await
+        let visit_together = async |blocks: &[Located]| {
+            let bytes = section(&blocks[0].0.entry).through(section(&blocks[blocks.len() - 1].0.entry)).len;
+            let _buffer = visitor.buffers.reserve(bytes.into()).await;
+            let Some(frames) = self.unless_damaged(self.read_frames(&wanted, blocks, section).await)? else {
+                return Ok(());
+            };
+            let (wanted, visitor) = (wanted.clone(), visitor.clone());
+            let work = frames.iter().map(|(_, frame)| 4 * frame.len()).sum();
+            let visit = move || {
+                let visits = frames.iter().map(|((at, positions), frame)| Visit {
+                    ids: at.entry.ids(),
+                    frame,
+                    wanted: &wanted[positions.clone()],
+                });
+                (visitor.visit)(&visits.collect_vec())
+            };
+            self.storage.runtime.compute(work, visit).await
+        };
+        let requests = store::neighbours(&blocks, BULK_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
+        let visits = requests.map(visit_together).collect_vec();
+        stream::iter(visits).buffer_unordered(READS_IN_FLIGHT).try_collect().await
+    }
+
+    /// The sound blocks of one stream that hold the nodes at these positions.
+    async fn locate_sound<N>(
+        self: &Arc<Self>,
+        wanted: &[(NodeId, N)],
+        mut positions: Range<usize>,
+    ) -> Result<Vec<Located>> {
+        let (trace, mut blocks) = (Trace::default(), Vec::new());
+        while !positions.is_empty() {
+            let next = self.despite_compaction(&trace, || self.locate_first(wanted, positions.clone())).await;
+            let next = self.unless_damaged(next)?.flatten();
+            positions.start = next.as_ref().map_or(positions.start + 1, |(_, held)| held.end);
+            blocks.extend(next);
+        }
+        Ok(blocks)
+    }
+
+    async fn locate_first<N>(
+        self: &Arc<Self>,
+        wanted: &[(NodeId, N)],
+        positions: Range<usize>,
+    ) -> Outcome<Option<Located>> {
+        let (start, wanted) = (positions.start, &wanted[positions]);
+        let location = self.locate(wanted[0].0, &Trace::default()).await?;
+        Ok(location.map(|at| (at, start..start + wanted.partition_point(|(id, _)| *id < at.entry.ids().end))))
+    }
+
+    /// Blocks that a merge has moved meanwhile are located again.
+    async fn read_frames<N>(
+        self: &Arc<Self>,
+        wanted: &[(NodeId, N)],
+        blocks: &[Located],
+        section: fn(&BlockEntry) -> Extent,
+    ) -> Result<Vec<(Located, Bytes)>> {
+        let first_try = Mutex::new(Some(blocks.to_vec()));
+        let read = async |blocks: &[Located]| {
+            let extents = blocks.iter().map(|(at, _)| section(&at.entry)).collect();
+            let verify = |frame: Bytes| unframe(&frame).is_some().then_some(frame);
+            let frames = self.storage.store.read_frames(blocks[0].0.file, extents, verify).await?;
+            Outcome::Ok(blocks.iter().cloned().zip(frames).collect_vec())
+        };
+        let read_all = || async {
+            let located = first_try.lock().take();
+            let blocks = match located {
+                Some(blocks) => blocks,
+                None => {
+                    let again = blocks.iter().map(|(_, held)| self.locate_first(wanted, held.clone()));
+                    try_join_all(again).await?.into_iter().flatten().collect()
+                }
+            };
+            let requests =
+                store::neighbours(&blocks, BULK_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
+            Ok(try_join_all(requests.map(&read).collect_vec()).await?.concat())
+        };
+        self.despite_compaction(&Trace::default(), read_all).await
+    }
+
+    fn unless_damaged<T>(&self, read: Result<T>) -> Result<Option<T>> {
+        match read {
+            Err(error) if error.code == Code::Corrupt => {
+                tracing::warn!(%error, "passing over damaged blocks");
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
+    }
 }

@@ -16,7 +16,7 @@ mod storage;
 pub mod table;
 mod view;
 
-pub use blocks::BlockPayloads;
+pub use bulk::{Visit, Visitor};
 pub use partition::{Holes, Partition};
 pub use storage::Storage;
 pub use view::{Slot, Source, View};

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use rootline_protocol::{PartitionStatus, Result, Role, TreeDescription, TreeStatus};
 
 use crate::base::Trace;
+use crate::base::fault::Fault;
 use crate::catalog::Tree;
 use crate::cluster::Roster;
+use crate::format::levels::LevelsManifest;
 use crate::format::tally::Tally;
+use crate::levels;
 use crate::lsm::View;
 
 pub async fn describe(tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
-    let views = tree.prove_all(trace).await?;
+    let (views, levels) = prove_with_levels(&tree, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
     let tally = total(&views);
     Ok(TreeDescription {
@@ -19,10 +22,12 @@ pub async fn describe(tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription>
         max_depth: tally.max_depth,
         nodes_by_level: (0..tally.levels.len()).map(|level| tally.levels[level..].iter().sum()).collect(),
         partitions: tree.partition_count(),
-        files: views.iter().map(|view| view.manifest.stored().0 + view.tail.len() as u64).sum(),
-        bytes: views.iter().map(|view| view.manifest.stored().1 + view.tail_bytes()).sum(),
+        files: levels.files()
+            + views.iter().map(|view| view.manifest.stored().0 + view.tail.len() as u64).sum::<u64>(),
+        bytes: levels.bytes()
+            + views.iter().map(|view| view.manifest.stored().1 + view.tail_bytes()).sum::<u64>(),
         merge_lag_s,
-        pack_lag_s: merge_lag_s,
+        pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
         kinds_truncated: tally.kinds_truncated,
         events_by_kind: tally.kinds,
     })
@@ -38,13 +43,22 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
         log_slots: view.tail.len() as u64,
         merge_lag_s: merge_lag_s(&tree, view),
     };
-    let views = tree.prove_all(trace).await?;
+    let (views, levels) = prove_with_levels(&tree, trace).await?;
     let partitions = views.iter().map(status).collect();
     Ok(TreeStatus {
         partitions,
         packer: roster.tree_keeper(&tree.name).map(String::from),
-        pack_lag_s: views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max),
+        pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
     })
+}
+
+async fn prove_with_levels(tree: &Tree, trace: &Trace) -> Result<(Vec<Arc<View>>, Arc<LevelsManifest>)> {
+    let [of_partitions, of_levels] = [trace.fork(), trace.fork()];
+    let levels = async {
+        let read = tree.levels_manifest.reload(&of_levels).await.map_err(Fault::from);
+        Ok(levels::usable(tree, read)?.unwrap_or_default())
+    };
+    tokio::try_join!(tree.prove_all(&of_partitions), levels)
 }
 
 pub fn total(views: &[Arc<View>]) -> Tally {
@@ -54,5 +68,10 @@ pub fn total(views: &[Arc<View>]) -> Tally {
 }
 
 fn merge_lag_s(tree: &Tree, view: &View) -> f64 {
-    view.unmerged_since_ms().map_or(0.0, |since| tree.storage.runtime.age(since).as_secs_f64())
+    lag_s(tree, view.unmerged_since_ms())
+}
+
+/// Zero only if nothing waits.
+fn lag_s(tree: &Tree, since_ms: Option<u64>) -> f64 {
+    since_ms.map_or(0.0, |since| tree.storage.runtime.age(since).as_secs_f64().max(0.001))
 }

@@ -32,6 +32,7 @@ pub use path::PathReply;
 
 use self::admission::Lane;
 use crate::base::{Budget, Runtime, Shares};
+use crate::levels::Spans;
 use crate::lsm::Storage;
 use crate::store::Cache;
 
@@ -42,6 +43,7 @@ const SCAN_PLACES: u64 = 16;
 /// What a node's queries share.
 pub struct Queries {
     runtime: Runtime,
+    spans: Spans,
     /// Spans' events, as stored or ready to send.
     parts: Cache<part::PartKey>,
     /// For paths of very many pieces.
@@ -61,6 +63,7 @@ impl Queries {
         let percent = |percent| shares.replies * percent / 100;
         Arc::new(Queries {
             runtime: storage.runtime.clone(),
+            spans: Spans::new(shares.spans, &storage.runtime),
             parts: Cache::new(shares.parts, storage.runtime.clone()),
             long_paths: Lane::new("long paths", percent(15), LONG_PATH_PLACES),
             scans: Lane::new("scans", percent(15), SCAN_PLACES),

@@ -1,11 +1,14 @@
 //! Finds the ids of a path, by descending the skiptree from the leaf.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
 use rootline_protocol::{Code, NodeId, Result};
 
 use super::Queries;
@@ -15,7 +18,8 @@ use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
-use crate::skiptree::{Descent, Link};
+use crate::levels::Placed;
+use crate::skiptree::{Coverage, Descent, Link, Lookup};
 
 /// A node that is known to exist.
 #[derive(Clone)]
@@ -44,7 +48,9 @@ pub struct Path<'a> {
 impl<'a> Path<'a> {
     /// The pieces at these depths, of which there must be some, in order and verified to have no gap.
     pub async fn resolve(self, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
-        self.resolve_without_spans(depths, trace.clone()).await
+        let entry = self.leaf.head.topology.climb(self.leaf.link.id);
+        let trunk_end = entry.and_then(|(entry, _)| entry.marked_anchor());
+        Resolver::new(self, depths, trunk_end, trace.clone()).run().await
     }
 
     /// The same from blocks alone, for depths whose span cannot be used.
@@ -53,36 +59,131 @@ impl<'a> Path<'a> {
         depths: Range<u32>,
         trace: Trace,
     ) -> BoxFuture<'a, Result<Vec<Piece>>> {
-        self.descend(depths, trace).boxed()
+        Resolver::new(self, depths, None, trace).run().boxed()
+    }
+}
+
+enum Answer {
+    Block(Found),
+    Span(Link, Option<Placed>),
+}
+
+struct Resolver<'a> {
+    path: Path<'a>,
+    depths: Range<u32>,
+    trace: Trace,
+    descent: Descent,
+    /// The deepest ancestor that should have a span.
+    trunk_end: Option<Link>,
+    /// The anchors that blocks have named without their cells.
+    anchors: BTreeSet<Link>,
+    stays: Vec<Piece>,
+    spans: Vec<Placed>,
+}
+
+impl<'a> Resolver<'a> {
+    fn new(path: Path<'a>, depths: Range<u32>, trunk_end: Option<Link>, trace: Trace) -> Self {
+        let (descent, anchors) = (Descent::new(depths.clone()), BTreeSet::new());
+        Resolver { path, depths, trace, descent, trunk_end, anchors, stays: Vec::new(), spans: Vec::new() }
     }
 
-    async fn descend(self, depths: Range<u32>, trace: Trace) -> Result<Vec<Piece>> {
-        let (mut descent, mut pieces) = (Descent::new(depths.clone()), Vec::new());
-        let mut lookups = FuturesUnordered::new();
-        let (mut found, mut rounds) = (self.leaf.clone(), trace.rounds());
+    async fn run(mut self) -> Result<Vec<Piece>> {
+        let (path, mut lookups) = (self.path, FuturesUnordered::new());
+        let (mut answer, mut rounds) = (Answer::Block(path.leaf.clone()), self.trace.rounds());
         loop {
-            let Found { link, head } = found;
-            let (entry, ids) = head.topology.follow(link).ok_or_else(|| broken_links(link.id))?;
-            let node_bytes = (head.contents.bytes / head.topology.len()) as u32;
-            let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
-            let fresh = descent.cover(entry.depth..link.depth + 1);
-            pieces.extend(fresh.into_iter().map(|depths| Piece { depths, nodes: nodes.clone() }));
-            descent.learn(entry.links());
-            self.allowance.expect(2 * size_of_val(&pieces[..])).await?;
-            if descent.is_done() {
-                pieces.sort_unstable_by_key(|piece| piece.depths.start);
-                return check_gap_free(&pieces, &depths, self.leaf.link).map(|()| pieces);
+            match answer {
+                Answer::Block(found) => self.take_block(&found)?,
+                Answer::Span(node, span) => self.take_span(node, span),
             }
-
-            while lookups.len() < self.tree.storage.settings.lookups_in_flight
-                && let Some(link) = descent.next(0)
+            path.allowance.expect(2 * size_of_val(&self.stays[..])).await?;
+            if self.descent.is_done() {
+                drop(lookups);
+                return self.finish().await;
+            }
+            while lookups.len() < path.tree.storage.settings.lookups_in_flight
+                && let Some(lookup) = self.descent.next()
             {
-                let trace = trace.fork_at(rounds);
-                lookups.push(async move { (link, self.tree.head(link.id, &trace).await, trace.rounds()) });
+                let trace = self.trace.fork_at(rounds);
+                lookups.push(async move { (look_up(path, lookup, &trace).await, trace.rounds()) });
             }
             tokio::task::coop::consume_budget().await;
-            let (link, head, after) = lookups.next().await.ok_or_else(|| broken_links(self.leaf.link.id))?;
-            (found, rounds) = (Found { link, head: head?.ok_or_else(|| broken_links(link.id))? }, after);
+            let (next, after) = lookups.next().await.ok_or_else(|| broken_links(path.leaf.link.id))?;
+            (answer, rounds) = (next?, after);
         }
     }
+
+    fn take_block(&mut self, Found { link, head }: &Found) -> Result<()> {
+        let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
+        let depths = entry.depth..link.depth + 1;
+        if self.descent.cover(depths.clone()) {
+            let node_bytes = (head.contents.bytes / head.topology.len()) as u32;
+            let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
+            self.stays.push(Piece { depths, nodes });
+        }
+        self.descent.learn_blocks(entry.links());
+
+        let stored = self.path.tree.stored_levels();
+        let is_on_trunk = |node: Link| Some(node) <= self.trunk_end;
+        if self.trunk_end.is_some() && !entry.is_thin {
+            let links = stored.links(0, &entry.tower, &entry.anchors);
+            self.descent.learn_spans(stored.keys(&links).filter(|key| is_on_trunk(key.node)));
+            if self.anchors.remove(link) {
+                let own = head.topology.ancestry(link.id, stored.levels);
+                let key = own.map(|own| stored.key(stored.highest(link.id), *link, &own.tower));
+                self.descent.learn_spans(key.into_iter());
+            }
+        }
+        self.anchors.extend(entry.anchors.iter().filter(|&&anchor| is_on_trunk(anchor)));
+        Ok(())
+    }
+
+    fn take_span(&mut self, node: Link, span: Option<Placed>) {
+        self.descent.answer_span(node, span.as_ref().map(|span| span.row.depths()));
+        if let Some(span) = span {
+            self.descent.learn_spans(self.path.tree.stored_levels().keys(&span.row.links));
+            self.spans.push(span);
+        }
+    }
+
+    /// Long spans get their depths first, since a whole span is cached as it is sent.
+    async fn finish(mut self) -> Result<Vec<Piece>> {
+        let (Path { queries, tree, leaf, .. }, mut coverage) =
+            (self.path, Coverage::new(self.depths.clone()));
+        self.spans.sort_unstable_by_key(|span| Reverse(span.row.depths().len()));
+        let parts = self.spans.iter().flat_map(|span| {
+            coverage.add(span.row.depths()).into_iter().map(move |depths| (depths, span.clone()))
+        });
+        let (parts, rows): (Vec<_>, Vec<_>) =
+            parts.sorted_unstable_by_key(|(depths, _)| depths.start).unzip();
+        let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
+        for (depths, span) in parts.into_iter().zip(queries.spans.open(tree, &rows, &self.trace).await?) {
+            match span {
+                Some(span) => pieces.push(Piece { depths, nodes: Nodes::Span(span) }),
+                None => damaged.push(depths),
+            }
+        }
+        for Piece { depths, nodes } in self.stays {
+            pieces.extend(
+                coverage.add(depths).into_iter().map(|depths| Piece { depths, nodes: nodes.clone() }),
+            );
+        }
+        let neighbours = damaged
+            .into_iter()
+            .coalesce(|a, b| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) });
+        for depths in neighbours.collect_vec() {
+            pieces.extend(self.path.resolve_without_spans(depths, self.trace.clone()).await?);
+        }
+        pieces.sort_unstable_by_key(|piece| piece.depths.start);
+        check_gap_free(&pieces, &self.depths, leaf.link).map(|()| pieces)
+    }
+}
+
+async fn look_up(Path { queries, tree, .. }: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer> {
+    Ok(match lookup {
+        Lookup::Span(key) => Answer::Span(key.node, queries.spans.longest(tree, key, trace).await?),
+        Lookup::Block(link) => {
+            let head = tree.head(link.id, trace).await?.ok_or_else(|| broken_links(link.id))?;
+            Answer::Block(Found { link, head })
+        }
+    })
 }

@@ -36,12 +36,16 @@
 //! - Levels depend on ids and not on depths: a million siblings are promoted independently.
 
 mod ancestry;
+mod coverage;
 mod descent;
+mod stored;
 mod topology;
 
 pub use ancestry::{Ancestry, Link};
-pub use descent::Descent;
+pub use coverage::Coverage;
+pub use descent::{Descent, Lookup};
 use rootline_protocol::NodeId;
+pub use stored::{STORED_LEVELS, SpanKey, StoredLevels};
 pub use topology::{IdRuns, Topology};
 
 /// A tree's level function.

@@ -96,6 +96,10 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
         value
     }
 
+    pub fn remove(&self, key: &K) {
+        self.values.remove(key);
+    }
+
     pub async fn get_or_load<T: Cached, F>(
         &self,
         key: K,

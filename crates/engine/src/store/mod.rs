@@ -2,6 +2,7 @@
 //! whether they won, and swaps.
 
 mod cache;
+mod neighbours;
 mod pace;
 mod probe;
 mod race;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
 use futures::{StreamExt, TryStreamExt};
+pub use neighbours::{BULK_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};

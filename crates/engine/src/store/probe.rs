@@ -1,9 +1,12 @@
 //! Refuses a store whose conditional writes do not work, since every promise rests on them.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{PutMode, UpdateVersion};
 use rootline_protocol::{Code, Result};
+use tokio::time::{Instant, sleep};
 
 use super::{Fetched, Store};
 use crate::base::Trace;
@@ -11,18 +14,35 @@ use crate::format::names::PROBES;
 use crate::format::record::{Beat, Record};
 
 const RACERS: usize = 4;
+const CLOCK_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
 impl Store {
-    /// Races creates, then swaps, on a scratch object. At most one of each may win.
+    /// Races creates, then swaps, on a scratch object. At most one of each may win. Its stamp sets the clock.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         let path = Path::from(format!("{PROBES}/{:016x}", self.0.racer.runtime().random()));
-        let created = self.race_writers(&path, PutMode::Create, "If-None-Match").await;
-        let swapped = async { self.race_writers(&path, PutMode::Update(created?), "If-Match").await }.await;
+        let began = Instant::now();
+        let created = self.race_writers(&path, PutMode::Create, "If-None-Match", began).await;
+        let swapped =
+            async { self.race_writers(&path, PutMode::Update(created?), "If-Match", began).await }.await;
         self.delete(&[path]).await?;
         swapped.map(drop)
     }
 
-    async fn race_writers(&self, path: &Path, mode: PutMode, header: &str) -> Result<UpdateVersion> {
+    /// Repeats the probe now and then, since clocks drift by seconds a day.
+    pub async fn keep_time(self) {
+        loop {
+            sleep(CLOCK_INTERVAL).await;
+            let _tried_again_later = self.probe_conditional_writes().await;
+        }
+    }
+
+    async fn race_writers(
+        &self,
+        path: &Path,
+        mode: PutMode,
+        header: &str,
+        began: Instant,
+    ) -> Result<UpdateVersion> {
         // Writers that must take turns cannot race, and each takes a second.
         let racers = if self.0.racer.pacer.interval().is_zero() { RACERS } else { 2 };
         let writers = (0..racers).map(|_| {
@@ -38,8 +58,10 @@ impl Store {
             )));
         }
         // A winner whose reply was lost thinks that it lost, so the store says what is there.
-        let version =
-            |found: Fetched| Some(UpdateVersion { e_tag: found.meta.e_tag, version: found.meta.version });
+        let version = |Fetched { meta, .. }| {
+            self.runtime().clock.agree_with(meta.last_modified.timestamp_millis().try_into().ok()?, began);
+            Some(UpdateVersion { e_tag: meta.e_tag, version: meta.version })
+        };
         let read = self.read_in(&self.0.control, path, None, &Trace::default(), version).await;
         read.map_err(|fault| {
             rootline_protocol::Error::unavailable(format!("probing the object store: {fault}"))

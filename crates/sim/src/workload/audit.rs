@@ -85,7 +85,7 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
 }
 
 fn files(world: &World) -> Vec<String> {
-    let others = [Object::Data, Object::Pack, Object::PackIndex].map(|object| world.stored(object));
+    let others = [Object::Data, Object::Level].map(|object| world.stored(object));
     [world.commits(), others.concat()].concat()
 }
 

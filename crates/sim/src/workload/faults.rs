@@ -127,7 +127,7 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
             world.store.faults.lock().outage = false;
         }
         Incident::Verify => {
-            let packs = world.stored(Object::Pack);
+            let packs = world.stored(Object::Level);
             if !packs.is_empty() && dice.chance(0.7) {
                 let rot = |bytes: &mut Vec<u8>| {
                     let at = dice.roll(0..bytes.len());

@@ -97,9 +97,9 @@ async fn story(world: Arc<World>) -> Tally {
         store_requests: history.len() as u64,
         pack_reads: history
             .iter()
-            .filter(|request| request.reads(Object::Pack) && cluster.takes_requests(&request.caller))
+            .filter(|request| request.reads(Object::Level) && cluster.takes_requests(&request.caller))
             .count() as u64,
-        pack_files: history.iter().filter(|request| request.writes(Object::Pack)).count() as u64,
+        pack_files: history.iter().filter(|request| request.writes(Object::Level)).count() as u64,
     }
 }
 

@@ -64,7 +64,7 @@ fn random_trees_read_the_same_before_and_after_every_compaction_and_restart() {
             // The compactor runs until it next replaces a manifest, and stops there while all is read.
             loop {
                 let swap = world.store.trap_next(Mishap::SlowReply, |request| {
-                    request.writes(Object::Manifest) || request.writes(Object::PackManifest)
+                    request.writes(Object::Manifest) || request.writes(Object::LevelsManifest)
                 });
                 cluster.resume("compact-0");
                 let is_done = tokio::select! {

@@ -83,7 +83,8 @@ impl Job<'_> {
     /// The rows of files that this job replaces, in order.
     async fn take_rows<R: Row>(&self, files: &[Segment<R::Key>]) -> Outcome<Vec<R>> {
         self.replaced.lock().extend(files.iter().map(|file| file.name));
-        self.join(try_join_all(files.iter().map(|file| self.writer.files.all_rows::<R>(file))).await?).await
+        let read = |file| self.writer.files.all_rows::<R>(file).map(|rows| self.writer.files.forgive(rows));
+        self.join(try_join_all(files.iter().map(read)).await?).await
     }
 
     async fn join<R: Row>(&self, runs: Vec<Vec<R>>) -> Outcome<Vec<R>> {
@@ -102,7 +103,12 @@ impl Job<'_> {
     /// The entries of a list that this job replaces.
     async fn take_list<R: Row>(&self, list: &Segment<R::Key>) -> Outcome<Segments<R>> {
         self.replaced.lock().push(list.name);
-        Ok(self.writer.files.list(list, &Trace::default()).await?.0.clone())
+        self.entries::<R>(list).await
+    }
+
+    async fn entries<R: Row>(&self, list: &Segment<R::Key>) -> Outcome<Segments<R>> {
+        let files = &self.writer.files;
+        files.forgive(files.list(list, &Trace::default()).await.map(|list| list.0.clone()))
     }
 
     /// One list of the segments' own entries if they fit, and otherwise of the segments.
@@ -130,7 +136,9 @@ impl Job<'_> {
                 && list.is_list()
             {
                 let mut entries = self.take_list::<R>(list).await?;
-                let oldest = entries.iter().position_min_by_key(|entry| entry.name).unwrap_or(0);
+                let Some(oldest) = entries.iter().position_min_by_key(|entry| entry.name) else {
+                    return Ok((Vec::new(), targets.to_vec()));
+                };
                 let files = entries[oldest..].iter().take(RIPE_FILES).take_while(|entry| !entry.is_list());
                 let moving = oldest..oldest + files.count().max(1);
                 let (left, output) = self.move_down::<R>(entries[moving.clone()].to_vec(), targets).await?;
@@ -161,8 +169,12 @@ impl Job<'_> {
                 if *files == 0 {
                     break;
                 } else if segment.is_list() {
-                    let list = self.writer.files.list(segment, &Trace::default()).await?;
-                    taken += self.rows_within(&list.0, owned, files).await?;
+                    let entries = self.entries::<R>(segment).await?;
+                    taken += if entries.is_empty() {
+                        owned.len()
+                    } else {
+                        self.rows_within(&entries, owned, files).await?
+                    };
                 } else {
                     *files -= 1;
                     taken += owned.len();
@@ -178,6 +190,9 @@ impl Job<'_> {
         run: &'a [Segment<R::Key>],
         rows: &'a [R],
     ) -> BoxFuture<'a, Outcome<Segments<R>>> {
+        if run.is_empty() {
+            return self.writer.run(rows.to_vec()).map(|run| Ok(run?)).boxed();
+        }
         let into = move |(segment, owned): (&'a Segment<R::Key>, &'a [R])| async move {
             if owned.is_empty() {
                 Ok(vec![segment.clone()])

@@ -30,6 +30,7 @@ pub use merge::Merged;
 pub use write::Writer;
 
 use super::Storage;
+use crate::base::fault::Outcome;
 use crate::format::names::Folder;
 pub use crate::format::table::{Merge, Row, Segment, Table};
 
@@ -38,6 +39,17 @@ pub use crate::format::table::{Merge, Row, Segment, Table};
 pub struct Files {
     pub storage: Arc<Storage>,
     pub folder: Folder,
+    /// Missing and damaged files read as empty, and a merge drops them. Only for rows that can be built again.
+    pub is_lossy: bool,
+}
+
+impl Files {
+    fn forgive<T: Default>(&self, read: Outcome<T>) -> Outcome<T> {
+        match read {
+            Err(fault) if self.is_lossy && fault.is_damage() => Ok(T::default()),
+            read => read,
+        }
+    }
 }
 
 impl<R: Row> Table<R> {

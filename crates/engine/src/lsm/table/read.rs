@@ -15,6 +15,7 @@ use super::{Files, Row, Segment, Table, in_order, owner};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::file::{self, Extent};
+use crate::format::levels::NodeList;
 use crate::format::manifest::Run;
 use crate::format::record::Record;
 use crate::format::table::{
@@ -179,13 +180,14 @@ impl<K: Ord> Opened<K> {
 }
 
 impl Files {
-    /// The first key of a table's file or list, encoded. `None` if it is gone, or is a run's file or record.
+    /// The first key of a table's file or list, encoded. `None` if it is gone, or is no table's.
     pub async fn label(&self, name: u64) -> Outcome<Option<Vec<u8>>> {
         let decode = |read: Fetched| match first_key(&read.bytes) {
             Some(key) => Some(Some(key.to_vec())),
-            None => {
-                [file::MAGIC, Run::MAGIC].iter().any(|magic| read.bytes.starts_with(magic)).then_some(None)
-            }
+            None => [file::MAGIC, Run::MAGIC, NodeList::MAGIC]
+                .iter()
+                .any(|magic| read.bytes.starts_with(magic))
+                .then_some(None),
         };
         let path = self.folder.data(name).path();
         match self.storage.store.read(&path, Extent::first(LABEL_BYTES), &Trace::default(), decode).await {
@@ -271,7 +273,9 @@ impl Files {
             let (up_to_last, rest) = sought.split_at(sought.partition_point(|at| at.1.0 <= segment.last));
             let inside = &up_to_last[up_to_last.partition_point(|at| at.1.0 < segment.first)..];
             if !inside.is_empty() {
-                lookups.push(self.get_in_segment(segment, inside, trace.fork()));
+                lookups.push(
+                    self.get_in_segment(segment, inside, trace.fork()).map(|found| self.forgive(found)),
+                );
             }
             sought = rest;
         }

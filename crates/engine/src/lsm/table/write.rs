@@ -23,13 +23,20 @@ pub struct Writer {
     pub files: Files,
     job: u64,
     numbered: AtomicUsize,
+    values_numbered: AtomicUsize,
     turns: Semaphore,
 }
 
 impl Writer {
     /// The job must have been claimed. All its files must go through this one writer.
     pub fn new(files: Files, job: u64) -> Self {
-        Writer { files, job, numbered: 0.into(), turns: Semaphore::new(FILES_IN_FLIGHT) }
+        Writer {
+            files,
+            job,
+            numbered: 0.into(),
+            values_numbered: names::FIRST_VALUE_FILE.into(),
+            turns: Semaphore::new(FILES_IN_FLIGHT),
+        }
     }
 
     /// Writes the bytes that `encode` makes for a new file's name, which is about `bytes` of work.
@@ -38,9 +45,27 @@ impl Writer {
         bytes: usize,
         encode: impl FnOnce(u64) -> (T, Bytes) + Send + 'static,
     ) -> Result<T> {
-        let Files { storage, folder } = &self.files;
+        self.write(&self.numbered, bytes, encode).await
+    }
+
+    /// The same for a file that rows will point into, and that stays as long as its folder.
+    pub async fn value_file<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        encode: impl FnOnce(u64) -> (T, Bytes) + Send + 'static,
+    ) -> Result<T> {
+        self.write(&self.values_numbered, bytes, encode).await
+    }
+
+    async fn write<T: Send + 'static>(
+        &self,
+        numbered: &AtomicUsize,
+        bytes: usize,
+        encode: impl FnOnce(u64) -> (T, Bytes) + Send + 'static,
+    ) -> Result<T> {
+        let Files { storage, folder, .. } = &self.files;
         let _turn = self.turns.acquire().await;
-        let name = names::data_file(self.job, self.numbered.fetch_add(1, Ordering::Relaxed));
+        let name = names::data_file(self.job, numbered.fetch_add(1, Ordering::Relaxed));
         let (value, file) = storage.runtime.compute(bytes, move || encode(name)).await;
         storage.store.upload(&folder.data(name).path(), file).await?;
         Ok(value)

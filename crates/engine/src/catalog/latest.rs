@@ -1,0 +1,81 @@
+//! A swapped record whose old versions are still of use, kept fresh by being used.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::path::Path;
+use parking_lot::Mutex;
+use rootline_protocol::Result;
+use tokio::time::Instant;
+
+use crate::base::fault::Outcome;
+use crate::base::{Refresher, Trace};
+use crate::format::record::Versioned;
+use crate::store::Store;
+
+/// A version that has missed this many renewals is not worth trying.
+const STALE_RENEWALS: u32 = 3;
+
+pub struct Latest<T> {
+    store: Store,
+    path: Path,
+    renewal: Duration,
+    state: Mutex<State<T>>,
+    reads: Refresher<()>,
+}
+
+#[derive(Default)]
+struct State<T> {
+    record: Arc<T>,
+    version: u64,
+    read: Option<Instant>,
+    renewed: Option<Instant>,
+}
+
+impl<T: Versioned + Send + Sync + 'static> Latest<T> {
+    pub fn new(store: Store, path: Path, renewal: Duration) -> Arc<Self> {
+        Arc::new(Latest { store, path, renewal, state: Mutex::default(), reads: Refresher::default() })
+    }
+
+    /// Waits for a read only if the version at hand is stale.
+    pub async fn recent(self: &Arc<Self>, trace: &Trace) -> Result<Arc<T>> {
+        if self.state.lock().read.is_none_or(|read| read.elapsed() > STALE_RENEWALS * self.renewal) {
+            self.load(trace).await?;
+        }
+        self.renew(trace);
+        Ok(self.state.lock().record.clone())
+    }
+
+    /// Rereads it in the background if that is due.
+    pub fn renew(self: &Arc<Self>, trace: &Trace) {
+        let mut state = self.state.lock();
+        if state.read.max(state.renewed).is_none_or(|last| last.elapsed() > self.renewal) {
+            state.renewed = Some(Instant::now());
+            let (latest, trace) = (self.clone(), trace.shared());
+            self.store.runtime().spawn(async move { latest.load(&trace).await });
+        }
+    }
+
+    /// As of now.
+    pub async fn reload(self: &Arc<Self>, trace: &Trace) -> Result<Arc<T>> {
+        self.reads.fresh(self.store.runtime(), trace, |trace| self.clone().read(trace)).await?;
+        Ok(self.state.lock().record.clone())
+    }
+
+    pub fn install(&self, mut record: T) {
+        let mut state = self.state.lock();
+        state.read = Some(Instant::now());
+        if *record.version() > state.version {
+            (state.version, state.record) = (*record.version(), Arc::new(record));
+        }
+    }
+
+    async fn load(self: &Arc<Self>, trace: &Trace) -> Result<()> {
+        self.reads.any(self.store.runtime(), trace, |trace| self.clone().read(trace)).await
+    }
+
+    async fn read(self: Arc<Self>, trace: Trace) -> Outcome<()> {
+        self.install(self.store.load(&self.path, &trace).await?);
+        Ok(())
+    }
+}

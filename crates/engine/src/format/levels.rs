@@ -1,0 +1,149 @@
+//! A tree's stored levels: their manifest, their rows, and the lists of nodes that wait for a span.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::file::Extent;
+use super::jobs::Jobs;
+use super::record::{Record, Versioned};
+use super::table::{Merge, Row, Table};
+use crate::skiptree::{Link, STORED_LEVELS, SpanKey};
+
+/// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LevelsManifest {
+    pub version: u64,
+    pub levels: [Level; STORED_LEVELS],
+    /// For each partition, the slots whose marks are in the lowest level or in one of its lists.
+    pub taken: Vec<RangeSet<u64>>,
+    pub jobs: Jobs<Work>,
+    /// The key in the folder after which the search for orphans goes on.
+    pub searched_to: String,
+}
+
+impl LevelsManifest {
+    /// The first slot of a partition whose marks are not taken.
+    pub fn cursor(&self, partition: u16) -> u64 {
+        let first = self.taken.get(usize::from(partition)).and_then(|slots| slots.get(&0));
+        first.map_or(0, |slots| slots.end)
+    }
+
+    pub fn files(&self) -> u64 {
+        self.levels.iter().map(|level| level.table.file_count() + level.span_files).sum()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.levels.iter().map(|level| level.table.bytes() + level.span_bytes).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Level {
+    pub table: Table<SpanRow>,
+    /// Oldest first.
+    pub waiting: Vec<Waiting>,
+    pub span_files: u64,
+    pub span_bytes: u64,
+}
+
+/// A [`NodeList`] in a file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub file: u64,
+    pub bytes: u32,
+    /// The most nodes by which the job that wrote it extended any one path.
+    pub gain: u32,
+    /// For marks: when the first of their slots was written.
+    pub since_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Work {
+    /// Takes the marks in these slots of each partition.
+    Window(Vec<Range<u64>>),
+    /// Builds the spans that these lists wait for.
+    Lists {
+        level: usize,
+        files: Vec<u64>,
+    },
+    Merge {
+        level: usize,
+        merge: Merge,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeList(pub Vec<Link>);
+
+/// The span that ends at `key.node`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SpanRow {
+    pub key: SpanKey,
+    /// Ancestors that have spans too, from the root's side down. The span starts below the last.
+    pub links: Vec<Link>,
+    /// `None` if it was too large to copy, or unreadable. The level below then has its nodes.
+    pub place: Option<Place>,
+}
+
+impl SpanRow {
+    pub fn depths(&self) -> Range<u32> {
+        self.links.last().map_or(0, |top| top.depth + 1)..self.key.node.depth + 1
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub file: u64,
+    pub head: Extent,
+    pub body: Extent,
+    /// About the memory of its nodes.
+    pub weight: u32,
+}
+
+impl Row for SpanRow {
+    type Key = SpanKey;
+
+    fn key(&self) -> SpanKey {
+        self.key
+    }
+
+    fn hashes(&self) -> [Option<u64>; 2] {
+        [Some(self.key.node.id), None]
+    }
+
+    /// A span is built again if it was lost, so the later copy is the better one.
+    fn absorb(&mut self, other: &Self) {
+        if other.place.map(|place| place.file) > self.place.map(|place| place.file) {
+            self.clone_from(other);
+        }
+    }
+
+    /// The rows of a cell repeat most of their links, which compression finds.
+    fn encode(rows: &[Self], page: &mut Vec<u8>) {
+        *page = postcard::to_extend(rows, std::mem::take(page)).expect("rows are plain data");
+    }
+
+    fn decode(page: &[u8]) -> Option<Vec<Self>> {
+        postcard::from_bytes(page).ok()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.links[..])
+    }
+}
+
+impl Record for LevelsManifest {
+    const MAGIC: [u8; 4] = *b"RLLM";
+}
+
+impl Versioned for LevelsManifest {
+    fn version(&mut self) -> &mut u64 {
+        &mut self.version
+    }
+}
+
+impl Record for NodeList {
+    const MAGIC: [u8; 4] = *b"RLNL";
+}

@@ -1,0 +1,87 @@
+//! Reads the marks of a window.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rootline_protocol::{Error, Result};
+
+use super::{Built, Job, even_parts};
+use crate::base::fault::Fault;
+use crate::base::{Trace, id};
+use crate::format::levels::Waiting;
+use crate::format::manifest::Run;
+use crate::format::rows::{MARKS, marked_anchor};
+use crate::levels::usable;
+use crate::skiptree::Link;
+
+/// About the memory that building takes for each mark.
+const MARK_BYTES: u64 = 8 << 10;
+const PARTITIONS_IN_FLIGHT: usize = 16;
+
+struct Marks {
+    anchors: Vec<Link>,
+    since_ms: Option<u64>,
+    run_bytes: u64,
+}
+
+impl Job {
+    /// Builds the spans of the window's marks, or leaves them in lists if they are enough for several jobs.
+    pub async fn take_window(self, window: &[Range<u64>]) -> Result<Built> {
+        let read = (0..).zip(window).map(|(number, slots)| self.marks(number, slots)).collect_vec();
+        let marks: Vec<_> = stream::iter(read).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
+        let since_ms = marks.iter().filter_map(|marks| marks.since_ms).min();
+        let periods = 1 + marks.iter().map(|marks| marks.run_bytes).sum::<u64>() / self.memory.bytes();
+        let anchors = marks.into_iter().flat_map(|marks| marks.anchors).collect_vec();
+        let most = self.memory.bytes() / MARK_BYTES;
+        let arrange = move || even_parts(by_period(anchors, periods as usize), most, |_| 1);
+        let mut jobs = self.runtime().compute(usize::MAX, arrange).await;
+        if jobs.len() <= 1 {
+            self.build(0, jobs.pop().unwrap_or_default()).await?;
+        } else {
+            let lists = try_join_all(jobs.into_iter().map(|nodes| self.write_list(nodes))).await?;
+            self.built.lock()[0].waiting.extend(lists.into_iter().map(|list| Waiting { since_ms, ..list }));
+        }
+        self.finish().await
+    }
+
+    /// A run that a merge has made of these slots and others gives its other marks too, which does no harm.
+    async fn marks(&self, number: u16, slots: &Range<u64>) -> Result<Marks> {
+        let (partition, trace) = (self.tree.partition(number), &Trace::default());
+        let read = || async {
+            let (view, mut next) = (partition.view(trace).await?, slots.start);
+            let mut runs = Vec::new();
+            while next < slots.end {
+                let run = partition.runs_from(next, 1, trace).await?.pop();
+                runs.push(run.ok_or_else(|| Error::unavailable("a window is ahead of its partition"))?);
+                next = runs[runs.len() - 1].slots.end;
+            }
+            let scan = |run| {
+                partition.scan(view.run_sources_with_rows(run, &MARKS), &MARKS, usize::MAX, trace.fork())
+            };
+            let rows = try_join_all(runs.iter().map(scan)).await?;
+            Ok(Marks {
+                anchors: rows.iter().flatten().map(marked_anchor).collect(),
+                since_ms: runs.first().map(|run| run.first_ms),
+                run_bytes: runs.iter().map(Run::bytes).sum(),
+            })
+        };
+        let marks = usable(&self.tree, partition.despite_compaction(trace, read).await.map_err(Fault::from))?;
+        Ok(marks.unwrap_or(Marks { anchors: Vec::new(), since_ms: None, run_bytes: 0 }))
+    }
+}
+
+/// Orders anchors so that neighbours need the same blocks: by the part of their stream that they are in,
+/// which stands for a period of time, and then by id.
+fn by_period(mut anchors: Vec<Link>, periods: usize) -> Vec<Link> {
+    anchors.sort_unstable_by_key(|anchor| anchor.id);
+    anchors.dedup();
+    let streams = anchors.chunk_by(|a, b| id::same_stream(a.id, b.id)).collect_vec();
+    let part = |period: usize, stream: &[Link]| stream.len() * period / periods;
+    let parts = (0..periods).cartesian_product(streams);
+    parts
+        .flat_map(|(period, stream)| &stream[part(period, stream)..part(period + 1, stream)])
+        .copied()
+        .collect()
+}

@@ -1,0 +1,180 @@
+//! One job that builds spans. `marks` reads a window's marks. `stretches`, `climb` and `lowest` turn nodes
+//! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all.
+//!
+//! A job reads everything from the store and keeps nothing, so any node can run any job.
+
+mod climb;
+mod copy;
+mod lowest;
+mod marks;
+mod stretches;
+mod upper;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_protocol::{NodeId, Result};
+use rustc_hash::FxHashMap;
+
+use super::{read, usable};
+use crate::base::{Budget, Runtime, Trace};
+use crate::catalog::Tree;
+use crate::format::file::{BlockEntry, Extent};
+use crate::format::levels::{NodeList, SpanRow, Waiting};
+use crate::format::record::Record;
+use crate::format::table::Segment;
+use crate::lsm::table::Writer;
+use crate::lsm::{Visit, Visitor};
+use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
+use crate::store::Fetched;
+
+/// What a job adds to each level.
+pub type Built = [Added; STORED_LEVELS];
+
+#[derive(Default)]
+pub struct Added {
+    pub run: Vec<Segment<SpanKey>>,
+    pub waiting: Vec<Waiting>,
+    pub span_files: u64,
+    pub span_bytes: u64,
+}
+
+pub struct Job {
+    tree: Arc<Tree>,
+    stored: StoredLevels,
+    writer: Writer,
+    memory: Arc<Budget>,
+    buffers: Arc<Budget>,
+    /// The rows of the spans that it has written.
+    rows: [Mutex<FxHashMap<NodeId, SpanRow>>; STORED_LEVELS],
+    built: Mutex<Built>,
+}
+
+impl Job {
+    pub fn new(tree: Arc<Tree>, writer: Writer, memory: Arc<Budget>, buffers: Arc<Budget>) -> Self {
+        let stored = tree.stored_levels();
+        Job { tree, stored, writer, memory, buffers, rows: Default::default(), built: Mutex::default() }
+    }
+
+    pub async fn take_lists(self, level: usize, lists: Vec<Waiting>) -> Result<Built> {
+        let (tree, folder) = (&self.tree, self.writer.files.folder);
+        let read = async |list: &Waiting| {
+            let (path, decode) =
+                (folder.data(list.file).path(), |read: Fetched| NodeList::decode(&read.bytes));
+            let read =
+                tree.storage.store.read(&path, Extent::first(list.bytes), &Trace::default(), decode).await;
+            Result::<_>::Ok(usable(tree, read)?.map_or(Vec::new(), |list| list.0))
+        };
+        self.build(level, try_join_all(lists.iter().map(read).collect_vec()).await?.concat()).await?;
+        self.finish().await
+    }
+
+    /// Builds the spans of those `nodes` that have none.
+    fn build(&self, level: usize, nodes: Vec<Link>) -> BoxFuture<'_, Result<()>> {
+        if level == 0 { self.build_lowest(nodes).boxed() } else { self.build_upper(level, nodes).boxed() }
+    }
+
+    async fn find(&self, level: usize, keys: &[SpanKey]) -> Result<Vec<Option<SpanRow>>> {
+        let mut rows = self.own_rows(level, keys);
+        let others =
+            keys.iter().zip(&rows).filter(|(_, row)| row.is_none()).map(|(key, _)| *key).collect_vec();
+        let found = read::rows(&self.tree, level, &others, &Trace::default()).await?;
+        rows.iter_mut().filter(|row| row.is_none()).zip(found).for_each(|(row, found)| *row = found);
+        Ok(rows)
+    }
+
+    /// Leaves out only the rows that damage keeps from being built.
+    async fn find_or_build(&self, level: usize, keys: &[SpanKey]) -> Result<Vec<SpanRow>> {
+        let found = self.find(level, keys).await?;
+        let missing =
+            keys.iter().zip(&found).filter(|(_, row)| row.is_none()).map(|(key, _)| *key).collect_vec();
+        if !missing.is_empty() {
+            self.build(level, missing.iter().map(|key| key.node).collect()).await?;
+        }
+        Ok(found.into_iter().chain(self.find(level, &missing).await?).flatten().collect())
+    }
+
+    /// Keeps the items whose spans are not built.
+    async fn unbuilt<T>(&self, level: usize, items: Vec<T>, key: impl Fn(&T) -> SpanKey) -> Result<Vec<T>> {
+        let found = self.find(level, &items.iter().map(key).collect_vec()).await?;
+        Ok(items.into_iter().zip(found).filter(|(_, row)| row.is_none()).map(|(item, _)| item).collect())
+    }
+
+    fn own_rows(&self, level: usize, keys: &[SpanKey]) -> Vec<Option<SpanRow>> {
+        let rows = self.rows[level].lock();
+        keys.iter().map(|key| rows.get(&key.node.id).cloned()).collect()
+    }
+
+    /// Writes the job's rows, and lists their nodes that the next level holds too.
+    async fn finish(self) -> Result<Built> {
+        for level in 0..STORED_LEVELS {
+            let (rows, stored) = (std::mem::take(&mut *self.rows[level].lock()), self.stored);
+            let arrange = move || {
+                let rows = rows.into_values().sorted_unstable_by_key(|row| row.key).collect_vec();
+                let is_promoted =
+                    |node: &Link| level + 1 < STORED_LEVELS && stored.reaches(level + 1, node.id);
+                (rows.iter().map(|row| row.key.node).filter(is_promoted).collect_vec(), gain(&rows), rows)
+            };
+            let (promoted, gain, rows) = self.runtime().compute(usize::MAX, arrange).await;
+            let list = async {
+                if !promoted.is_empty() {
+                    let list = Waiting { gain, ..self.write_list(promoted).await? };
+                    self.built.lock()[level + 1].waiting.push(list);
+                }
+                Ok(())
+            };
+            let (run, ()) = tokio::try_join!(self.writer.run(rows), list)?;
+            self.built.lock()[level].run = run;
+        }
+        Ok(self.built.into_inner())
+    }
+
+    async fn write_list(&self, nodes: Vec<Link>) -> Result<Waiting> {
+        let work = size_of_val(&nodes[..]);
+        let encode = |file| {
+            let list = NodeList(nodes).encode();
+            (Waiting { file, bytes: list.len() as u32, gain: 0, since_ms: None }, list)
+        };
+        self.writer.file(work, encode).await
+    }
+
+    /// Calls `visit` with the heads or bodies of the blocks that hold the `wanted` nodes.
+    async fn visit_blocks<N: Send + Sync + 'static>(
+        &self,
+        section: fn(&BlockEntry) -> Extent,
+        wanted: impl FnOnce() -> Vec<(NodeId, N)> + Send + 'static,
+        visit: impl Fn(&[Visit<N>]) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.tree.visit_blocks(wanted, Visitor { section, buffers: self.buffers.clone(), visit }).await
+    }
+
+    fn runtime(&self) -> &Runtime {
+        &self.tree.storage.runtime
+    }
+}
+
+/// The most nodes of one path in a row that these spans hold.
+fn gain(rows: &[SpanRow]) -> u32 {
+    let mut gains = FxHashMap::<NodeId, u32>::default();
+    for row in rows.iter().sorted_unstable_by_key(|row| row.key.node) {
+        let above = row.links.last().and_then(|top| gains.get(&top.id)).copied().unwrap_or(0);
+        gains.insert(row.key.node.id, above + row.depths().len() as u32);
+    }
+    gains.into_values().max().unwrap_or(0)
+}
+
+/// Cuts `items` into the fewest even parts of about `most` weight. A heavier item may still be in one.
+fn even_parts<T>(items: Vec<T>, most: u64, weight: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
+    let total: u64 = items.iter().map(&weight).sum();
+    let share = total.div_ceil(total.div_ceil(most.max(1)).max(1)).max(1);
+    let mut before = 0;
+    let parts = items.into_iter().chunk_by(|item| {
+        let part = before / share;
+        before += weight(item);
+        part
+    });
+    parts.into_iter().map(|(_, part)| part.collect()).collect()
+}

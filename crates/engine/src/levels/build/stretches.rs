@@ -1,0 +1,130 @@
+//! Finds how far up each marked anchor's path must be copied, and cuts that stretch into spans.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_protocol::{NodeId, Result};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Job;
+use crate::format::block::Head;
+use crate::format::levels::SpanRow;
+use crate::lsm::Visit;
+use crate::skiptree::{Ancestry, Link, StoredLevels};
+
+/// A stretch that is longer than this many spans ends early if it can. Thin branches of a thick trunk then
+/// share the rest.
+const LONG_SPANS: u32 = 2;
+
+/// What a node's block says of it.
+#[derive(Clone, Default)]
+pub struct Above {
+    /// From the lowest stored level up.
+    tower: Vec<Link>,
+    anchors: Vec<Link>,
+    node_bytes: u32,
+}
+
+/// The path from below `top` down to `end`, both of which belong to the lowest level.
+pub struct Stretch {
+    pub end: Link,
+    pub top: Option<Link>,
+    /// A guess at the bytes of each node's payload.
+    pub node_bytes: u32,
+}
+
+impl Stretch {
+    pub fn depths(&self) -> Range<u32> {
+        self.top.map_or(0, |top| top.depth + 1)..self.end.depth + 1
+    }
+
+    /// Its spans, given its `ids` and what lies above its top.
+    pub fn cut(&self, ids: &[NodeId], above: &Above, stored: StoredLevels) -> Vec<SpanRow> {
+        let (mut tower, mut anchors, mut rows) = (above.tower.clone(), above.anchors.clone(), Vec::new());
+        let pass = |tower: &mut Vec<Link>, node: Link| {
+            tower.retain(|link| stored.levels.of(link.id) > stored.levels.of(node.id));
+            tower.push(node);
+        };
+        if let Some(top) = self.top {
+            pass(&mut tower, top);
+            anchors.push(top);
+        }
+        for node in self.depths().zip(ids).map(|(depth, &id)| Link { depth, id }) {
+            if stored.reaches(0, node.id) || node == self.end {
+                let (key, links) = (stored.key(0, node, &tower), stored.links(0, &tower, &anchors));
+                rows.push(SpanRow { key, links, place: None });
+                pass(&mut tower, node);
+            }
+        }
+        rows
+    }
+}
+
+impl Job {
+    /// The stretches that end at those `ends` that have no span, in the same order, and then the ones above
+    /// those that end early.
+    pub(super) async fn stretches(&self, mut ends: Vec<Link>) -> Result<Vec<Stretch>> {
+        let (mut stretches, mut seen, stored) = (Vec::new(), FxHashSet::default(), self.stored);
+        ends.retain(|end| seen.insert(end.id));
+        while !ends.is_empty() {
+            let above = self.above(ends.iter().map(|end| end.id).collect()).await?;
+            let known = ends.drain(..).filter_map(|end| Some((end, above.get(&end.id)?))).collect();
+            for (end, above) in
+                self.unbuilt(0, known, |(end, above)| stored.key(0, *end, &above.tower)).await?
+            {
+                let anchor = above.anchors.last().copied();
+                let is_far = |link: &&Link| end.depth - link.depth > LONG_SPANS << stored.numbers[0];
+                let early = above.tower.iter().rfind(is_far).copied().filter(|&link| Some(link) > anchor);
+                ends.extend(early.filter(|link| seen.insert(link.id)));
+                stretches.push(Stretch { end, top: early.or(anchor), node_bytes: above.node_bytes });
+            }
+        }
+        Ok(stretches)
+    }
+
+    /// Leaves out the nodes of damaged blocks.
+    pub(super) async fn above(&self, ids: Vec<NodeId>) -> Result<FxHashMap<NodeId, Above>> {
+        let (found, stored) = (Arc::new(Mutex::new((FxHashMap::default(), Vec::new()))), self.stored);
+        let notes = found.clone();
+        let visit = move |visits: &[Visit<()>]| {
+            let (mut known, mut thin) = (Vec::new(), Vec::new());
+            for (visit, head) in visits.iter().filter_map(|visit| Some((visit, Head::decode(visit.frame)?))) {
+                let node_bytes = (head.contents.bytes / head.topology.len()) as u32;
+                for &(id, ()) in visit.wanted.iter().dedup() {
+                    let Some(ancestry) = head.topology.ancestry(id, stored.levels) else { continue };
+                    known.push((id, Above::of(&ancestry, node_bytes, stored)));
+                    thin.extend(ancestry.is_thin.then_some((id, ancestry)));
+                }
+            }
+            let mut notes = notes.lock();
+            notes.0.extend(known);
+            notes.1.extend(thin);
+            Ok(())
+        };
+        self.visit_blocks(|entry| entry.head, move || ids.into_iter().map(|id| (id, ())).collect(), visit)
+            .await?;
+
+        let (mut known, thin) = std::mem::take(&mut *found.lock());
+        if !thin.is_empty() {
+            let bases =
+                Box::pin(self.above(thin.iter().filter_map(|(_, thin)| thin.base()).collect())).await?;
+            for (id, mut ancestry) in thin {
+                let base = ancestry.base().and_then(|base| bases.get(&base));
+                if let Some((Above { node_bytes, .. }, base)) = known.remove(&id).zip(base) {
+                    let tower = base.tower.iter().copied().collect();
+                    ancestry.complete(&Ancestry { tower, ..Ancestry::default() }, stored.levels);
+                    known.insert(id, Above::of(&ancestry, node_bytes, stored));
+                }
+            }
+        }
+        Ok(known)
+    }
+}
+
+impl Above {
+    fn of(ancestry: &Ancestry, node_bytes: u32, stored: StoredLevels) -> Above {
+        Above { tower: stored.links(0, &ancestry.tower, &[]), anchors: ancestry.anchors.to_vec(), node_bytes }
+    }
+}

@@ -1,0 +1,140 @@
+//! Builds a level from the one below: each span joins the spans of one path through one cell.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rootline_protocol::{NodeId, Payloads, Result};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::copy::Draft;
+use super::{Job, even_parts};
+use crate::base::wire::unframe;
+use crate::format::file::Extent;
+use crate::format::levels::{Place, SpanRow};
+use crate::format::span::SpanHead;
+use crate::levels::usable;
+use crate::skiptree::{Link, SpanKey};
+use crate::store::{self, BULK_GAP_BYTES};
+
+/// Spans are built in the order of their cells, as files hold them, so small parts read no byte twice.
+const PARTS_OF_MEMORY: u64 = 12;
+const PARTS_IN_FLIGHT: usize = 2;
+/// For cutting parts before their weight is known.
+const USUAL_NODE_BYTES: u64 = 100;
+const READS_IN_FLIGHT: usize = 64;
+
+/// Heads or bodies, by file and offset.
+type Frames = FxHashMap<(u64, u32), Bytes>;
+
+impl Job {
+    pub(super) async fn build_upper(&self, level: usize, nodes: Vec<Link>) -> Result<()> {
+        let stored = self.stored;
+        let keys = nodes.into_iter().map(|node| SpanKey { cell: node.id, node }).sorted_unstable().dedup();
+        let lift = |end: SpanRow| {
+            let (key, links) =
+                (stored.key(level, end.key.node, &end.links), stored.links(level, &end.links, &[]));
+            (SpanRow { key, links, place: None }, end)
+        };
+        let ends = self.find_or_build(level - 1, &keys.collect_vec()).await?.into_iter().map(lift).collect();
+        let mut spans = self.unbuilt(level, ends, |(row, _)| row.key).await?;
+        spans.sort_unstable_by_key(|(row, _)| (row.links.last().map(|top| top.id), row.key.node));
+
+        let room = self.memory.bytes() / PARTS_OF_MEMORY;
+        let parts = even_parts(spans, room, |(row, _)| row.depths().len() as u64 * USUAL_NODE_BYTES);
+        let joins = parts.into_iter().map(|part| self.join(level, part, room)).collect_vec();
+        stream::iter(joins).buffer_unordered(PARTS_IN_FLIGHT).try_collect().await
+    }
+
+    /// Each span comes with the last of those that it joins.
+    async fn join(&self, level: usize, spans: Vec<(SpanRow, SpanRow)>, room: u64) -> Result<()> {
+        let (rows, ends): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
+        let below = self.rows_up_to_cells(level - 1, ends).await?;
+        let (mut drafts, mut holes) = (Vec::new(), Vec::new());
+        for row in rows {
+            let weight = |places: &Vec<Place>| places.iter().map(|place| u64::from(place.weight)).sum();
+            let places = places(&row, &below).map(|places| (weight(&places), places));
+            match places.filter(|(weight, _)| *weight <= self.tree.storage.settings.largest_span_bytes) {
+                Some((weight, source)) => drafts.push(Draft { row, weight, source }),
+                None => holes.push(row),
+            }
+        }
+        drop(below);
+        self.keep_rows(level, holes.into_iter());
+        for drafts in even_parts(drafts, 2 * room, |draft| draft.weight) {
+            let _memory = self.memory.reserve(drafts.iter().map(|draft| draft.weight).sum()).await;
+            let places = drafts.iter().flat_map(|draft| draft.source.iter().copied());
+            let places =
+                places.sorted_unstable_by_key(|place| (place.file, place.head.start)).dedup().collect_vec();
+            let (heads, bodies) = tokio::try_join!(
+                self.read(&places, |place| place.head),
+                self.read(&places, |place| place.body)
+            )?;
+            let frames = Arc::new([heads, bodies]);
+            self.copy(level, drafts, move |places| concatenate(places, &frames)).await?;
+        }
+        Ok(())
+    }
+
+    /// These rows, and all that are above them in their cells.
+    async fn rows_up_to_cells(
+        &self,
+        level: usize,
+        mut rows: Vec<SpanRow>,
+    ) -> Result<FxHashMap<NodeId, SpanRow>> {
+        let (mut known, mut asked) = (FxHashMap::default(), FxHashSet::default());
+        while !rows.is_empty() {
+            let mut keys = Vec::new();
+            for row in rows {
+                let root = self.stored.nearest(level + 1, &row.links);
+                let in_cell = row.links.iter().filter(|&&link| Some(link) > root && asked.insert(link.id));
+                keys.extend(in_cell.map(|&node| SpanKey { cell: root.map_or(0, |root| root.id), node }));
+                known.insert(row.key.node.id, row);
+            }
+            rows = self.find_or_build(level, &keys).await?;
+        }
+        Ok(known)
+    }
+
+    /// `places` are in order. Damaged frames are left out.
+    async fn read(&self, places: &[Place], section: fn(&Place) -> Extent) -> Result<Frames> {
+        let read = async |places: &[Place]| {
+            let (file, extents) = (places[0].file, places.iter().map(section).collect_vec());
+            let _buffer =
+                self.buffers.reserve(extents[0].through(extents[extents.len() - 1]).len.into()).await;
+            // Copied, so that the gaps between them are freed.
+            let verify = |frame: Bytes| unframe(&frame).is_some().then(|| Bytes::copy_from_slice(&frame));
+            let read =
+                self.tree.storage.store.read_frames(self.writer.files.folder.data(file), extents, verify);
+            let frames = usable(&self.tree, read.await)?.unwrap_or_default();
+            Ok(places.iter().map(|place| (file, section(place).start)).zip(frames).collect::<Frames>())
+        };
+        let requests = store::neighbours(places, BULK_GAP_BYTES, |place| (place.file, section(place)));
+        stream::iter(requests.map(read).collect_vec()).buffer_unordered(READS_IN_FLIGHT).try_concat().await
+    }
+}
+
+/// Where the spans are that `row` joins, in order, unless one is a hole.
+fn places(row: &SpanRow, below: &FxHashMap<NodeId, SpanRow>) -> Option<Vec<Place>> {
+    let (mut places, mut next) = (Vec::new(), Some(&row.key.node));
+    while next > row.links.last() {
+        let part = below.get(&next?.id)?;
+        places.push(part.place?);
+        next = part.links.last();
+    }
+    places.reverse();
+    Some(places)
+}
+
+fn concatenate(places: &[Place], [heads, bodies]: &[Frames; 2]) -> Option<(Vec<NodeId>, Payloads)> {
+    let bytes = places.iter().map(|place| place.weight as usize).sum();
+    let (mut ids, mut payloads) = (Vec::new(), Payloads::with_capacity(0, bytes));
+    for place in places {
+        let head = SpanHead::decode(heads.get(&(place.file, place.head.start))?)?;
+        let rows = head.rows(Some(bodies.get(&(place.file, place.body.start))?))?;
+        ids.extend_from_slice(&rows.ids);
+        payloads.extend_from(&rows.payloads, 0..rows.len());
+    }
+    Some((ids, payloads))
+}

@@ -1,0 +1,210 @@
+//! One compact node's share of building a tree's levels. Any number of nodes do this side by side.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_protocol::{Result, Role};
+use tokio::time::Instant;
+
+use super::build::{Built, Job};
+use super::read::files;
+use super::schedule::{Schedule, free_slots};
+use super::{behind_since_ms, orphans};
+use crate::base::{Budget, Settings, Trace};
+use crate::catalog::Tree;
+use crate::cluster::Membership;
+use crate::format::jobs::{Claim, Jobs};
+use crate::format::levels::{LevelsManifest, SpanRow, Work};
+use crate::format::manifest::Run;
+use crate::format::names::Folder;
+use crate::jobs::{Root, Search, Worker};
+use crate::lsm::View;
+use crate::lsm::table::{Files, Merged, Writer};
+
+/// Of the memory for levels, bytes that are being read get one part in this many.
+const BUFFERS_SHARE: u64 = 12;
+/// Each archived run takes a read.
+const FIRST_RUNS: usize = 4;
+
+pub struct Builder {
+    membership: Arc<Membership>,
+    memory: Arc<Budget>,
+    buffers: Arc<Budget>,
+    /// Of each tree in work.
+    behind_since_ms: Mutex<BTreeMap<u64, Option<(String, u64)>>>,
+}
+
+struct Survey {
+    views: Vec<Arc<View>>,
+    manifest: Arc<LevelsManifest>,
+    runs: Vec<Vec<Run>>,
+    /// Some runs were archived before they were taken, so `runs` has only the first.
+    is_far_behind: bool,
+}
+
+pub enum Output {
+    Built(Box<Built>),
+    Merged(Merged<SpanRow>),
+}
+
+impl Builder {
+    pub fn new(membership: Arc<Membership>, bytes: u64) -> Self {
+        let buffers = bytes / BUFFERS_SHARE;
+        let [memory, buffers] = [bytes - buffers, buffers].map(|bytes| Arc::new(Budget::new(bytes)));
+        Builder { membership, memory, buffers, behind_since_ms: Mutex::default() }
+    }
+
+    /// For each tree that this node works on and whose levels lag, its name and since when.
+    pub fn behind_since_ms(&self) -> Vec<(String, u64)> {
+        self.behind_since_ms.lock().values().flatten().cloned().collect()
+    }
+
+    /// Takes jobs until the levels hold all the tree's runs, or the tree is dropped.
+    pub async fn build(&self, tree: &Arc<Tree>) -> Result<()> {
+        let result = self.take_jobs(tree).await;
+        self.behind_since_ms.lock().remove(&tree.id);
+        result
+    }
+
+    async fn take_jobs(&self, tree: &Arc<Tree>) -> Result<()> {
+        let (storage, me) = (&tree.storage, self.membership.id());
+        let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
+        let (mut search, mut floors, mut changed) = (Search::new(storage.clone()), 0, Instant::now());
+        loop {
+            let Survey { views, manifest, runs, is_far_behind } = match self.survey(tree).await {
+                // Long jobs outlive a short outage.
+                Err(error) if error.is_retryable() && !worker.is_idle() => continue,
+                survey => survey?,
+            };
+            let now = views.iter().map(|view| view.manifest.floor).sum();
+            if std::mem::replace(&mut floors, now) != now {
+                changed = Instant::now();
+            }
+
+            let schedule = Schedule {
+                settings: &storage.settings,
+                member: me,
+                runs: &runs,
+                window_bytes: self.memory.bytes() / 2,
+                is_quiet: is_far_behind || changed.elapsed() >= storage.settings.window_interval,
+            };
+            let is_settled = worker.collect(&manifest) && worker.is_idle() && schedule.is_done(&manifest);
+            let find_orphans = || orphans::search(tree.clone(), manifest.searched_to.clone());
+            if search.is_over(manifest.jobs.next, is_settled, find_orphans) {
+                return Ok(());
+            }
+            let roster = self.membership.roster();
+            let is_lost = |claim: &Claim<Work>, seen: Duration| {
+                // A new member may be in the manifest before it is in the roster.
+                seen >= storage.settings.heartbeat_interval && !roster.serves(claim.holder)
+            };
+            // The others would revoke its claims.
+            let next = |manifest: &LevelsManifest| schedule.next(manifest).filter(|_| roster.serves(me));
+            let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
+            match worker.update(&manifest, is_lost, next, start).await {
+                Ok(swapped) => {
+                    swapped.into_iter().for_each(|manifest| tree.levels_manifest.install(manifest))
+                }
+                Err(error) if error.is_retryable() && !worker.is_idle() => {}
+                Err(error) => return Err(error),
+            }
+            // Together the members look about seven times in a window, however many they are.
+            let turn = storage.settings.window_interval / 7 * roster.count(Role::Compact).max(1) as u32;
+            worker.wait(storage.runtime.jitter(turn)).await;
+        }
+    }
+
+    async fn survey(&self, tree: &Tree) -> Result<Survey> {
+        let trace = &Trace::default();
+        let (views, manifest) = tokio::try_join!(tree.manifests(), tree.levels_manifest.reload(trace))?;
+        let first_free = |view: &View| free_slots(&manifest, view.key.number.into()).start;
+        let is_far_behind = views.iter().any(|view| first_free(view) < view.manifest.archive.end);
+        let most = if is_far_behind { FIRST_RUNS } else { usize::MAX };
+        let runs = async |view: &Arc<View>| {
+            tree.partition(view.key.number).runs_from(first_free(view), most, trace).await
+        };
+        let runs = try_join_all(views.iter().map(runs).collect_vec()).await?;
+        let since_ms = behind_since_ms(tree, &manifest, &views, trace).await?;
+        self.behind_since_ms.lock().insert(tree.id, since_ms.map(|since_ms| (tree.name.clone(), since_ms)));
+        Ok(Survey { views, manifest, runs, is_far_behind })
+    }
+
+    fn run(
+        &self,
+        tree: &Arc<Tree>,
+        manifest: &LevelsManifest,
+        claim: Claim<Work>,
+    ) -> impl Future<Output = Result<Output>> + use<> {
+        // Its lookups must see what the jobs before it have published.
+        tree.levels_manifest.install(manifest.clone());
+        let (tree, levels, writer) = (
+            tree.clone(),
+            manifest.levels.clone(),
+            Writer::new(Files { is_lossy: true, ..files(tree) }, claim.job),
+        );
+        let (memory, buffers) = (self.memory.clone(), self.buffers.clone());
+        async move {
+            let built = match claim.work {
+                Work::Window(window) => Job::new(tree, writer, memory, buffers).take_window(&window).await?,
+                Work::Lists { level, files } => {
+                    let lists = levels[level].waiting.iter().filter(|list| files.contains(&list.file));
+                    Job::new(tree, writer, memory, buffers)
+                        .take_lists(level, lists.cloned().collect())
+                        .await?
+                }
+                Work::Merge { level, merge } => {
+                    let table = &levels[level].table;
+                    let _memory =
+                        memory.reserve(table.merge_memory_bytes(&merge, &tree.storage.settings.table)).await;
+                    return Ok(Output::Merged(table.merge(&merge, &writer).await?));
+                }
+            };
+            Ok(Output::Built(Box::new(built)))
+        }
+    }
+}
+
+impl Root for LevelsManifest {
+    type Work = Work;
+    type Output = Output;
+
+    fn jobs(&self) -> &Jobs<Work> {
+        &self.jobs
+    }
+
+    fn jobs_mut(&mut self) -> &mut Jobs<Work> {
+        &mut self.jobs
+    }
+
+    fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {
+        match (work, output) {
+            (Work::Window(window), _) => {
+                self.taken.resize(self.taken.len().max(window.len()), Default::default());
+                let taken = self.taken.iter_mut().zip(window).filter(|(_, slots)| !slots.is_empty());
+                taken.for_each(|(taken, slots)| taken.insert(slots.clone()));
+            }
+            (Work::Lists { level, files }, _) => {
+                self.levels[*level].waiting.retain(|list| !files.contains(&list.file));
+                self.jobs.discard_files(files.iter().copied());
+            }
+            (Work::Merge { level, merge }, Output::Merged(merged)) => {
+                self.levels[*level].table.publish(merge, merged, &settings.table);
+                self.jobs.discard_files(merged.replaced.iter().copied());
+            }
+            (Work::Merge { .. }, Output::Built(_)) => unreachable!("a merge builds no span"),
+        }
+        if let Output::Built(built) = output {
+            for (level, added) in self.levels.iter_mut().zip(built.iter()) {
+                level.table.add_run(added.run.clone(), &settings.table);
+                level.waiting.extend(added.waiting.iter().cloned());
+                level.waiting.sort_by_key(|list| list.file);
+                level.span_files += added.span_files;
+                level.span_bytes += added.span_bytes;
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! How far the levels have come.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use rootline_protocol::Result;
+
+use super::usable;
+use crate::base::Trace;
+use crate::base::fault::Fault;
+use crate::catalog::Tree;
+use crate::format::levels::LevelsManifest;
+use crate::lsm::View;
+
+/// The slot from which a partition's runs wait for the levels. None waits for a manifest that is damaged.
+pub async fn cursor(tree: &Tree, partition: u16) -> Result<u64> {
+    let manifest = usable(tree, tree.levels_manifest.recent(&Trace::default()).await.map_err(Fault::from))?;
+    Ok(manifest.map_or(u64::MAX, |manifest| manifest.cursor(partition)))
+}
+
+/// When the oldest append was written that the lowest level has not taken in. If there is none but the other
+/// levels have work left, when the newest was.
+pub async fn behind_since_ms(
+    tree: &Tree,
+    manifest: &LevelsManifest,
+    views: &[Arc<View>],
+    trace: &Trace,
+) -> Result<Option<u64>> {
+    let oldest = async |view: &Arc<View>| {
+        let number = view.key.number;
+        let runs = tree.partition(number).runs_from(manifest.cursor(number), 1, &trace.fork()).await?;
+        Result::<_>::Ok(runs.first().map(|run| run.first_ms).or(view.unmerged_since_ms()))
+    };
+    let runs = try_join_all(views.iter().map(oldest).collect::<Vec<_>>()).await?.into_iter().flatten();
+    let lists = manifest.levels[0].waiting.iter().filter_map(|list| list.since_ms);
+    let has_lists = manifest.levels.iter().any(|level| !level.waiting.is_empty());
+    let newest = views.iter().map(|view| view.manifest.floor_ms()).max().filter(|_| has_lists);
+    Ok(runs.chain(lists).min().or(newest))
+}

@@ -1,0 +1,173 @@
+//! Finds the rows and the heads of spans. Both are cached by level and node, so no merge empties a cache.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rootline_protocol::{NodeId, Result};
+
+use super::span::{Span, SpanName, usable};
+use crate::base::fault::{Fault, Outcome};
+use crate::base::{Runtime, Trace};
+use crate::catalog::Tree;
+use crate::format::levels::{Place, SpanRow};
+use crate::format::names::Folder;
+use crate::format::span::SpanHead;
+use crate::format::table::Row;
+use crate::lsm::table::Files;
+use crate::skiptree::SpanKey;
+use crate::store::{self, Cache, Cached, Fetched};
+
+/// Heads are small, and those of one cell lie together where one job wrote them.
+const GAP_BYTES: u32 = 32 << 10;
+/// Of the memory for spans, rows get one part in this many.
+const ROWS_SHARE: u64 = 8;
+
+pub struct Spans {
+    rows: Cache<(u64, usize, NodeId)>,
+    heads: Cache<SpanName>,
+}
+
+/// A row that has a place.
+#[derive(Clone)]
+pub struct Placed {
+    pub level: usize,
+    pub row: Arc<SpanRow>,
+    place: Place,
+}
+
+pub fn files(tree: &Tree) -> Files {
+    Files { storage: tree.storage.clone(), folder: Folder::Levels(tree.id), is_lossy: false }
+}
+
+/// The rows with these keys, as of a recent manifest. Damage reads as absence.
+pub async fn rows(
+    tree: &Tree,
+    level: usize,
+    keys: &[SpanKey],
+    trace: &Trace,
+) -> Result<Vec<Option<SpanRow>>> {
+    let (files, keys) = (files(tree), keys.iter().map(|key| (*key, Some(key.node.id))).collect_vec());
+    let find = async {
+        let mut manifest = tree.levels_manifest.recent(trace).await?;
+        loop {
+            let found = manifest.levels[level].table.get(&files, &keys, trace).await;
+            if !found.as_ref().is_err_and(Fault::is_damage) {
+                return found;
+            }
+            // A merge may have replaced the file.
+            let tried = std::mem::replace(&mut manifest, tree.levels_manifest.reload(trace).await?);
+            if manifest.levels[level].table == tried.levels[level].table {
+                tree.storage.metrics.unusable_packs.inc();
+                return manifest.levels[level]
+                    .table
+                    .get(&Files { is_lossy: true, ..files.clone() }, &keys, trace)
+                    .await;
+            }
+        }
+    };
+    Ok(usable(tree, find.await)?.unwrap_or_else(|| vec![None; keys.len()]))
+}
+
+impl Spans {
+    pub fn new(bytes: u64, runtime: &Runtime) -> Self {
+        let rows = bytes / ROWS_SHARE;
+        Spans { rows: Cache::new(rows, runtime.clone()), heads: Cache::new(bytes - rows, runtime.clone()) }
+    }
+
+    /// The longest span that ends at a node, given the node's key in the highest level that holds it.
+    pub async fn longest(&self, tree: &Tree, key: SpanKey, trace: &Trace) -> Result<Option<Placed>> {
+        let highest = tree.stored_levels().highest(key.node.id);
+        for level in (0..=highest).rev() {
+            let name = (tree.id, level, key.node.id);
+            let row = match self.rows.get::<SpanRow>(&name) {
+                Some(row) => Some(row),
+                None => {
+                    let key = if level == highest { key } else { SpanKey { cell: key.node.id, ..key } };
+                    let row = rows(tree, level, &[key], trace).await?.pop().flatten();
+                    row.map(|row| self.rows.insert(name, row))
+                }
+            };
+            if let Some((place, row)) = row.and_then(|row| Some((row.place?, row))) {
+                return Ok(Some(Placed { level, row, place }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The spans of rows that are in the order of a path. One that is damaged is `None`.
+    pub async fn open(&self, tree: &Tree, rows: &[Placed], trace: &Trace) -> Result<Vec<Option<Arc<Span>>>> {
+        let mut spans = rows.iter().map(|row| self.heads.get(&row.name(tree))).collect_vec();
+        let unread = rows.iter().enumerate().filter(|(at, _)| spans[*at].is_none()).collect_vec();
+        let requests = store::neighbours(&unread, GAP_BYTES, |(_, row)| (row.place.file, row.place.head));
+        let reads = requests.map(|rows| self.read_heads(tree, rows, trace.fork())).collect_vec();
+        for ((at, _), span) in unread.iter().zip(try_join_all(reads).await?.into_iter().flatten()) {
+            spans[*at] = span;
+        }
+        Ok(spans)
+    }
+
+    /// With one request, or none if other queries are reading them all.
+    async fn read_heads(
+        &self,
+        tree: &Tree,
+        rows: &[(usize, &Placed)],
+        trace: Trace,
+    ) -> Result<Vec<Option<Arc<Span>>>> {
+        let placed = rows.iter().map(|(_, row)| (row.name(tree), row.place)).collect_vec();
+        let file = Folder::Levels(tree.id).data(placed[0].1.file).path();
+        let (store, strand) = (tree.storage.store.clone(), trace.shared());
+        let read = async move {
+            let whole = placed[0].1.head.through(placed[placed.len() - 1].1.head);
+            let decode = |read: Fetched| {
+                let open = |(name, place): &(SpanName, Place)| {
+                    let head = SpanHead::decode(&place.head.within(&read.bytes, whole.start)?)?;
+                    name.is_of(&head).then(|| Span {
+                        name: *name,
+                        head,
+                        file: file.clone(),
+                        body: place.body,
+                    })
+                };
+                placed.iter().map(open).collect::<Option<Vec<_>>>().map(Arc::new)
+            };
+            store.read(&file, whole, &strand, decode).await
+        };
+        let read = read.boxed().shared();
+        let open = async |(at, (_, row)): (usize, &(usize, &Placed))| {
+            let load = |trace: Trace| {
+                read.clone().map(move |spans| {
+                    trace.add_rounds(1);
+                    Outcome::Ok(spans?[at].clone())
+                })
+            };
+            let span = usable(tree, self.heads.get_or_load(row.name(tree), &trace.fork(), load).await)?;
+            if span.is_none() {
+                // A repair gives it another place.
+                self.rows.remove(&(tree.id, row.level, row.row.key.node.id));
+            }
+            Ok(span)
+        };
+        try_join_all(rows.iter().enumerate().map(open).collect_vec()).await
+    }
+}
+
+impl Placed {
+    fn name(&self, tree: &Tree) -> SpanName {
+        let (id, depth) = (self.row.key.node.id, self.row.depths().start);
+        SpanName { tree: tree.id, level: self.level as u8, id, depth }
+    }
+}
+
+impl Cached for SpanRow {
+    fn weight(&self) -> usize {
+        self.memory_bytes()
+    }
+}
+
+impl Cached for Span {
+    fn weight(&self) -> usize {
+        size_of::<Span>() + self.head.memory_bytes() + self.file.as_ref().len()
+    }
+}

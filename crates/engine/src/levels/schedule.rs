@@ -1,0 +1,170 @@
+//! Picks a member's next job in the levels. Does no I/O.
+//!
+//! The lowest level is built from **windows**: the runs of all partitions that no job has taken. Each job
+//! leaves a list of its nodes that the next level holds too. Lists wait until some path has gained about a
+//! span of that level, so a slow path's spans are read together with those of many others.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rangemap::RangeSet;
+
+use crate::base::Settings;
+use crate::format::levels::{LevelsManifest, Waiting, Work};
+use crate::format::manifest::Run;
+use crate::format::names::job_of;
+use crate::skiptree::STORED_LEVELS;
+
+/// Of one member in the lowest level: one waits for the store while the other computes.
+const LOWEST_JOBS: usize = 2;
+const MOST_LISTS_IN_A_JOB: usize = 32;
+/// No window is cut while a level has this many lists, or runs that wait for a merge. It bounds the manifest.
+const MOST_WAITING: usize = 64;
+/// A window takes at least one run of a partition, unless it is this many times too large already.
+const MOST_OVERSHOOT: u64 = 16;
+
+pub struct Schedule<'a> {
+    pub settings: &'a Settings,
+    pub member: u64,
+    /// Of each partition, from its first free slot on.
+    pub runs: &'a [Vec<Run>],
+    /// The runs that make a full window.
+    pub window_bytes: u64,
+    /// Nothing is gained by waiting: no run has come for a while, or `runs` are only the first of many.
+    pub is_quiet: bool,
+}
+
+impl Schedule<'_> {
+    pub fn next(&self, manifest: &LevelsManifest) -> Option<Work> {
+        let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
+        let (builds, merges): (Vec<_>, Vec<_>) =
+            mine.map(|claim| built_level(&claim.work)).partition(Option::is_some);
+        let has_room = |level| {
+            builds.iter().filter(|&&built| built == Some(level)).count()
+                < if level == 0 { LOWEST_JOBS } else { 1 }
+        };
+        let lists = |level| {
+            let due = self.due_lists(manifest, level).into_iter().next()?;
+            Some(Work::Lists { level, files: due.iter().map(|list| list.file).collect() })
+        };
+        let merge = || (0..STORED_LEVELS).find_map(|level| self.merge(manifest, level));
+        (merges.len() < STORED_LEVELS)
+            .then(merge)
+            .flatten()
+            .or_else(|| (0..STORED_LEVELS).rev().filter(|&level| has_room(level)).find_map(lists))
+            .or_else(|| has_room(0).then(|| self.window(manifest)).flatten())
+    }
+
+    /// Whether nobody has anything left to do.
+    pub fn is_done(&self, manifest: &LevelsManifest) -> bool {
+        let is_done =
+            |level: usize| manifest.levels[level].waiting.is_empty() && self.merge(manifest, level).is_none();
+        manifest.jobs.claims.is_empty() && (0..STORED_LEVELS).all(is_done) && !self.has_free_runs(manifest)
+    }
+
+    fn merge(&self, manifest: &LevelsManifest, level: usize) -> Option<Work> {
+        let claimed = manifest.jobs.claims.iter().filter_map(|claim| match &claim.work {
+            Work::Merge { level: merged, merge } if *merged == level => Some(merge),
+            _ => None,
+        });
+        let merge = manifest.levels[level].table.next_merge(claimed, &self.settings.table)?;
+        Some(Work::Merge { level, merge })
+    }
+
+    /// The unclaimed lists of a level that are due, in groups that each make a job.
+    fn due_lists<'a>(&self, manifest: &'a LevelsManifest, level: usize) -> Vec<Vec<&'a Waiting>> {
+        let claimed = manifest.jobs.claims.iter().flat_map(|claim| match &claim.work {
+            Work::Lists { files, .. } => &files[..],
+            _ => &[],
+        });
+        let claimed = claimed.collect_vec();
+        let free = manifest.levels[level].waiting.iter().filter(|list| !claimed.contains(&&list.file));
+        let Some(below) = level.checked_sub(1) else { return free.map(|list| vec![list]).collect() };
+
+        // Earlier jobs below are waited for, only so that their spans need not be built twice.
+        let building = manifest.jobs.claims.iter().filter(|claim| built_level(&claim.work) == Some(below));
+        let waiting = manifest.levels[below].waiting.iter().map(|list| job_of(list.file));
+        let earliest = building.map(|claim| claim.job).chain(waiting).min();
+        let (mut jobs, mut lists, mut gain) = (Vec::new(), Vec::new(), 0u32);
+        for list in free.filter(|list| earliest.is_none_or(|earliest| job_of(list.file) < earliest)) {
+            gain = gain.saturating_add(list.gain);
+            lists.push(list);
+            if gain >> self.settings.stored_levels[level] > 0 || lists.len() == MOST_LISTS_IN_A_JOB {
+                jobs.push(std::mem::take(&mut lists));
+                gain = 0;
+            }
+        }
+        let is_last = self.is_quiet && earliest.is_none() && !self.has_free_runs(manifest);
+        jobs.extend((is_last && !lists.is_empty()).then_some(lists));
+        jobs
+    }
+
+    fn window(&self, manifest: &LevelsManifest) -> Option<Work> {
+        // The levels above go first, so that all lag shows in the lowest.
+        let is_behind = |level: usize| {
+            let stored = &manifest.levels[level];
+            self.due_lists(manifest, level).len() > 1
+                || stored.waiting.len().max(stored.table.backlog()) >= MOST_WAITING
+        };
+        let free = (0..self.runs.len()).map(|partition| self.free_runs(manifest, partition)).collect_vec();
+        let bytes = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
+        let total: u64 = free.iter().map(|(_, runs)| bytes(runs)).sum();
+        let has_waited = |(slots, runs): &(Range<u64>, &[Run])| {
+            let lasted =
+                runs.first().zip(runs.last()).map(|(first, last)| last.last_ms.abs_diff(first.first_ms));
+            // Runs behind a later window are those of a job that was lost.
+            lasted.is_some_and(|ms| {
+                self.is_quiet
+                    || slots.end < u64::MAX
+                    || Duration::from_millis(ms) >= self.settings.window_interval
+            })
+        };
+        if (0..STORED_LEVELS).any(is_behind) || total < self.window_bytes && !free.iter().any(has_waited) {
+            return None;
+        }
+
+        let (mut window, mut taken) = (vec![0..0; free.len()], 0);
+        let fullest_first = free.iter().enumerate().sorted_by_key(|(_, (_, runs))| !bytes(runs));
+        for (partition, (slots, runs)) in fullest_first {
+            let share = u128::from(bytes(runs)) * u128::from(self.window_bytes) / u128::from(total.max(1));
+            let end = taken + (share as u64).max(1);
+            for run in *runs {
+                if taken < end.min(MOST_OVERSHOOT * self.window_bytes) {
+                    window[partition] = slots.start..run.slots.end.min(slots.end);
+                    taken += run.bytes();
+                }
+            }
+        }
+        Some(Work::Window(window))
+    }
+
+    fn has_free_runs(&self, manifest: &LevelsManifest) -> bool {
+        (0..self.runs.len()).any(|partition| !self.free_runs(manifest, partition).1.is_empty())
+    }
+
+    fn free_runs(&self, manifest: &LevelsManifest, partition: usize) -> (Range<u64>, &[Run]) {
+        let (free, runs) = (free_slots(manifest, partition), &self.runs[partition]);
+        let runs = &runs[runs.partition_point(|run| run.slots.end <= free.start)..];
+        let count = runs.partition_point(|run| run.slots.start < free.end);
+        (free, &runs[..count])
+    }
+}
+
+/// The first slots of a partition that are neither taken nor claimed.
+pub fn free_slots(manifest: &LevelsManifest, partition: usize) -> Range<u64> {
+    let mut busy = manifest.taken.get(partition).cloned().unwrap_or_else(RangeSet::new);
+    busy.extend(manifest.jobs.claims.iter().filter_map(|claim| match &claim.work {
+        Work::Window(window) => window.get(partition).filter(|slots| !slots.is_empty()).cloned(),
+        _ => None,
+    }));
+    busy.gaps(&(0..u64::MAX)).next().unwrap_or_default()
+}
+
+fn built_level(work: &Work) -> Option<usize> {
+    match work {
+        Work::Window(_) => Some(0),
+        Work::Lists { level, .. } => Some(*level),
+        Work::Merge { .. } => None,
+    }
+}
