@@ -1,11 +1,15 @@
 //! Refuses a file before it would end with the process killed, or aborted, for its memory.
 
+use std::hint::black_box;
+
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use sysinfo::System;
 
 /// For the sorts, the longest row and the batches in flight.
 const BUFFER_BYTES: u64 = 192 << 20;
+/// Memory is taken in about this many pieces. The allocator may grant those, and deny their sum as one.
+const PIECES: u64 = 6;
 
 /// What the machine or the container has.
 #[derive(Clone, Copy)]
@@ -24,9 +28,12 @@ impl Memory {
         let refusal = format!("{doing} takes {} of memory", HumanBytes(needed));
         ensure!(needed <= self.0, "{refusal}, and this machine has {}; use a larger one", HumanBytes(self.0));
         // Only the allocator knows what `ulimit` and strict overcommit leave. The pages are never touched.
-        let mut trial = Vec::<u8>::new();
-        let is_granted = trial.try_reserve_exact(needed as usize).is_ok();
-        std::hint::black_box(trial);
+        let reserve = |bytes: u64| {
+            let mut trial = Vec::<u8>::new();
+            trial.try_reserve_exact(bytes as usize).map(|()| trial)
+        };
+        let pieces = [BUFFER_BYTES / PIECES, bytes / PIECES].repeat(PIECES as usize);
+        let is_granted = black_box(pieces.into_iter().map(reserve).collect::<Result<Vec<_>, _>>()).is_ok();
         ensure!(is_granted, "{refusal}, which this process is not given; see `ulimit -v` and `ulimit -d`");
         Ok(())
     }

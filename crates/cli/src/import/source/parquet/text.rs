@@ -103,7 +103,8 @@ fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 }
 
 fn text(array: &ArrayRef) -> Result<LargeBinaryArray> {
-    let array = if array.data_type().is_binary() { array } else { &cast(array, &LargeUtf8)? };
+    let is_bytes = array.data_type().is_binary() || array.data_type().is_string();
+    let array = if is_bytes { array } else { &cast(array, &LargeUtf8)? };
     Ok(cast(array, &LargeBinary)?.as_binary().clone())
 }
 
