@@ -20,6 +20,7 @@ mod transport;
 mod verify;
 
 pub use admission::Limits;
+pub use memory::cgroup_memory_limit;
 pub use serve::{Args, run};
 pub use server::{Config, Server};
 pub use store::{StoreArgs, describe_marker};

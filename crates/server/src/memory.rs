@@ -6,13 +6,30 @@ use std::path::Path;
 const WITHOUT_LIMIT: u64 = 4 << 30;
 /// Version 1 of cgroups writes "no limit" as a number near 2^63.
 const UNLIMITED: u64 = 1 << 60;
+const MOUNT: &str = "/sys/fs/cgroup";
 
 pub fn default_budget() -> u64 {
-    budget(&read_to_string("/proc/self/cgroup").unwrap_or_default(), Path::new("/sys/fs/cgroup"))
+    budget(&memberships(), Path::new(MOUNT))
+}
+
+/// The lowest limit of the process's group and those above it.
+pub fn cgroup_memory_limit() -> Option<u64> {
+    limits(&memberships(), Path::new(MOUNT)).into_iter().flatten().min()
+}
+
+fn memberships() -> String {
+    read_to_string("/proc/self/cgroup").unwrap_or_default()
 }
 
 /// Four fifths of the group's own limit. A limit further up is shared with others, and can only lower it.
 fn budget(memberships: &str, mount: &Path) -> u64 {
+    let mut budgets = limits(memberships, mount).into_iter().map(|limit| Some(limit? / 5 * 4));
+    let own = budgets.next().flatten().unwrap_or(WITHOUT_LIMIT);
+    budgets.flatten().fold(own, u64::min)
+}
+
+/// From the process's own group upwards.
+fn limits(memberships: &str, mount: &Path) -> Vec<Option<u64>> {
     let group_in = |controller| {
         memberships.lines().find_map(|line| {
             let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
@@ -22,17 +39,11 @@ fn budget(memberships: &str, mount: &Path) -> u64 {
     let (mount, group, file) = match (group_in("memory"), group_in("")) {
         (Some(group), _) => (mount.join("memory"), group, "memory.limit_in_bytes"),
         (None, Some(group)) => (mount.to_owned(), group, "memory.max"),
-        (None, None) => return WITHOUT_LIMIT,
+        (None, None) => return Vec::new(),
     };
     // A container may see its own group at the mount, under a longer name.
-    let mut budgets = group
-        .ancestors()
-        .filter_map(|group| read_to_string(mount.join(group).join(file)).ok())
-        .map(|limit| {
-            limit.trim().parse().ok().filter(|&limit| limit < UNLIMITED).map(|limit: u64| limit / 5 * 4)
-        });
-    let own = budgets.next().flatten().unwrap_or(WITHOUT_LIMIT);
-    budgets.flatten().fold(own, u64::min)
+    let texts = group.ancestors().filter_map(|group| read_to_string(mount.join(group).join(file)).ok());
+    texts.map(|limit| limit.trim().parse().ok().filter(|&limit| limit < UNLIMITED)).collect()
 }
 
 #[cfg(test)]

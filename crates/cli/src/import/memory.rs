@@ -19,7 +19,7 @@ impl Memory {
     pub fn of_machine() -> Memory {
         let mut system = System::new();
         system.refresh_memory();
-        Memory(system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory))
+        Memory(system.total_memory().min(rootline_server::cgroup_memory_limit().unwrap_or(u64::MAX)))
     }
 
     /// `doing` takes `bytes` beside the buffers.

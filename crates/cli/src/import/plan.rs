@@ -112,3 +112,18 @@ impl Batches {
         Ok(Batch { first_id, parents, payloads: Payloads::from_encoded(ends, bytes).context(DAMAGED)? })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stores hold streams that are named after it, so another digest would import a file a second time.
+    #[test]
+    fn the_digest_never_changes() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "key,parent_key,kind,time,body\na,,log,-1,x\nb,a\nc,a,log,,y\nd,c\ne,a\nf,\n")
+            .unwrap();
+        let plan = Plan::new(file.path(), &Options::default(), Memory::of_machine(), &Progress::new());
+        assert_eq!(format!("{:032x}", plan.unwrap().digest), "3b8c3453fca0bb38462cfc32df2cba8c");
+    }
+}
