@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use rootline_protocol::{
-    Batch, ClusterStatus, CommonAncestor, Error, Format, NodeId, PathQuery, Result, Role,
+    Batch, ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
 };
 use rootline_protocol::{SearchPage, SearchQuery, TreeDescription, TreeStatus, limits, validate_tree_name};
 use tokio::time::{sleep, timeout};
@@ -14,12 +14,13 @@ use tokio::time::{sleep, timeout};
 use crate::base::{Budget, Trace};
 use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Freshness, Tree, lifecycle};
-use crate::cluster::{Command, Membership, Messenger, Reply, Request};
+use crate::cluster::{Command, Membership, Reply, Request};
 use crate::compact::Compactor;
 use crate::format::record::Record;
+use crate::format::roster::Member;
 use crate::ingest::Routed;
 use crate::ingest::{Ingest, ancestries_at_hand};
-use crate::jobs::Nudger;
+use crate::jobs::Outbox;
 use crate::lsm::Storage;
 use crate::query::PathReply;
 use crate::query::{Queries, ancestor, describe, keys, kinds, path, search};
@@ -33,7 +34,7 @@ struct Parts {
     storage: Arc<Storage>,
     catalog: Arc<Catalog>,
     membership: Arc<Membership>,
-    messenger: Messenger,
+    outbox: Arc<Outbox>,
     ingest: Arc<Ingest>,
     compactor: Arc<Compactor>,
     queries: Arc<Queries>,
@@ -52,13 +53,14 @@ impl Node {
         storage.store.probe_conditional_writes().await?;
         storage.witness.start().await?;
         storage.runtime.spawn(storage.store.clone().keep_time());
-        let membership = Membership::join(storage.store.clone(), role, url, &storage.settings).await?;
-        let (catalog, messenger) = (Catalog::new(storage.clone()), Messenger(environment.peers));
+        let membership = Membership::join(storage.store.clone(), environment.peers, role, url).await?;
+        let (catalog, outbox) =
+            (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
         let node = Node(Arc::new(Parts {
             ingest: Ingest::new(
                 storage.clone(),
                 membership.clone(),
-                messenger.clone(),
+                outbox.clone(),
                 Budget::new(shares.appends),
             ),
             queries: Queries::new(&storage, &shares),
@@ -67,13 +69,13 @@ impl Node {
                 storage.clone(),
                 catalog.clone(),
                 membership.clone(),
-                messenger.clone(),
+                outbox.clone(),
                 &shares,
             ),
             storage,
             catalog,
             membership,
-            messenger,
+            outbox,
         }));
         node.0.storage.runtime.spawn(node.clone().keep_house());
         Ok(node)
@@ -81,12 +83,7 @@ impl Node {
 
     /// Leaves the cluster. Returns once the others have had time to take this node's partitions.
     pub async fn drain(&self) {
-        if let Err(error) = self.0.membership.leave().await {
-            tracing::warn!(%error, "cannot delete this node's heartbeat; the others will see it stop");
-        }
-        if self.0.role == Role::Ingest {
-            sleep(3 * self.0.storage.settings.heartbeat_interval).await;
-        }
+        self.0.membership.leave().await;
     }
 
     /// Ends when the node has found that it must not go on, and gives the cause.
@@ -106,7 +103,8 @@ impl Node {
     }
 
     pub fn cluster_status(&self) -> ClusterStatus {
-        ClusterStatus { members: self.0.membership.roster().members.clone() }
+        let status = |member: &Member| MemberStatus { role: member.role, url: member.url.clone() };
+        ClusterStatus { members: self.0.membership.roster().serving().iter().map(status).collect() }
     }
 
     /// Creates a tree unless it exists. With `partitions`, it then has at least that many.
@@ -119,7 +117,7 @@ impl Node {
         let (descriptor, created) = self.0.catalog.read(tree, &Trace::default()).await?;
         // This call may have finished a drop of which no compact node has heard.
         if let Some(created) = created.filter(|_| !descriptor.retired.is_empty()) {
-            Nudger::new(self.0.membership.clone(), self.0.messenger.clone(), created, None).nudge();
+            self.0.outbox.nudge(&created, None);
         }
         Ok(())
     }
@@ -137,11 +135,10 @@ impl Node {
     /// With `only`, a tree of another incarnation is left alone, and counts as unknown.
     pub async fn drop_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
         validate_tree_name(tree)?;
-        let Parts { storage, catalog, membership, messenger, .. } = &*self.0;
+        let Parts { storage, catalog, outbox, .. } = &*self.0;
         let dropping = lifecycle::begin_drop(storage, tree, only).await?;
         // The compact node collects the files, and finishes the drop should this call not.
-        Nudger::new(membership.clone(), messenger.clone(), Tree::new(storage.clone(), tree, &dropping), None)
-            .nudge();
+        outbox.nudge(&Tree::new(storage.clone(), tree, &dropping), None);
         lifecycle::finish_drop(storage, tree, &dropping).await?;
         catalog.read(tree, &Trace::default()).await.map(drop)
     }
@@ -257,9 +254,9 @@ impl Node {
                 self.0.storage.witness.confirm(lifetime / 2, &Trace::default()).await?;
                 Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, &ids)))
             }
-            Request::Nudge { tree, incarnation, partition } => {
-                self.0.compactor.accept_nudge(tree, incarnation, partition).await.map(|()| Reply::Done)
-            }
+            Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),
+            Request::Liveness(message) => self.0.membership.answer(message),
+            Request::Relay { url, request } => self.0.membership.messenger.relay(&url, request).await,
         }
     }
 
@@ -289,17 +286,15 @@ impl Node {
         let Parts { storage, catalog, membership, ingest, compactor, .. } = &*self.0;
         let mut swept_for = None;
         loop {
-            let roster = membership.roster();
-            if self.0.role == Role::Compact
-                && !swept_for.is_some_and(|swept_for| Arc::ptr_eq(&swept_for, &roster))
-            {
+            let epoch = membership.roster().epoch;
+            if self.0.role == Role::Compact && swept_for.replace(epoch) != Some(epoch) {
                 compactor.sweep();
             }
-            swept_for = Some(roster);
+
             catalog.forget_idle();
             ingest.forget_idle();
             compactor.report_lag();
-            sleep(storage.settings.heartbeat_interval).await;
+            sleep(storage.settings.housekeeping_interval).await;
         }
     }
 }

@@ -2,11 +2,12 @@
 
 use std::num::NonZero;
 use std::sync::{Arc, LazyLock};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use rootline_engine::{Environment, Host, Peers};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
@@ -29,12 +30,13 @@ pub fn cores() -> usize {
 }
 
 pub fn environment(store: Arc<dyn ObjectStore>, peers: impl Peers + 'static) -> Environment {
-    let host = Arc::new(Machine { io: Handle::current() });
+    let host = Arc::new(Machine { io: Handle::current(), cores: cores() as u32 });
     Environment { store, peers: Arc::new(peers), host, seed: rand::random() }
 }
 
 struct Machine {
     io: Handle,
+    cores: u32,
 }
 
 impl Host for Machine {
@@ -44,6 +46,10 @@ impl Host for Machine {
 
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
         COMPUTE.spawn_blocking(job);
+    }
+
+    fn busy_time(&self) -> Duration {
+        Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default() / self.cores
     }
 
     fn unix_ms(&self) -> u64 {

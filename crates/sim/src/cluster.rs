@@ -49,9 +49,18 @@ impl Cluster {
 
     /// Starts one more node, and returns its name once it serves.
     pub async fn add(&self, role: Role) -> String {
-        let name = format!("{role:?}-{}", self.named(|other| other == role).len()).to_lowercase();
-        self.boot(&name, role).await;
+        self.add_advertising(role, &self.next_name(role)).await
+    }
+
+    /// Starts one more node, which says that it is at `url`.
+    pub async fn add_advertising(&self, role: Role, url: &str) -> String {
+        let name = self.next_name(role);
+        self.boot(&name, role, url).await;
         name
+    }
+
+    fn next_name(&self, role: Role) -> String {
+        format!("{role:?}-{}", self.named(|other| other == role).len()).to_lowercase()
     }
 
     pub fn named(&self, has_role: impl Fn(Role) -> bool) -> Vec<String> {
@@ -108,7 +117,7 @@ impl Cluster {
     pub async fn restart(&self, name: &str) {
         self.kill(name);
         let role = self.members.lock()[name].0;
-        self.boot(name, role).await;
+        self.boot(name, role, name).await;
     }
 
     pub async fn restart_all(&self) {
@@ -154,13 +163,13 @@ impl Cluster {
     }
 
     /// Tries again while the store is unreachable, as a service manager would.
-    async fn boot(&self, name: &str, role: Role) {
+    async fn boot(&self, name: &str, role: Role, url: &str) {
         loop {
             self.world.note(format_args!("== {name} starts"));
             let process = Process::new(&self.world, name);
             self.members.lock().insert(name.to_owned(), (role, process.clone()));
             let settings = self.settings.lock().clone();
-            match process.call(Node::start(role, name.to_owned(), process.environment(), settings)).await {
+            match process.call(Node::start(role, url.to_owned(), process.environment(), settings)).await {
                 Ok(node) => {
                     process.spawn(assert_no_false_alarm(node.clone(), self.excuses_stops.clone()).boxed());
                     return self.world.network.plug_in(process, node);
@@ -175,5 +184,5 @@ impl Cluster {
 
 async fn assert_no_false_alarm(node: Node, is_excused: Arc<AtomicBool>) {
     let cause = node.stopped().await;
-    assert!(is_excused.load(Ordering::Relaxed) || !cause.message.contains("has lost"), "{cause}");
+    assert!(is_excused.load(Ordering::Relaxed), "{cause}");
 }

@@ -33,8 +33,9 @@ metrics! {
     store_errors: Counter = "Store requests that failed or were throttled",
     store_throttled: Counter = "Store requests that were told to slow down",
     store_timeouts: Counter = "Store requests that were given up, after their retries",
-    failed_heartbeats: Counter = "Heartbeats that could not be written",
+    failed_heartbeats: Counter = "Heartbeats that the coordinator did not answer, or as the coordinator, rosters that could not be written",
     failed_listings: Counter = "Listings that were given up",
+    store_stalls: Counter = "Attempts at store requests that had gone unanswered for half a second",
     store_damaged_reads: Counter = "Reads whose checksum did not match",
     appended_nodes: Counter = "Nodes committed by this node",
     tree_appended_nodes: By<String, Counter> = "Nodes committed by this node, for each tree that it has open",
@@ -55,7 +56,7 @@ metrics! {
     tree_merge_lag_milliseconds: By<String, Gauge> = "The same, for each tree that has such an append",
     tree_pack_lag_milliseconds: By<String, Gauge> = "The same for the levels of each tree that this compact node works on",
     pack_lag_milliseconds: Gauge = "Age of the oldest append that is not in the levels, among this compact node's trees",
-    live_members: Gauge = "Nodes whose heartbeat this node sees",
+    live_members: Gauge = "Nodes that serve, by the roster that this node has",
 }
 
 #[derive(Clone, Copy)]

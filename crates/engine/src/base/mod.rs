@@ -1,5 +1,6 @@
 //! What every layer builds on: ids, errors, settings, and the host's clock, threads and randomness.
 
+mod backoff;
 mod budget;
 pub mod chunks;
 mod clock;
@@ -14,6 +15,7 @@ pub mod testing;
 mod trace;
 pub mod wire;
 
+pub use backoff::Backoff;
 pub use budget::{Budget, Reservation};
 pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};

@@ -38,6 +38,10 @@ pub trait Host: Send + Sync {
     fn compute(&self, job: Box<dyn FnOnce() + Send>);
     /// A first guess at the store's time. All waiting uses `tokio::time`.
     fn unix_ms(&self) -> u64;
+    /// The CPU time that this process has used, divided by its cores. Without it, no partition moves for load.
+    fn busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Work on fewer bytes than this costs less than handing it to another thread.
@@ -124,6 +128,10 @@ impl Runtime {
     /// By the store's clock, to within a second or two. For lag figures, pacing and guesses only.
     pub fn unix_ms(&self) -> u64 {
         self.clock.unix_ms()
+    }
+
+    pub fn busy_time(&self) -> Duration {
+        self.host.busy_time()
     }
 
     pub fn age(&self, unix_ms: u64) -> Duration {

@@ -74,9 +74,8 @@ pub struct Settings {
     pub manifest_refresh: Duration,
     /// A tree's descriptor is trusted this long, so that reads stop within 10 s of a drop.
     pub descriptor_lifetime: Duration,
-    pub heartbeat_interval: Duration,
-    /// A node whose heartbeat has not changed for this long loses its work.
-    pub dead_after: Duration,
+    /// How often a node lets go of what is idle, and looks whether a sweep is due.
+    pub housekeeping_interval: Duration,
 
     /// A store request is retried for this long. It outlasts one stall of 5 s.
     pub store_deadline: Duration,
@@ -159,8 +158,7 @@ impl Settings {
             largest_span_bytes: 16 * MIB,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
-            heartbeat_interval: Duration::from_millis(500),
-            dead_after: Duration::from_millis(2200),
+            housekeeping_interval: Duration::from_millis(500),
             store_deadline: Duration::from_secs(7),
             store_reads_in_flight: 2048,
             one_write_a_second: false,

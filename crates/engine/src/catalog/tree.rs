@@ -19,6 +19,7 @@ use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
 use crate::format::levels::LevelsManifest;
 use crate::format::names::{self, Folder, PartitionKey};
+use crate::format::roster::Member;
 use crate::lsm::{Partition, Storage, View};
 use crate::skiptree::{Levels, StoredLevels};
 
@@ -121,8 +122,8 @@ impl Tree {
     }
 
     /// The node of `role` that looks after a partition.
-    pub fn keeper<'a>(&self, roster: &'a Roster, role: Role, partition: u16) -> Option<&'a str> {
-        roster.member_for(role, self.id, partition, self.partition_count())
+    pub fn keeper<'a>(&self, roster: &'a Roster, role: Role, partition: u16) -> Option<&'a Member> {
+        roster.keeper(role, self.key(partition), self.partition_count())
     }
 
     pub fn key(&self, number: u16) -> PartitionKey {

@@ -1,26 +1,35 @@
 //! What nodes ask of each other.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use rootline_protocol::{Batch, Error, NodeId, Result};
+use rootline_protocol::{Batch, Error, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::base::Peers;
+use super::load::Load;
 use crate::format::record::Record;
-
-/// How often work that waits for a partition's node looks again at who that is.
-pub const REROUTE_INTERVAL: Duration = Duration::from_millis(100);
+use crate::format::roster::{Member, MemberId, StoredRoster};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// To a partition's owner.
-    Command { tree: String, command: Command },
+    Command {
+        tree: String,
+        command: Command,
+    },
     /// To an owner: the ancestries of those of these committed nodes that it has at hand.
-    Ancestries { tree: u64, ids: Vec<NodeId> },
-    /// To a compact node: there is work in this partition, or (`None`) for the tree as a whole.
-    Nudge { tree: String, incarnation: u64, partition: Option<u16> },
+    Ancestries {
+        tree: u64,
+        ids: Vec<NodeId>,
+    },
+    /// To a compact node.
+    Nudges(Vec<Nudge>),
+    Liveness(Liveness),
+    /// To any node: pass this encoded request on to a member that the sender cannot reach.
+    Relay {
+        url: String,
+        request: Bytes,
+    },
 }
 
 /// A change to one partition's log.
@@ -31,6 +40,32 @@ pub enum Command {
     Seal { first_id: NodeId },
 }
 
+/// There is work in this partition, or (`None`) for the tree as a whole.
+#[derive(Serialize, Deserialize)]
+pub struct Nudge {
+    pub tree: String,
+    pub incarnation: u64,
+    pub partition: Option<u16>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Liveness {
+    /// From a member that knows this `version` of the roster.
+    Heartbeat { coordinator: MemberId, from: Member, version: u64, report: Report },
+    /// Who is at this address?
+    Probe,
+    /// Have you lost this coordinator too?
+    Poll { coordinator: MemberId },
+}
+
+/// What a member says of itself.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub reaches_store: bool,
+    pub is_leaving: bool,
+    pub load: Load,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Done,
@@ -38,6 +73,16 @@ pub enum Reply {
     /// Encoded, one for each id asked for; empty where it is not at hand.
     Ancestries(Vec<Bytes>),
     Failed(Error),
+    /// One for each nudge.
+    Accepted(Vec<bool>),
+    /// To a heartbeat.
+    Roster {
+        newer: Option<StoredRoster>,
+        is_coordinator: bool,
+        reaches_store: bool,
+    },
+    /// To a probe, and as "yes" to a poll.
+    Member(Member),
 }
 
 impl Record for Request {
@@ -46,39 +91,4 @@ impl Record for Request {
 
 impl Record for Reply {
     const MAGIC: [u8; 4] = *b"RLRP";
-}
-
-#[derive(Clone)]
-pub struct Messenger(pub Arc<dyn Peers>);
-
-impl Messenger {
-    /// Gives up as soon as the work has moved to another node.
-    pub async fn ask_while(
-        &self,
-        url: &str,
-        request: &Request,
-        patience: Duration,
-        is_keeper: impl Fn() -> bool,
-    ) -> Result<Reply> {
-        let moved = async {
-            while is_keeper() {
-                tokio::time::sleep(REROUTE_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            reply = self.ask(url, request, patience) => reply,
-            () = moved => Err(Error::unavailable(format!("the partition has left {url}"))),
-        }
-    }
-
-    pub async fn ask(&self, url: &str, request: &Request, patience: Duration) -> Result<Reply> {
-        let reply = tokio::time::timeout(patience, self.0.call(url, request.encode())).await;
-        let reply = reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??;
-        match Reply::decode(&reply) {
-            Some(Reply::Failed(error)) => Err(error),
-            Some(reply) => Ok(reply),
-            None => Err(Error::unavailable(format!("{url} sent a reply that this version cannot read"))),
-        }
-    }
 }

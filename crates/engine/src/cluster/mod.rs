@@ -1,10 +1,32 @@
 //! Who is alive, who does what, and how nodes talk. All of it only decides who *tries*: fences and
 //! claims in the store decide who succeeds.
+//!
+//! ```text
+//!             heartbeat, 5 a second ──►                  swap, at most 1 a second
+//!   member    ◄── the roster, if newer     coordinator ─────────────────────────►  roster
+//!      │      ◄── probe of its address                                           in the store
+//!      └────────────── reads it at the start, and while the coordinator is late ──────┘
+//! ```
+//!
+//! One member is the `coordinator`. It takes each member's `pulse`, suspends those that are silent or very
+//! slow, and moves partitions to `balance` their `load`. If it fails, the others hold an `election`.
+//! `membership` runs all this in one node, and `roster` turns the result into a node for each partition.
+//! The `messenger` carries the other `messages`, round a broken link if need be.
+//!
+//! A node only ever measures time on its own clock.
 
+mod balance;
+mod coordinator;
+mod election;
+mod load;
 mod membership;
 mod messages;
-mod placement;
+mod messenger;
+mod pulse;
+mod roster;
+mod timing;
 
 pub use membership::Membership;
-pub use messages::{Command, Messenger, REROUTE_INTERVAL, Reply, Request};
-pub use placement::Roster;
+pub use messages::{Command, Nudge, Reply, Request};
+use messenger::Messenger;
+pub use roster::Roster;

@@ -16,7 +16,8 @@ use crate::lsm::View;
 
 pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> Result<()> {
     let (storage, partition) = (&tree.storage, tree.partition(number));
-    let mut worker = Worker::new(storage.clone(), partition.key.folder(), holder(&compactor.membership.url));
+    let mut worker =
+        Worker::new(storage.clone(), partition.key.folder(), holder(&compactor.membership.me.url));
     let (mut search, mut log_merged) = (Search::new(storage.clone()), Instant::now());
     let mut floor = 0;
 

@@ -17,31 +17,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use merge::Budgets;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use rootline_protocol::{Code, Error, Result, Role};
+use rootline_protocol::{Code, Result, Role};
 use tokio::time::sleep;
 
 use crate::base::metrics::tree_label;
 use crate::base::{Shares, Trace};
 use crate::catalog::{Catalog, Tree, lifecycle};
-use crate::cluster::{Membership, Messenger};
+use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::names::{self, PartitionKey};
-use crate::jobs::{Chores, Nudger, collect};
+use crate::jobs::{Chores, Outbox, collect};
 use crate::levels::Builder;
 use crate::lsm::Storage;
 
 /// The pause between two trees of a sweep, which leaves the store to live work.
 const SWEEP_PACE: Duration = Duration::from_millis(50);
+const NUDGED_TREES_IN_FLIGHT: usize = 32;
 
 pub struct Compactor {
     storage: Arc<Storage>,
     catalog: Arc<Catalog>,
     membership: Arc<Membership>,
-    messenger: Messenger,
+    outbox: Arc<Outbox>,
     chores: Chores<Chore>,
     budgets: Arc<Budgets>,
     levels: Builder,
@@ -52,6 +54,9 @@ pub struct Compactor {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Sweep,
+    SweepTree {
+        tree: String,
+    },
     Partition {
         tree: String,
         number: u16,
@@ -70,17 +75,17 @@ impl Compactor {
         storage: Arc<Storage>,
         catalog: Arc<Catalog>,
         membership: Arc<Membership>,
-        messenger: Messenger,
+        outbox: Arc<Outbox>,
         shares: &Shares,
     ) -> Arc<Self> {
         Arc::new(Compactor {
-            chores: Chores::new(storage.runtime.clone()),
+            chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges)),
             levels: Builder::new(membership.clone(), shares.levels),
             storage,
             catalog,
             membership,
-            messenger,
+            outbox,
             waiting_since_ms: Mutex::default(),
         })
     }
@@ -89,25 +94,41 @@ impl Compactor {
         self.request(Chore::Sweep);
     }
 
-    /// Refuses work that this node does not see as its own yet, so that the sender asks again.
-    pub async fn accept_nudge(
-        self: &Arc<Self>,
-        tree: String,
-        incarnation: u64,
-        partition: Option<u16>,
-    ) -> Result<()> {
+    /// Says of each nudge whether it was taken on. The sender repeats the others.
+    pub async fn accept_nudges(self: &Arc<Self>, nudges: Vec<Nudge>) -> Vec<bool> {
+        let accept = async |nudges: &[Nudge]| {
+            let (live, mut accepted) =
+                (self.catalog.read(&nudges[0].tree, &Trace::default()).await, Vec::new());
+            for nudge in nudges {
+                accepted.push(match &live {
+                    Ok((_, live)) => self.accept_nudge(nudge, live.as_ref()).await.is_ok(),
+                    Err(_) => false,
+                });
+            }
+            accepted
+        };
+        let mut trees = Vec::new();
+        for of_one_tree in nudges.chunk_by(|a, b| a.tree == b.tree) {
+            trees.push(accept(of_one_tree));
+        }
+        stream::iter(trees).buffered(NUDGED_TREES_IN_FLIGHT).concat().await
+    }
+
+    async fn accept_nudge(self: &Arc<Self>, nudge: &Nudge, live: Option<&Arc<Tree>>) -> Result<()> {
+        let Nudge { ref tree, incarnation, partition } = *nudge;
         if let Some(number) = partition {
-            let (_, live) = self.catalog.read(&tree, &Trace::default()).await?;
             let Some(live) = live.filter(|live| live.id == incarnation) else {
                 // A stalled owner can write a slot again after its dropped tree was emptied.
                 let key = PartitionKey { tree: incarnation, number };
-                return self.retire_again(tree, key).await;
+                return self.retire_again(tree.clone(), key).await;
             };
-            if !self.keeps(&live, number).await? {
-                return Err(Error::unavailable("another node compacts this partition"));
+            // The sender has not heard that the tree has grown, or one of the two has an old roster.
+            if !self.membership.is_me(live.keeper(&self.membership.roster(), Role::Compact, number)) {
+                self.outbox.nudge(live, partition);
+                return Ok(());
             }
         }
-        self.nudge(tree, partition);
+        self.nudge(tree.clone(), partition);
         Ok(())
     }
 
@@ -154,6 +175,7 @@ impl Compactor {
     async fn run(self: &Arc<Self>, chore: &Chore) -> Result<()> {
         match chore {
             Chore::Sweep => self.sweep_trees().await,
+            Chore::SweepTree { tree } => self.sweep_tree(tree).await,
             Chore::Partition { tree, number } => {
                 let tree = self.catalog.reopen(tree, &Trace::default()).await?;
                 let result = keeper::keep(self, &tree, *number).await;
@@ -163,7 +185,7 @@ impl Compactor {
                     self.storage.runtime.spawn(collect::collect_stragglers(self.storage.clone(), key));
                 } else if !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
-                    Nudger::new(self.membership.clone(), self.messenger.clone(), tree, Some(*number)).nudge();
+                    self.outbox.nudge(&tree, Some(*number));
                 }
                 result
             }
@@ -185,28 +207,33 @@ impl Compactor {
     async fn keeps(&self, tree: &Tree, number: u16) -> Result<bool> {
         let newest = self.catalog.open(&tree.name, &Trace::default()).await?;
         let roster = self.membership.roster();
-        Ok(newest.id == tree.id
-            && newest.keeper(&roster, Role::Compact, number) == Some(&self.membership.url))
+        Ok(newest.id == tree.id && self.membership.is_me(newest.keeper(&roster, Role::Compact, number)))
     }
 
+    /// Each tree is a chore of its own, so that one failure does not start the sweep again.
     async fn sweep_trees(self: &Arc<Self>) -> Result<()> {
-        for name in self.catalog.names().await? {
-            let (descriptor, tree) = match self.catalog.read(&name, &Trace::default()).await {
-                Err(error) if error.code == Code::Corrupt => continue,
-                read => read?,
-            };
-            let (roster, me) = (self.membership.roster(), Some(self.membership.url.as_str()));
-            if roster.tree_keeper(&name) == me
-                && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())
-            {
-                self.nudge(name.clone(), None);
-            }
-            if let Some(tree) = tree {
-                let kept = (0..tree.partition_count())
-                    .filter(|&number| tree.keeper(&roster, Role::Compact, number) == me);
-                kept.for_each(|number| self.nudge(name.clone(), Some(number)));
-            }
+        for tree in self.catalog.names().await? {
+            self.request(Chore::SweepTree { tree });
             sleep(SWEEP_PACE).await;
+        }
+        Ok(())
+    }
+
+    async fn sweep_tree(self: &Arc<Self>, name: &str) -> Result<()> {
+        let (descriptor, tree) = match self.catalog.read(name, &Trace::default()).await {
+            Err(error) if error.code == Code::Corrupt => return Ok(()),
+            read => read?,
+        };
+        let roster = self.membership.roster();
+        if self.membership.is_me(roster.tree_keeper(name))
+            && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())
+        {
+            self.nudge(name.to_owned(), None);
+        }
+        if let Some(tree) = tree {
+            let kept = (0..tree.partition_count())
+                .filter(|&number| self.membership.is_me(tree.keeper(&roster, Role::Compact, number)));
+            kept.for_each(|number| self.nudge(name.to_owned(), Some(number)));
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use super::file::{BlockEntry, Index, Prelude};
 use super::levels::{LevelsManifest, NodeList};
 use super::manifest::{Manifest, Run};
 use super::record::{Beat, Count, Record};
+use super::roster::StoredRoster;
 use super::rows::decode_page;
 use super::stream_name::StreamName;
 
@@ -19,6 +20,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| StreamName::decode(&object).map(|name| format!("{name:?}\n")))
         .or_else(|| Run::decode(&object).map(|run| format!("{run:#?}\n")))
+        .or_else(|| StoredRoster::decode(&object).map(|roster| format!("{roster:#?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
         .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))
         .or_else(|| LevelsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))

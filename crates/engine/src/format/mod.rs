@@ -11,6 +11,7 @@ pub mod levels;
 pub mod manifest;
 pub mod names;
 pub mod record;
+pub mod roster;
 pub mod rows;
 pub mod span;
 pub mod span_file;

@@ -1,6 +1,7 @@
 //! Where each object lives.
 
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 
 use crate::base::id::mix;
 
@@ -12,7 +13,7 @@ const FILE_NUMBER_BITS: u32 = 20;
 pub const FILES_IN_FLIGHT: usize = 8;
 
 pub const CATALOG: &str = "catalog";
-pub const MEMBERS: &str = "members";
+pub const ROSTER: &str = "members/roster";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
 
@@ -26,7 +27,7 @@ pub fn stream_name(tree: u64, name: &str) -> Path {
 }
 
 /// One partition of one incarnation of a tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartitionKey {
     pub tree: u64,
     pub number: u16,

@@ -27,7 +27,7 @@ pub trait Versioned: Record + Clone + Default + PartialEq {
     fn version(&mut self) -> &mut u64;
 }
 
-/// The content of a heartbeat or a probe of the store, which only has to differ from the last one.
+/// The content of a probe of the store, and of a heartbeat in formats 1 and 2. It only has to differ from the last.
 #[derive(Debug, Serialize, serde::Deserialize)]
 pub struct Beat(pub u64);
 

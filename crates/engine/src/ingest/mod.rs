@@ -1,6 +1,6 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
-//! `Ingest` routes a command. At the `owner` the batches of a `stream` take turns, `parents` looks up their
+//! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
 //! parents, `build` turns them into blocks, and the `log` commits them in groups. `numbering` opens streams,
 //! and `growth` adds partitions.
 
@@ -11,6 +11,7 @@ mod named;
 mod numbering;
 mod owner;
 mod parents;
+mod route;
 mod stream;
 
 use std::collections::BTreeMap;
@@ -23,13 +24,13 @@ use owner::Owner;
 use parents::Parents;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use crate::base::{Budget, Flights, Trace};
 use crate::catalog::Tree;
-use crate::cluster::{Command, Membership, Messenger, REROUTE_INTERVAL, Reply, Request};
+use crate::cluster::{Command, Membership};
 use crate::format::names::PartitionKey;
-use crate::jobs::Nudger;
+use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
 pub use parents::ancestries_at_hand;
 
@@ -47,7 +48,7 @@ pub struct Routed<T> {
 pub struct Ingest {
     storage: Arc<Storage>,
     membership: Arc<Membership>,
-    messenger: Messenger,
+    outbox: Arc<Outbox>,
     parents: Arc<Parents>,
     /// The memory of the appends in flight.
     budget: Budget,
@@ -60,18 +61,18 @@ impl Ingest {
     pub fn new(
         storage: Arc<Storage>,
         membership: Arc<Membership>,
-        messenger: Messenger,
+        outbox: Arc<Outbox>,
         budget: Budget,
     ) -> Arc<Self> {
         Arc::new(Ingest {
             budget,
-            parents: Parents::new(membership.clone(), messenger.clone()),
+            parents: Parents::new(membership.clone()),
             owners: Mutex::default(),
             takeovers: Flights::default(),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),
             storage,
             membership,
-            messenger,
+            outbox,
         })
     }
 
@@ -89,40 +90,13 @@ impl Ingest {
         }
     }
 
-    /// Runs a command at its partition's owner, and follows the partition if it moves.
-    pub async fn route(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {
-        let (partition, began) = (partition_of(&tree, &command)?, Instant::now());
-        loop {
-            let result = match self.keeper(&tree, partition) {
-                None => Err(Error::unavailable("no ingest node is running")),
-                Some(owner) if owner == self.membership.url => self
-                    .execute(tree.clone(), command.clone())
-                    .await
-                    .map(|value| Routed { value, owner, tree: tree.id }),
-                Some(owner) => self.forward(&tree, partition, &owner, &command).await.map(|value| Routed {
-                    value,
-                    owner,
-                    tree: tree.id,
-                }),
-            };
-            match result {
-                Err(error)
-                    if error.code == Code::Unavailable
-                        && began.elapsed() < self.storage.settings.route_deadline =>
-                {
-                    sleep(self.storage.runtime.jitter(REROUTE_INTERVAL)).await;
-                }
-                result => return result,
-            }
-        }
-    }
-
     /// Runs a command here, taking the partition over first if need be.
     pub async fn execute(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<NodeId> {
         let partition = partition_of(&tree, &command)?;
         if !self.keeps(&tree, partition) {
             return Err(Error::unavailable(format!("partition {partition} is moving to another node")));
         }
+        self.membership.note_work(tree.key(partition), route::work(&command));
         let run = async {
             let owner = self.owner(tree, partition).await?;
             match command {
@@ -145,23 +119,8 @@ impl Ingest {
             .retain(|key, owner| owner.forget_idle_streams() && self.keeps(&owner.tree, key.number));
     }
 
-    fn keeper(&self, tree: &Tree, partition: u16) -> Option<String> {
-        tree.keeper(&self.membership.roster(), Role::Ingest, partition).map(String::from)
-    }
-
     fn keeps(&self, tree: &Tree, partition: u16) -> bool {
-        tree.keeper(&self.membership.roster(), Role::Ingest, partition) == Some(&self.membership.url)
-    }
-
-    async fn forward(&self, tree: &Tree, partition: u16, owner: &str, command: &Command) -> Result<NodeId> {
-        let bytes = if let Command::Append(batch) = command { 2 * build::memory_bytes(batch) } else { 0 };
-        let _copy = self.budget.try_reserve(bytes).ok_or_else(owner::too_many_appends)?;
-        let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
-        let is_keeper = || self.keeper(tree, partition).as_deref() == Some(owner);
-        match self.messenger.ask_while(owner, &request, COMMAND_DEADLINE, is_keeper).await? {
-            Reply::Id(id) => Ok(id),
-            _ => Err(Error::unavailable(format!("{owner} sent an unexpected reply"))),
-        }
+        self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Ingest, partition))
     }
 
     async fn owner(self: &Arc<Self>, tree: Arc<Tree>, number: u16) -> Result<Arc<Owner>> {
@@ -174,8 +133,7 @@ impl Ingest {
             if let Some(owner) = ingest.working_owner(key) {
                 return Ok(owner);
             }
-            let nudger =
-                Nudger::new(ingest.membership.clone(), ingest.messenger.clone(), tree.clone(), Some(number));
+            let nudger = Nudger::new(ingest.outbox.clone(), tree.clone(), number);
             let growth = Growth::new(tree.clone(), ingest.membership.clone());
             let owner = Arc::new(Owner::take_over(tree, number, nudger, growth).await?);
             ingest.owners.lock().insert(key, owner.clone());

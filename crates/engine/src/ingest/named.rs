@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rootline_protocol::{NodeId, Result};
+use rootline_protocol::{NodeId, Result, Role};
 
 use super::{Ingest, Routed};
 use crate::base::Trace;
@@ -27,7 +27,8 @@ impl Ingest {
         }
         let value = first_id.expect("the swap has set it");
         let partition = tree.partition_of(value, &trace).await?.key.number;
-        let owner = self.keeper(&tree, partition).unwrap_or_else(|| self.membership.url.clone());
+        let roster = self.membership.roster();
+        let owner = tree.keeper(&roster, Role::Ingest, partition).unwrap_or(&self.membership.me).url.clone();
         Ok(Routed { value, owner, tree: tree.id })
     }
 }

@@ -20,7 +20,7 @@ use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id;
 use crate::catalog::Tree;
-use crate::cluster::{Membership, Messenger, Reply, Request};
+use crate::cluster::{Membership, Reply, Request};
 use crate::format::block::Head;
 use crate::lsm::Storage;
 use crate::skiptree::{Ancestry, Levels, Topology};
@@ -34,7 +34,6 @@ pub type Ancestries = FxHashMap<NodeId, Ancestry>;
 
 pub struct Parents {
     membership: Arc<Membership>,
-    messenger: Messenger,
     /// By owner and tree. A key is present while a request is in flight; its questions go in the next.
     waiting: Mutex<BTreeMap<(String, u64), Vec<Question>>>,
 }
@@ -68,8 +67,8 @@ pub fn ancestries_at_hand(storage: &Storage, tree: u64, ids: &[NodeId]) -> Vec<B
 }
 
 impl Parents {
-    pub fn new(membership: Arc<Membership>, messenger: Messenger) -> Arc<Self> {
-        Arc::new(Parents { membership, messenger, waiting: Mutex::default() })
+    pub fn new(membership: Arc<Membership>) -> Arc<Self> {
+        Arc::new(Parents { membership, waiting: Mutex::default() })
     }
 
     /// The whole ancestries of those `ids` that are committed or in `pending` blocks. The others are proven absent.
@@ -139,9 +138,9 @@ impl Parents {
             if let Some(owner) = tree
                 .known_partition_of(ids[0])
                 .and_then(|partition| tree.keeper(&roster, Role::Ingest, partition))
-                .filter(|&url| url != self.membership.url)
+                .filter(|&owner| *owner != self.membership.me)
             {
-                by_owner.entry(owner).or_default().extend(ids);
+                by_owner.entry(&owner.url).or_default().extend(ids);
             }
         }
         let ask = async |(owner, ids): (&str, Vec<NodeId>)| {
@@ -176,8 +175,11 @@ impl Parents {
     async fn send_waiting(self: Arc<Self>, key: (String, u64)) {
         while let Some(questions) = self.take_waiting(&key) {
             let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
-            let reply =
-                self.messenger.ask(&key.0, &Request::Ancestries { tree: key.1, ids }, OWNER_PATIENCE).await;
+            let reply = self
+                .membership
+                .messenger
+                .ask(&key.0, &Request::Ancestries { tree: key.1, ids }, OWNER_PATIENCE)
+                .await;
             let Ok(Reply::Ancestries(answers)) = reply else {
                 // Those that came meanwhile have waited too, so they also go to the store.
                 self.waiting.lock().entry(key.clone()).or_default().clear();

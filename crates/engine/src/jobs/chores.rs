@@ -1,4 +1,7 @@
 //! Runs each requested chore until it succeeds, one run of a chore at a time.
+//!
+//! Runs start in turn, and only as fast as the store takes their requests. Ten thousand trees with work
+//! then finish one after another, where all at once each would time out and start again.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -7,22 +10,35 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
-use crate::base::Runtime;
+use crate::base::Backoff;
+use crate::store::Store;
 
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(3));
+/// The time between two starts. It is the longest while requests queue for the store.
+const START_GAPS: std::ops::Range<Duration> = Duration::from_millis(2)..Duration::from_millis(250);
+/// A chore that is requested this often while it waits has a busy writer, and starts out of turn.
+const URGENT_REQUESTS: u32 = 6;
 
 #[derive(Clone)]
 pub struct Chores<C> {
-    runtime: Runtime,
-    /// The chores that are running, and whether each must run again.
-    running: Arc<Mutex<BTreeMap<C, bool>>>,
+    store: Store,
+    /// The chores that are waiting or running.
+    open: Arc<Mutex<BTreeMap<C, Open>>>,
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct Open {
+    /// Since its last run began.
+    requests: u32,
+    urgent: Arc<Notify>,
 }
 
 impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
-    pub fn new(runtime: Runtime) -> Self {
-        Chores { runtime, running: Arc::default() }
+    pub fn new(store: Store) -> Self {
+        Chores { store, open: Arc::default(), turn: Arc::default() }
     }
 
     /// Makes sure that the chore runs to its end at least once from now on.
@@ -30,29 +46,42 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
     where
         F: Future<Output = Result<()>> + Send,
     {
-        if self.running.lock().insert(chore.clone(), true).is_some() {
+        let mut open = self.open.lock();
+        if let Some(open) = open.get_mut(&chore) {
+            open.requests += 1;
+            if open.requests >= URGENT_REQUESTS {
+                open.urgent.notify_one();
+            }
             return;
         }
-        let chores = self.clone();
-        self.runtime.spawn(async move {
-            while chores.take_request(&chore) {
-                while let Err(error) = run(chore.clone()).await {
-                    if error.code == Code::UnknownTree {
-                        break;
+        let (chores, urgent) = (self.clone(), Arc::new(Notify::new()));
+        open.insert(chore.clone(), Open { requests: 1, urgent: urgent.clone() });
+        drop(open);
+        self.store.runtime().spawn(async move {
+            let mut retries = RETRIES;
+            loop {
+                tokio::select! { biased; () = urgent.notified() => {}, () = chores.wait_for_turn() => {} }
+                chores.open.lock().entry(chore.clone()).and_modify(|open| open.requests = 0);
+                match run(chore.clone()).await {
+                    Err(error) if error.code != Code::UnknownTree => {
+                        tracing::warn!(?chore, %error, "compaction will try again");
+                        sleep(retries.pause(chores.store.runtime())).await;
                     }
-                    tracing::warn!(?chore, %error, "compaction will try again");
-                    sleep(chores.runtime.jitter(RETRY_DELAY)).await;
+                    _ if chores.close_unless_requested(&chore) => return,
+                    _ => retries = RETRIES,
                 }
             }
         });
     }
 
-    fn take_request(&self, chore: &C) -> bool {
-        let mut running = self.running.lock();
-        let requested = running.insert(chore.clone(), false) == Some(true);
-        if !requested {
-            running.remove(chore);
-        }
-        requested
+    async fn wait_for_turn(&self) {
+        let _turn = self.turn.lock().await;
+        sleep(START_GAPS.start).await;
+        let _starts_anyway = timeout(START_GAPS.end, self.store.until_it_has_room()).await;
+    }
+
+    fn close_unless_requested(&self, chore: &C) -> bool {
+        let mut open = self.open.lock();
+        open[chore].requests == 0 && open.remove(chore).is_some()
     }
 }

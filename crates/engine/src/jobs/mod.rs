@@ -11,6 +11,6 @@ mod tests;
 mod worker;
 
 pub use chores::Chores;
-pub use nudger::Nudger;
+pub use nudger::{Nudger, Outbox};
 pub use orphans::{Search, list_for_orphans};
 pub use worker::{Root, Worker, holder};

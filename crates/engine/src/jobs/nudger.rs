@@ -1,82 +1,124 @@
-//! Tells a partition's compact node that there is work, about once a second while there is.
+//! Tells compact nodes where there is work, about once a second while there is.
+//!
+//! All of a node's news goes through one outbox, with one message in flight for each compact node. So however
+//! many trees there are, a compact node that is slow to answer gets less to do and not more.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::Role;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::base::{Backoff, Runtime};
 use crate::catalog::Tree;
-use crate::cluster::{Membership, Messenger, Request};
+use crate::cluster::{Membership, Nudge, Reply, Request};
 
 const INTERVAL: Duration = Duration::from_secs(1);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
+/// The receiver reads the descriptor of each tree that a message names.
+const NUDGES_IN_A_MESSAGE: usize = 256;
+const PATIENCE: Duration = Duration::from_secs(10);
 
-pub struct Nudger {
+/// A tree's id, and a partition or (`None`) the tree as a whole.
+type Subject = (u64, Option<u16>);
+
+pub struct Outbox {
+    runtime: Runtime,
     membership: Arc<Membership>,
-    messenger: Messenger,
+    /// `None` while no task is sending.
+    news: Mutex<Option<BTreeMap<Subject, News>>>,
+}
+
+struct News {
+    tree: Arc<Tree>,
+    due: Instant,
+    retries: Backoff,
+}
+
+/// Nudges about one partition.
+pub struct Nudger {
+    outbox: Arc<Outbox>,
     pub tree: Arc<Tree>,
-    /// `None` for work on the tree as a whole.
-    partition: Option<u16>,
-    /// `None` while no task is sending; else whether there is news since the last message.
-    news: Mutex<Option<bool>>,
+    partition: u16,
 }
 
 impl Nudger {
-    pub fn new(
-        membership: Arc<Membership>,
-        messenger: Messenger,
-        tree: Arc<Tree>,
-        partition: Option<u16>,
-    ) -> Arc<Self> {
-        Arc::new(Nudger { membership, messenger, tree, partition, news: Mutex::default() })
+    pub fn new(outbox: Arc<Outbox>, tree: Arc<Tree>, partition: u16) -> Arc<Self> {
+        Arc::new(Nudger { outbox, tree, partition })
     }
 
-    pub fn nudge(self: &Arc<Self>) {
-        if self.news.lock().replace(true).is_none() {
-            self.tree.storage.runtime.spawn(self.clone().send_news());
+    pub fn nudge(&self) {
+        self.outbox.nudge(&self.tree, Some(self.partition));
+    }
+}
+
+impl Outbox {
+    pub fn new(runtime: Runtime, membership: Arc<Membership>) -> Arc<Self> {
+        Arc::new(Outbox { runtime, membership, news: Mutex::default() })
+    }
+
+    /// Makes sure that a compact node accepts a message about this that is sent from now on.
+    pub fn nudge(self: &Arc<Self>, tree: &Arc<Tree>, partition: Option<u16>) {
+        let mut news = self.news.lock();
+        if news.is_none() {
+            self.runtime.spawn(self.clone().send_news());
         }
+        let new = || News { tree: tree.clone(), due: Instant::now(), retries: RETRIES };
+        news.get_or_insert_default().entry((tree.id, partition)).or_insert_with(new);
     }
 
     async fn send_news(self: Arc<Self>) {
-        while self.take_news() {
-            while !self.send_to(&self.keeper().await).await {
-                // Growth moves partitions between compact nodes.
-                let _only_to_learn_of_growth = self.tree.is_still_live().await;
-                sleep(INTERVAL).await;
+        while let Some(due) = self.take_due() {
+            let (pace, roster) = (sleep(INTERVAL), self.membership.roster());
+            let mut by_keeper = BTreeMap::<_, Vec<_>>::new();
+            for ((id, partition), news) in due {
+                let keeper = match partition {
+                    Some(number) => news.tree.keeper(&roster, Role::Compact, number),
+                    None => roster.tree_keeper(&news.tree.name),
+                };
+                by_keeper
+                    .entry(keeper.map(|keeper| keeper.url.clone()))
+                    .or_default()
+                    .push(((id, partition), news));
             }
-            sleep(INTERVAL).await;
+            join_all(by_keeper.into_iter().map(|(keeper, news)| self.send_to(keeper, news))).await;
+            pace.await;
         }
     }
 
-    fn take_news(&self) -> bool {
-        let mut news = self.news.lock();
-        *news = (*news == Some(true)).then_some(false);
-        news.is_some()
+    fn take_due(&self) -> Option<Vec<(Subject, News)>> {
+        let (mut news, now) = (self.news.lock(), Instant::now());
+        news.take_if(|news| news.is_empty());
+        Some(news.as_mut()?.extract_if(.., |_, news| news.due <= now).collect())
     }
 
-    /// Waits while there seems to be none: it may only be slow, and then no sweep will make up for the nudge.
-    async fn keeper(&self) -> String {
-        loop {
-            let roster = self.membership.roster();
-            let keeper = match self.partition {
-                Some(number) => self.tree.keeper(&roster, Role::Compact, number),
-                None => roster.tree_keeper(&self.tree.name),
-            };
-            match keeper {
-                Some(url) => return url.to_owned(),
-                None => sleep(INTERVAL).await,
-            }
-        }
-    }
-
-    /// False if it must be sent again.
-    async fn send_to(&self, keeper: &str) -> bool {
-        let request = Request::Nudge {
-            tree: self.tree.name.clone(),
-            incarnation: self.tree.id,
-            partition: self.partition,
+    /// Keeps what is not accepted, even if there is no keeper: no sweep need come to make up for it.
+    async fn send_to(&self, keeper: Option<String>, news: Vec<(Subject, News)>) {
+        let nudge = |&((incarnation, partition), ref news): &(Subject, News)| Nudge {
+            tree: news.tree.name.clone(),
+            incarnation,
+            partition,
         };
-        self.messenger.ask(keeper, &request, INTERVAL).await.is_ok()
+        let mut accepted = Vec::new();
+        for message in news.chunks(NUDGES_IN_A_MESSAGE) {
+            let (Some(url), request) = (&keeper, Request::Nudges(message.iter().map(nudge).collect_vec()))
+            else {
+                break;
+            };
+            match self.membership.messenger.ask(url, &request, PATIENCE).await {
+                Ok(Reply::Accepted(each)) => accepted.extend(each),
+                _ => break,
+            }
+        }
+        for (position, (subject, mut news)) in news.into_iter().enumerate() {
+            if accepted.get(position) != Some(&true) {
+                news.due = Instant::now() + news.retries.pause(&self.runtime);
+                self.news.lock().get_or_insert_default().insert(subject, news);
+            }
+        }
     }
 }

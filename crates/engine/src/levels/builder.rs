@@ -71,7 +71,7 @@ impl Builder {
     }
 
     async fn take_jobs(&self, tree: &Arc<Tree>) -> Result<()> {
-        let (storage, me) = (&tree.storage, self.membership.id());
+        let (storage, me) = (&tree.storage, self.membership.me.id);
         let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
         let (mut search, mut floors, mut changed) = (Search::new(storage.clone()), 0, Instant::now());
         loop {
@@ -100,7 +100,7 @@ impl Builder {
             let roster = self.membership.roster();
             let is_lost = |claim: &Claim<Work>, seen: Duration| {
                 // A new member may be in the manifest before it is in the roster.
-                seen >= storage.settings.heartbeat_interval && !roster.serves(claim.holder)
+                seen >= storage.settings.housekeeping_interval && !roster.serves(claim.holder)
             };
             // The others would revoke its claims.
             let next = |manifest: &LevelsManifest| schedule.next(manifest).filter(|_| roster.serves(me));

@@ -36,8 +36,8 @@ pub async fn describe(tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription>
 pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<TreeStatus> {
     let status = |view: &Arc<View>| PartitionStatus {
         partition: view.key.number,
-        owner: tree.keeper(roster, Role::Ingest, view.key.number).map(String::from),
-        compactor: tree.keeper(roster, Role::Compact, view.key.number).map(String::from),
+        owner: tree.keeper(roster, Role::Ingest, view.key.number).map(|keeper| keeper.url.clone()),
+        compactor: tree.keeper(roster, Role::Compact, view.key.number).map(|keeper| keeper.url.clone()),
         nodes: view.tally().nodes(),
         runs: view.manifest.runs.len() as u64,
         log_slots: view.tail.len() as u64,
@@ -47,7 +47,7 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
     let partitions = views.iter().map(status).collect();
     Ok(TreeStatus {
         partitions,
-        packer: roster.tree_keeper(&tree.name).map(String::from),
+        packer: roster.tree_keeper(&tree.name).map(|keeper| keeper.url.clone()),
         pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
     })
 }

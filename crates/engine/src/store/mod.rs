@@ -2,6 +2,7 @@
 //! whether they won, and swaps.
 
 mod cache;
+mod liveness;
 mod neighbours;
 mod pace;
 mod probe;
@@ -62,6 +63,7 @@ struct Inner {
     control: Lane,
     uploads: Lane,
     deletes: Lane,
+    liveness: Lane,
 }
 
 pub struct Fetched {
@@ -88,6 +90,7 @@ impl Store {
             control: Lane::new(128, 0.9),
             uploads: Lane::new(64, 0.98),
             deletes: Lane::new(256, 0.98),
+            liveness: Lane::patient(16),
         }))
     }
 
@@ -97,6 +100,12 @@ impl Store {
 
     pub fn metrics(&self) -> &Metrics {
         &self.0.metrics
+    }
+
+    /// Waits until no read of a manifest or a log is queueing.
+    pub async fn until_it_has_room(&self) {
+        self.0.control.until_it_has_room().await;
+        self.0.reads.until_it_has_room().await;
     }
 
     /// Reads an extent, which may pass the object's end, until `decode` accepts it.
@@ -129,7 +138,7 @@ impl Store {
 
     /// Reads a swapped record. One that was never written is the default.
     pub async fn load<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<T> {
-        Ok(self.load_with_mode(path, trace).await?.0)
+        Ok(self.load_with_mode(&self.0.control, path, trace).await?.0)
     }
 
     /// Applies `change` to a record atomically, and returns the result.
@@ -142,7 +151,7 @@ impl Store {
         mut change: impl FnMut(&mut T) -> Result<()>,
     ) -> Result<T> {
         for _ in 0..SWAP_ATTEMPTS {
-            let (before, mode) = self.load_with_mode::<T>(path, &Trace::default()).await?;
+            let (before, mode) = self.load_with_mode::<T>(&self.0.control, path, &Trace::default()).await?;
             let mut after = before.clone();
             change(&mut after)?;
             if after == before {
@@ -214,22 +223,6 @@ impl Store {
         self.0.racer.write(&self.0.uploads, path, bytes.len(), attempt).await
     }
 
-    /// One attempt at a heartbeat, which the next one will replace anyway.
-    pub async fn upload_once(&self, path: Path, bytes: Bytes) {
-        let Inner { racer, metrics, .. } = &*self.0;
-        // If another takes the turn that this one waited for, that one has replaced it.
-        if !racer.pacer.take_turn(&path).await && !racer.pacer.take_turn(&path).await {
-            return;
-        }
-        let write = self.clone().put(path.clone(), bytes, PutMode::Overwrite);
-        let outcome = tokio::time::timeout(racer.deadline, write).await;
-        if let Err(error) = outcome.unwrap_or_else(|_| Err("no reply".into())) {
-            racer.note_failure(&error, Some(&path));
-            metrics.failed_heartbeats.inc();
-            tracing::warn!(%error, "cannot write this node's heartbeat");
-        }
-    }
-
     /// Not a snapshot: it may miss what is written meanwhile.
     ///
     /// Each page has its own deadline, and a retry starts after the page before, so any length ends.
@@ -288,14 +281,19 @@ impl Store {
             .await
     }
 
-    async fn load_with_mode<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<(T, PutMode)> {
+    async fn load_with_mode<T: Versioned>(
+        &self,
+        lane: &Lane,
+        path: &Path,
+        trace: &Trace,
+    ) -> Result<(T, PutMode)> {
         let decode = |Fetched { bytes, meta }| {
             Some((
                 T::decode(&bytes)?,
                 PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version }),
             ))
         };
-        match self.read_in(&self.0.control, path, None, trace, decode).await {
+        match self.read_in(lane, path, None, trace, decode).await {
             Err(Fault::Missing(_)) => Ok((T::default(), PutMode::Create)),
             loaded => Ok(loaded?),
         }

@@ -24,7 +24,9 @@ impl Store {
         let created = self.race_writers(&path, PutMode::Create, "If-None-Match", began).await;
         let swapped =
             async { self.race_writers(&path, PutMode::Update(created?), "If-Match", began).await }.await;
-        self.delete(&[path]).await?;
+        self.delete(std::slice::from_ref(&path)).await?;
+        // Nothing else would list before the node has work.
+        self.list_page(&PROBES.into(), &path, 1).await?;
         swapped.map(drop)
     }
 

@@ -29,6 +29,8 @@ const THROTTLED_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 /// Keeps a fast store from being asked twice for every hiccup, and a slow one from never being.
 const HEDGE_DELAYS: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_secs(1);
+/// A request that takes this long makes the node test its way to the store.
+const STALL: Duration = Duration::from_millis(500);
 /// Copies in flight in one lane. In a burst that fills the node's network every request is slow, and
 /// copying them all, again and again, would keep it full.
 const COPIES_IN_FLIGHT: usize = 96;
@@ -60,6 +62,10 @@ impl Lane {
     pub fn patient(in_flight: usize) -> Self {
         let least_delay = HEDGE_DELAYS.end / 2;
         Lane { hedge_delay: Mutex::new(least_delay), least_delay, ..Lane::new(in_flight, 0.98) }
+    }
+
+    pub async fn until_it_has_room(&self) {
+        drop((self.in_flight.acquire().await, self.window.enter().await));
     }
 
     /// Nudges the delay towards the quantile, so a store that slows down gets no extra load.
@@ -145,6 +151,7 @@ impl Racer {
         let mut patience = *lane.hedge_delay.lock() + transfer;
         let deadline = Instant::now() + self.deadline + 4 * transfer;
         let mut next_attempt = Instant::now() + patience;
+        let stalled = Instant::now() + STALL + 4 * transfer;
         let start = |copy: Option<OwnedSemaphorePermit>| {
             written.inspect(|path| self.pacer.note_write(path));
             attempt().inspect(move |_| drop(copy))
@@ -184,6 +191,7 @@ impl Racer {
                     if !std::mem::replace(&mut observed, true) {
                         lane.observe(true);
                     }
+                    self.metrics.store_stalls.inc_by((Instant::now() >= stalled).into());
                     if attempts.is_empty() {
                         drop(place);
                         place = timeout_at(deadline, lane.window.enter()).await.map_err(crowded)?;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{bail, ensure};
 use object_store::path::Path;
 
-/// A key has at most 1,024 bytes, and the longest of our own, a heartbeat's, about 650.
+/// A key has at most 1,024 bytes, and the longest of our own under 650.
 const PREFIX_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -106,7 +106,7 @@ async fn unsafe_settings_are_refused_before_listening() {
     assert!(refusal(Config { tokens: only_read, ..config(Role::Query) }).contains("ROOTLINE_CLUSTER_TOKEN"));
 }
 
-/// An ingest node whose heartbeat names a listener of the test's, at this host.
+/// An ingest node whose seat in the roster names a listener of the test's, at this host.
 async fn stranger(host: &str, tokens: Tokens, store: &Arc<dyn ObjectStore>) -> (Rig, TcpListener) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let advertise = Some(format!("http://{host}:{}", listener.local_addr().unwrap().port()).parse().unwrap());

@@ -49,10 +49,12 @@ async fn a_node_vouches_for_members_only() {
     }
     refused(vouch(&query, &foreign), 503, "unavailable").await;
 
-    // The bucket now lists the address of another cluster's node, which has a tree of the same name.
+    // This bucket's founder gave the address of another cluster's node, which has a tree of the same name.
+    let store = crate::rig::store();
     let advertise = Some(foreign.server.url().parse().unwrap());
     let _misplaced = Rig::start(Config { advertise, ..config(Role::Query) }, &store).await;
     let later = Rig::start(config(Role::Query), &store).await;
     assert!(json(later.get("/v1/status")).await.to_string().contains(foreign.server.url()));
+    json(later.request(Method::PUT, "/v1/trees/t")).await;
     refused(vouch(&later, &foreign), 503, "unavailable").await;
 }

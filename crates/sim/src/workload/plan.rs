@@ -79,7 +79,7 @@ pub fn random_settings(dice: &Dice) -> Settings {
         backlog_slots: dice.pick(&[8, 2048, 2048]),
         collection_grace: ms(&[0, 0, 0, 3000]),
         manifest_refresh: ms(&[300, 1000, 60_000]),
-        heartbeat_interval: ms(&[500, 1000, 1000]),
+        housekeeping_interval: ms(&[500, 1000, 1000]),
         anchor_spacing: dice.pick(&[1, 4, 4, 16]),
         lookups_in_flight: dice.pick(&[2, 256, 256]),
         store_deadline: ms(&[1000, 7000]),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Process, World};
+use super::{Process, Trap, World};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkFaults {
@@ -31,6 +32,16 @@ pub struct Network {
     listeners: Mutex<BTreeMap<Arc<str>, (Process, Node)>>,
     /// What the first sends to the second is lost.
     cuts: Mutex<BTreeSet<(Arc<str>, Arc<str>)>>,
+    /// Nodes that no other can call, as behind a firewall. Their own calls are answered.
+    pub unreachable: Mutex<BTreeSet<String>>,
+    /// Added to each trip to or from a node.
+    pub delays: Mutex<BTreeMap<String, Duration>>,
+    /// Addresses that lead to any one of several nodes, as through a load balancer.
+    pub shared_addresses: Mutex<BTreeMap<String, Vec<String>>>,
+    /// Nodes that are cut off from the others until a trap is released.
+    isolated: Mutex<Vec<(String, Trap)>>,
+    /// Since the story began.
+    pub calls: Mutex<u64>,
 }
 
 impl Network {
@@ -64,6 +75,14 @@ impl Network {
         self.cuts.lock().remove(&(from.into(), to.into()));
     }
 
+    pub fn isolate_until_released(&self, node: &str, trap: &Trap) {
+        self.isolated.lock().push((node.to_owned(), trap.clone()));
+    }
+
+    fn is_isolated(&self, node: &str) -> bool {
+        self.isolated.lock().iter().any(|(isolated, trap)| isolated == node && !trap.is_released())
+    }
+
     pub(super) fn is_cut(&self, from: &str, to: &str) -> bool {
         self.cuts.lock().iter().any(|cut| (&*cut.0, &*cut.1) == (from, to))
     }
@@ -77,13 +96,21 @@ pub(super) struct PeerClient {
 #[async_trait]
 impl Peers for PeerClient {
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        let (world, from, to) = (self.world.clone(), self.caller.clone(), url.to_owned());
+        let (world, from) = (self.world.clone(), self.caller.clone());
+        let to = world
+            .network
+            .shared_addresses
+            .lock()
+            .get(url)
+            .map_or(url.to_owned(), |nodes| world.dice.pick(nodes));
+        *world.network.calls.lock() += 1;
         let exchange = async move {
-            travel(&world, &from, &to).await?;
+            let is_blocked = world.network.unreachable.lock().contains(&to);
+            travel(&world, &from, &to, is_blocked).await?;
             world.note(format_args!("{from} calls {to} {:x}", xxh3_64(&request)));
             let (process, node) = world.network.listener(&to)?;
             let reply = process.call(async move { Ok(node.answer_peer(request).await) }).await?;
-            travel(&world, &to, &from).await?;
+            travel(&world, &to, &from, false).await?;
             Ok(reply)
         };
         // A server may or may not notice that its caller has gone.
@@ -95,10 +122,14 @@ impl Peers for PeerClient {
     }
 }
 
-async fn travel(world: &World, from: &str, to: &str) -> Result<()> {
-    let (dice, faults) = (&world.dice, *world.network.faults.lock());
-    sleep(dice.delay(if dice.chance(faults.stall_rate) { STALL_MS } else { faults.latency_ms })).await;
-    if world.network.is_cut(from, to) || dice.chance(faults.loss_rate) {
+async fn travel(world: &World, from: &str, to: &str, is_blocked: bool) -> Result<()> {
+    let (dice, network, faults) = (&world.dice, &world.network, *world.network.faults.lock());
+    let delay: Duration =
+        [from, to].iter().filter_map(|&node| network.delays.lock().get(node).copied()).sum();
+    sleep(delay + dice.delay(if dice.chance(faults.stall_rate) { STALL_MS } else { faults.latency_ms }))
+        .await;
+    let is_cut = network.is_cut(from, to) || network.is_isolated(from) || network.is_isolated(to);
+    if is_blocked || is_cut || dice.chance(faults.loss_rate) {
         world.note(format_args!("lost: {from} to {to}"));
         // Anything from a prompt reset to a long silence.
         sleep(dice.delay(30_000)).await;

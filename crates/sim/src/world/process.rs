@@ -34,6 +34,7 @@ struct State {
     frozen: Option<Vec<Waker>>,
     tasks: Vec<AbortHandle>,
     clock_error_ms: i64,
+    busy_time: Duration,
     steps: (Duration, u64),
 }
 
@@ -91,6 +92,11 @@ impl Process {
         self.state.lock().clock_error_ms = ms;
     }
 
+    /// Computing takes no simulated time, so a story says how busy a process has been.
+    pub fn add_busy_time(&self, time: Duration) {
+        self.state.lock().busy_time += time;
+    }
+
     fn start<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
         let process = self.clone();
         let task = self.world.spawn(async move {
@@ -141,6 +147,10 @@ impl Host for Process {
             }
             job();
         });
+    }
+
+    fn busy_time(&self) -> Duration {
+        self.state.lock().busy_time
     }
 
     fn unix_ms(&self) -> u64 {

@@ -71,8 +71,12 @@ impl Trap {
         self.0.gate.close();
     }
 
+    pub(super) fn is_released(&self) -> bool {
+        self.0.gate.is_closed()
+    }
+
     pub(super) fn try_catch(&self, request: &Request) -> Option<Mishap> {
-        let armed = !self.0.gate.is_closed() && self.catches() < self.0.most_catches;
+        let armed = !self.is_released() && self.catches() < self.0.most_catches;
         (armed && (self.0.chooses)(request)).then(|| {
             self.0.caught.lock().push(request.clone());
             self.0.sprung.notify_waiters();

@@ -191,8 +191,12 @@ fn sweeping_an_idle_tree_takes_few_reads_and_listing_it_again_none() {
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         Pen::start(&tree, 10).await;
         wait(60.0).await;
-        let reads =
-            |requests: Vec<Request>| requests.iter().filter(|request| request.verb == Verb::Get).count();
+        let reads = |requests: Vec<Request>| {
+            requests
+                .iter()
+                .filter(|request| request.verb == Verb::Get && !request.concerns(Object::Heartbeat))
+                .count()
+        };
 
         cluster.add(Role::Query).await;
         let sweep = reads(world.store.requests_during(wait(60.0)).await);

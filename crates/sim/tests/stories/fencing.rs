@@ -53,6 +53,14 @@ async fn stall_a_takeover(tree: &Arc<Tree>, owner: &str) -> (Trap, JoinHandle<Re
     (fence, append)
 }
 
+/// The pen's frozen owner wakes, and takes its appends without learning that it was suspended.
+fn wake_in_the_dark(cluster: &Cluster, pen: &mut Pen) -> Trap {
+    let darkness = keep_in_the_dark(&cluster.world, &pen.owner);
+    cluster.resume(&pen.owner);
+    pen.via = pen.owner.clone();
+    darkness
+}
+
 #[test]
 fn a_stalled_contender_that_refills_a_collected_slot_owns_nothing() {
     story(|world| async move {
@@ -63,8 +71,10 @@ fn a_stalled_contender_that_refills_a_collected_slot_owns_nothing() {
         let slot = fence.sprung().await.key;
 
         // The owner wakes and commits to that slot and beyond, all of which is then collected.
-        cluster.resume(&owner);
+        let darkness = wake_in_the_dark(&cluster, &mut pen);
         pen.write_slowly(4).await;
+        darkness.release();
+        pen.via = "query-0".to_owned();
         fall_silent(&cluster).await;
         cluster.kill(&owner);
         assert!(!exists(&world, &slot));
@@ -92,11 +102,12 @@ fn a_reader_does_not_take_a_refilled_slot_for_a_damaged_one() {
         let slot = fence.sprung().await.key;
 
         // The reader learns of the owner's commit to that slot, and of nothing after.
-        cluster.resume(&owner);
+        let darkness = wake_in_the_dark(&cluster, &mut pen);
         wait_until_presumed_dead().await;
         cluster.pause("compact-0");
         pen.tip = None;
         let leaf = pen.write(200).await;
+        darkness.release();
         tree.describe("query-0").await.unwrap();
         cluster.resume("compact-0");
         fall_silent(&cluster).await;

@@ -84,10 +84,12 @@ pub fn hold(world: &World, node: &str, chooses: impl Fn(&Request) -> bool + Send
 
 /// The others think that `node` is dead, and it never learns what they do, until the trap is released.
 pub fn keep_in_the_dark(world: &World, node: &str) -> Trap {
-    let node = node.to_owned();
-    world
-        .store
-        .trap_all(Mishap::Error, move |request| request.is_from(&node) && request.concerns(Object::Heartbeat))
+    let name = node.to_owned();
+    let trap = world.store.trap_all(Mishap::Error, move |request| {
+        request.is_from(&name) && request.concerns(Object::Heartbeat)
+    });
+    world.network.isolate_until_released(node, &trap);
+    trap
 }
 
 /// Writes one stream, as a chain.

@@ -11,6 +11,8 @@ mod freshness;
 mod ids;
 mod kit;
 mod lifecycle;
+mod liveness;
+mod load;
 mod named_streams;
 mod properties;
 mod reads;

@@ -27,10 +27,10 @@ impl Backup {
         *tree.model.lock() = self.1.clone();
     }
 
-    /// Leaves the witnesses as they are, as a copy of one tree's objects would, or a copy made a moment ago.
+    /// Leaves the witnesses and the roster as they are, as a copy of one tree's objects would, or a copy made a moment ago.
     fn restore_unwitnessed(&self, tree: &Tree) {
         let (world, now) = (tree.world(), Backup::of(tree).0);
-        let witnesses = world.stored(Object::Witness);
+        let witnesses = [Object::Witness, Object::Heartbeat].map(|object| world.stored(object)).concat();
         self.restore(tree);
         for key in witnesses {
             let bytes = now.get(&key).unwrap().1;

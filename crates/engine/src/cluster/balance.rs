@@ -1,0 +1,213 @@
+//! Moves partitions from busy ingest nodes to those with room. No I/O.
+//!
+//! A node's **cost** is how busy one unit of work makes it, so a machine half as fast has twice the cost. That
+//! predicts what a move would do to both nodes. A move stops a partition's appends for one takeover, so it
+//! is made only for a clear gain, and judged only on windows that began after the last change.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use itertools::Itertools;
+use tokio::time::Instant;
+
+use super::load::{Load, WINDOW};
+use crate::format::names::PartitionKey;
+use crate::format::roster::{MemberId, StoredRoster};
+
+/// A node with more room than this keeps what it has.
+const BUSY: f64 = 0.4;
+/// The weight of the newest measure of a cost. One alone is off by enough to make a useless move look good.
+const SMOOTHING: f64 = 0.3;
+/// The other node must be less busy by this share.
+const LEAST_GAP: f64 = 0.2;
+/// The busier of the two must gain this share, or half of what is moved.
+const LEAST_GAIN: f64 = 0.1;
+/// A partition that has moved stays for this long.
+const REST: Duration = Duration::from_secs(60);
+/// A pin goes once its partition has been quiet for this long.
+const QUIET: Duration = Duration::from_secs(600);
+
+pub struct Balancer {
+    /// The epoch and the pins, and since when they have stood.
+    placement: (u64, BTreeMap<PartitionKey, MemberId>),
+    since: Instant,
+    /// Remembered, or a slow node that was relieved would look like any other.
+    costs: BTreeMap<MemberId, f64>,
+    pinned: BTreeMap<PartitionKey, Pinned>,
+}
+
+struct Pinned {
+    moved: Instant,
+    worked: Instant,
+}
+
+struct Node {
+    id: MemberId,
+    busy: f64,
+    cost: f64,
+    movable: Vec<(PartitionKey, f64)>,
+}
+
+/// One partition goes to another node, and perhaps a smaller one comes back. All are positions.
+struct Exchange {
+    to: usize,
+    given: usize,
+    taken: Option<usize>,
+    work: f64,
+}
+
+impl Balancer {
+    pub fn new() -> Self {
+        let (costs, pinned) = Default::default();
+        Balancer { placement: Default::default(), since: Instant::now(), costs, pinned }
+    }
+
+    /// Updates the pins from the loads of the serving ingest nodes.
+    pub fn revise(&mut self, roster: &mut StoredRoster, loads: &[(MemberId, &Load)]) {
+        self.drop_stale_pins(roster, loads);
+        if (self.placement.0, &self.placement.1) != (roster.epoch, &roster.pins) {
+            (self.placement, self.since) = ((roster.epoch, roster.pins.clone()), Instant::now());
+        }
+        if self.since.elapsed() > WINDOW.mul_f64(2.2) {
+            self.since = Instant::now();
+            for (key, id) in plan(self.nodes(loads)) {
+                roster.pins.insert(key, id);
+                self.pinned.insert(key, Pinned { moved: self.since, worked: self.since });
+            }
+        }
+    }
+
+    fn drop_stale_pins(&mut self, roster: &mut StoredRoster, loads: &[(MemberId, &Load)]) {
+        let now = Instant::now();
+        roster.pins.retain(|key, pinned_to| {
+            let pinned = self.pinned.entry(*key).or_insert(Pinned { moved: now, worked: now });
+            let Some((_, load)) = loads.iter().find(|(id, _)| id == pinned_to) else { return false };
+            if load.largest.iter().any(|(reported, _)| reported == key) {
+                pinned.worked = now;
+            }
+            pinned.worked.elapsed() < QUIET
+        });
+        self.pinned.retain(|key, _| roster.pins.contains_key(key));
+    }
+
+    fn nodes(&mut self, loads: &[(MemberId, &Load)]) -> Vec<Node> {
+        let cost = |&(id, load): &(MemberId, &Load)| {
+            let (measured, known) = (load.cost(), self.costs.get(&id).copied());
+            let smoothed =
+                measured.zip(known).map(|(measured, known)| known + SMOOTHING * (measured - known));
+            Some((id, smoothed.or(measured).or(known)?))
+        };
+        self.costs = loads.iter().filter_map(cost).collect();
+        let Some(&median) = self.costs.values().sorted_by(|a, b| a.total_cmp(b)).nth(self.costs.len() / 2)
+        else {
+            return Vec::new();
+        };
+        let is_rested = |key| self.pinned.get(key).is_none_or(|pinned| pinned.moved.elapsed() > REST);
+        let mut nodes = Vec::new();
+        for &(id, load) in loads {
+            let movable = load.largest.iter().filter(|(key, _)| is_rested(key)).copied().collect();
+            let cost = *self.costs.get(&id).unwrap_or(&median);
+            let busy = load.cost().map_or(load.busy, |_| cost * load.work);
+            nodes.push(Node { id, busy, cost, movable });
+        }
+        nodes
+    }
+}
+
+/// Relieves each busy node, the busiest first. No partition moves twice.
+fn plan(mut nodes: Vec<Node>) -> Vec<(PartitionKey, MemberId)> {
+    let mut moves = Vec::new();
+    nodes.sort_by(|a, b| b.busy.total_cmp(&a.busy));
+    for from in 0..nodes.len() {
+        while let Some(Exchange { to, given, taken, work }) = best_exchange(&nodes, &nodes[from]) {
+            moves.push((nodes[from].movable.remove(given).0, nodes[to].id));
+            moves.extend(taken.map(|taken| (nodes[to].movable.remove(taken).0, nodes[from].id)));
+            nodes[from].busy -= work * nodes[from].cost;
+            nodes[to].busy += work * nodes[to].cost;
+        }
+    }
+    moves
+}
+
+fn best_exchange(nodes: &[Node], from: &Node) -> Option<Exchange> {
+    let with_room = nodes.iter().positions(|to| from.busy > BUSY && to.busy < (1.0 - LEAST_GAP) * from.busy);
+    let exchanges = with_room.cartesian_product(0..from.movable.len()).flat_map(|(to, given)| {
+        let returns = nodes[to].movable.iter().enumerate().map(|(taken, &(_, work))| (Some(taken), work));
+        let exchange = move |(taken, back)| Exchange { to, given, taken, work: from.movable[given].1 - back };
+        [(None, 0.0)].into_iter().chain(returns).map(exchange)
+    });
+    let gain = |exchange: &Exchange| {
+        let (to, shed) = (&nodes[exchange.to], exchange.work * from.cost);
+        shed.min(from.busy - to.busy - exchange.work * to.cost)
+    };
+    let is_worthwhile = |exchange: &Exchange| {
+        gain(exchange) > (LEAST_GAIN * from.busy).min(from.movable[exchange.given].1 * from.cost / 2.0)
+    };
+    exchanges.filter(is_worthwhile).max_by(|a, b| gain(a).total_cmp(&gain(b)))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Runs half an hour in which the busiest node sets the pace, and each measure is off by up to 5%.
+    /// Returns the share of all capacity in use at first and at the end, and the moves after 5 minutes.
+    async fn balance(speeds: &[f64], sizes: &[f64], peak: f64) -> (f64, f64, usize) {
+        let (mut balancer, mut roster) = (Balancer::new(), StoredRoster::default());
+        let (mut random, mut shares, mut late_moves) = (StdRng::seed_from_u64(1), Vec::new(), 0);
+        let key = |part: usize| PartitionKey { tree: 1, number: part as u16 };
+        for second in 0..1800 {
+            let keeper = |part| roster.pins.get(&key(part)).map_or(part % speeds.len(), |&id| id as usize);
+            let parts = |node| (0..sizes.len()).filter(move |&part| keeper(part) == node);
+            let work = |node| parts(node).fold(0.0, |sum, part| sum + sizes[part]);
+            let pace = (0..speeds.len()).map(|node| speeds[node] / work(node)).fold(f64::MAX, f64::min);
+            shares.push(pace * sizes.iter().sum::<f64>() / speeds.iter().sum::<f64>());
+            let load = |node| Load {
+                busy: peak * pace * work(node) / speeds[node] * random.random_range(0.95..1.05),
+                work: pace * work(node),
+                largest: parts(node).map(|part| (key(part), pace * sizes[part])).collect(),
+            };
+            let (loads, before) = ((0..speeds.len()).map(load).collect_vec(), roster.pins.clone());
+            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec());
+            late_moves += usize::from(second > 300 && roster.pins != before);
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        println!("{:.2} to {:.2}, {late_moves} late moves", shares[0], shares[1799]);
+        (shares[0], shares[1799], late_moves)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn machines_half_as_fast_get_less() {
+        for partitions in [32, 64, 256] {
+            let (before, after, late_moves) =
+                balance(&[1.0, 0.5].repeat(8), &vec![1.0; partitions], 1.0).await;
+            assert!(before < 0.67 && after > 0.85 && late_moves <= 2, "{partitions} partitions");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uneven_partitions_on_uneven_machines_settle_evenly() {
+        let mut random = StdRng::seed_from_u64(2);
+        let speeds = (0..16).map(|_| random.random_range(0.5..1.0)).collect_vec();
+        let sizes = (0..64).map(|_| random.random_range(0.2..2.0)).collect_vec();
+        let (before, after, late_moves) = balance(&speeds, &sizes, 1.0).await;
+        assert!(before < 0.67 && after > 0.85 && late_moves <= 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_too_slow_for_any_partition_is_not_tried_again() {
+        let (_, after, late_moves) = balance(&[1.0, 1.0, 0.05], &[1.0; 6], 1.0).await;
+        assert!(after > 0.95 && late_moves == 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_moves_without_need_or_gain() {
+        for (speeds, partitions, peak) in [([1.0, 0.5, 1.0], 6, 0.3), ([1.0; 3], 4, 1.0)] {
+            let (before, after, late_moves) = balance(&speeds, &vec![1.0; partitions], peak).await;
+            assert_eq!((before, late_moves), (after, 0));
+        }
+    }
+}

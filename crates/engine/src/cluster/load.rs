@@ -1,0 +1,72 @@
+//! Measures what an ingest node's partitions ask of it, and how busy that makes it.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::format::names::PartitionKey;
+
+pub const WINDOW: Duration = Duration::from_secs(5);
+/// In a node that is less busy, what it does anyway hides the cost of its work.
+const MEASURABLE: f64 = 0.15;
+/// Smaller partitions than these are not worth moving.
+const REPORTED_PARTITIONS: usize = 32;
+
+/// One node's last window. Work is in any unit that all nodes share, for each second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// The share of its cores that it used.
+    pub busy: f64,
+    pub work: f64,
+    pub largest: Vec<(PartitionKey, f64)>,
+}
+
+impl Load {
+    /// How busy one unit of work makes the node.
+    pub fn cost(&self) -> Option<f64> {
+        (self.busy > MEASURABLE && self.work > 0.0).then(|| self.busy / self.work)
+    }
+}
+
+pub struct Meter {
+    began: Instant,
+    busy_before: Duration,
+    work: FxHashMap<PartitionKey, u64>,
+    last: Load,
+}
+
+impl Meter {
+    pub fn new(busy_time: Duration) -> Self {
+        Meter {
+            began: Instant::now(),
+            busy_before: busy_time,
+            work: FxHashMap::default(),
+            last: Load::default(),
+        }
+    }
+
+    pub fn add(&mut self, partition: PartitionKey, work: u64) {
+        *self.work.entry(partition).or_default() += work;
+    }
+
+    /// The last whole window.
+    pub fn read(&mut self, busy_time: Duration) -> Load {
+        let elapsed = self.began.elapsed();
+        if elapsed >= WINDOW {
+            let Meter { busy_before, work, .. } = std::mem::replace(self, Meter::new(busy_time));
+            let rate = |work: u64| work as f64 / elapsed.as_secs_f64();
+            let largest =
+                work.iter().k_smallest_by_key(REPORTED_PARTITIONS, |&(key, work)| (Reverse(work), key));
+            self.last = Load {
+                busy: busy_time.saturating_sub(busy_before).div_duration_f64(elapsed),
+                work: rate(work.values().sum()),
+                largest: largest.map(|(&key, &work)| (key, rate(work))).collect(),
+            };
+        }
+        self.last.clone()
+    }
+}

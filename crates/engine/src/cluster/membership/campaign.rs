@@ -1,0 +1,104 @@
+//! While the coordinator is late or slow: watches the store for its successor, or becomes that.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rootline_protocol::Result;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Membership;
+use crate::base::Backoff;
+use crate::cluster::Reply;
+use crate::cluster::election::{self, Candidate};
+use crate::cluster::messages::Liveness;
+use crate::cluster::timing::{ABANDONED_AFTER, HEARTBEAT, PROMPT, SILENT_AFTER, WRITE_GAP};
+use crate::format::roster::StoredRoster;
+
+impl Membership {
+    pub(super) async fn campaign(self: Arc<Self>) {
+        let (began, mut lost_since) = (Instant::now(), None);
+        let mut backoff = Backoff::new(HEARTBEAT, WRITE_GAP);
+        while self.should_campaign(&self.state.lock()) {
+            let round = async {
+                self.read_roster().await?;
+                let (has_lost, turn) = {
+                    let state = self.state.lock();
+                    let has_lost = state.coordinator.is_none() && state.doubts_coordinator(SILENT_AFTER);
+                    (has_lost, election::turn(&state.stored, &self.me))
+                };
+                lost_since = has_lost.then(|| lost_since.unwrap_or_else(Instant::now));
+                if lost_since.is_some_and(|since| since.elapsed() >= turn) {
+                    self.stand().await
+                } else {
+                    Ok(false)
+                }
+            };
+            let is_close = round.await.inspect_err(|error| tracing::warn!(%error, "cannot reach the roster"));
+            // An election takes seconds at most. After that, this node is the one cut off.
+            let is_urgent = is_close == Ok(true) || began.elapsed() < ABANDONED_AFTER;
+            sleep(if is_urgent { HEARTBEAT / 2 } else { backoff.pause(self.runtime()) }).await;
+        }
+        self.state.lock().is_at_store = false;
+    }
+
+    /// Writes itself in as the coordinator if it may, and says whether it might. Another may be quicker.
+    pub(super) async fn stand(&self) -> Result<bool> {
+        let (stored, learned, mut candidate) = {
+            let state = self.state.lock();
+            let (is_new, has_clients) = (!state.has_had_seat, state.has_clients());
+            let candidate = Candidate {
+                me: self.me.clone(),
+                is_new,
+                has_clients,
+                supporters: Vec::new(),
+                gone: Vec::new(),
+            };
+            (state.stored.clone(), state.learned, candidate)
+        };
+        let unanswered = self.poll(&stored, &mut candidate).await;
+        if !candidate.wins(&stored) {
+            if learned.elapsed() < ABANDONED_AFTER {
+                return Ok(false);
+            }
+            candidate.gone = unanswered;
+        }
+        if stored.version > 0 {
+            sleep_until(learned + WRITE_GAP).await;
+        }
+        let next = {
+            let state = self.state.lock();
+            if state.stored.version != stored.version || !state.doubts_coordinator(SILENT_AFTER) {
+                return Ok(true);
+            }
+            candidate.first_roster(&stored, state.pulse.clone(), state.is_sound())
+        };
+        self.write_roster(next).await.map(|()| true)
+    }
+
+    /// Gathers supporters until there are enough. Returns the addresses at which the call failed.
+    async fn poll(&self, stored: &StoredRoster, candidate: &mut Candidate) -> Vec<String> {
+        let Some(coordinator) = stored.coordinator else { return Vec::new() };
+        let others = stored.seats.iter().map(|seat| &seat.member.url).filter(|&url| *url != self.me.url);
+        let ask = |url: &String| {
+            let url = url.clone();
+            async move {
+                self.messenger
+                    .ask_directly(&url, Liveness::Poll { coordinator }, PROMPT)
+                    .await
+                    .map_err(|_| url)
+            }
+        };
+        let (mut replies, mut unanswered) = (others.map(ask).collect::<FuturesUnordered<_>>(), Vec::new());
+        while !candidate.wins(stored)
+            && let Some(reply) = replies.next().await
+        {
+            match reply {
+                Ok(Reply::Member(supporter)) => candidate.supporters.push(supporter),
+                Ok(_) => {}
+                Err(url) => unanswered.push(url),
+            }
+        }
+        unanswered
+    }
+}

@@ -1,0 +1,171 @@
+//! Calls between nodes. Where the link between two members is cut while both are well, a third relays.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use rootline_protocol::{Error, Result};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::messages::Liveness;
+use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT};
+use super::{Reply, Request, Roster};
+use crate::base::{Peers, Runtime};
+use crate::format::record::Record;
+
+/// Members that are asked to relay a probe.
+const RELAYS_TRIED: usize = 3;
+/// For a probe, and from one survey of a link to the next.
+const SURVEY_TIME: Duration = Duration::from_secs(1);
+/// A detour in use is surveyed this often, in case the link is back.
+const DETOUR_TIME: Duration = Duration::from_secs(10);
+/// Longer than any caller waits.
+const RELAY_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Messenger(Arc<Inner>);
+
+struct Inner {
+    peers: Arc<dyn Peers>,
+    runtime: Runtime,
+    url: String,
+    roster: Arc<Mutex<Arc<Roster>>>,
+    /// By address. Only those of which there has been some doubt.
+    links: Mutex<BTreeMap<String, Link>>,
+}
+
+struct Link {
+    way: Way,
+    surveyed: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Way {
+    Direct,
+    Through(String),
+    /// The last survey found none. Calls are still tried directly, but not waited for.
+    None,
+}
+
+impl Messenger {
+    pub(super) fn new(
+        peers: Arc<dyn Peers>,
+        runtime: Runtime,
+        url: String,
+        roster: Arc<Mutex<Arc<Roster>>>,
+    ) -> Self {
+        Messenger(Arc::new(Inner { peers, runtime, url, roster, links: Mutex::default() }))
+    }
+
+    /// One attempt. It ends early if it turns out to have gone the wrong way.
+    pub async fn ask(&self, url: &str, request: &Request, patience: Duration) -> Result<Reply> {
+        let way = self.way_to(url);
+        if way != Way::Direct {
+            self.survey_after(if way == Way::None { SURVEY_TIME } else { DETOUR_TIME }, url);
+        }
+        let wrong_way = async {
+            sleep(LATE_AFTER).await;
+            loop {
+                self.survey_after(SURVEY_TIME, url);
+                match (self.way_to(url), &way) {
+                    (Way::Direct, Way::None) => {}
+                    (now, _) if now == Way::None || now != way => return,
+                    _ => {}
+                }
+                sleep(HEARTBEAT / 2).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = self.send(&way, url, request.encode(), patience) => reply,
+            () = wrong_way => Err(Error::unavailable(format!("{url} cannot be reached"))),
+        };
+        decode(url, &reply.inspect_err(|_| self.survey_after(SURVEY_TIME, url))?)
+    }
+
+    /// Tests the link itself, so it takes no detour.
+    pub(super) async fn ask_directly(
+        &self,
+        url: &str,
+        message: Liveness,
+        patience: Duration,
+    ) -> Result<Reply> {
+        decode(url, &self.send(&Way::Direct, url, Request::Liveness(message).encode(), patience).await?)
+    }
+
+    /// Answers [`Request::Relay`]. Only members are called, since the call carries this node's token.
+    pub async fn relay(&self, url: &str, request: Bytes) -> Result<Reply> {
+        if !self.0.roster.lock().serving().iter().any(|member| member.url == url) {
+            return Err(Error::unavailable(format!("{url} is not a serving member")));
+        }
+        decode(url, &self.send(&Way::Direct, url, request, RELAY_PATIENCE).await?)
+    }
+
+    async fn send(&self, way: &Way, url: &str, request: Bytes, patience: Duration) -> Result<Bytes> {
+        let call = match way {
+            Way::Through(relay) => {
+                self.0.peers.call(relay, Request::Relay { url: url.to_owned(), request }.encode())
+            }
+            Way::Direct | Way::None => self.0.peers.call(url, request),
+        };
+        timeout(patience, call).await.map_err(|_| Error::unavailable(format!("{url} does not answer")))?
+    }
+
+    fn way_to(&self, url: &str) -> Way {
+        self.0.links.lock().get(url).map_or(Way::Direct, |link| link.way.clone())
+    }
+
+    /// Looks for a way in the background, unless that began within `pause`.
+    fn survey_after(&self, pause: Duration, url: &str) {
+        let mut links = self.0.links.lock();
+        if links.get(url).is_some_and(|link| link.surveyed.elapsed() < pause) {
+            return;
+        }
+        links.retain(|_, link| link.surveyed.elapsed() < 6 * DETOUR_TIME);
+        let surveyed = Instant::now();
+        links.entry(url.to_owned()).or_insert(Link { way: Way::Direct, surveyed }).surveyed = surveyed;
+        let (messenger, url) = (self.clone(), url.to_owned());
+        self.0.runtime.spawn(async move {
+            let way = messenger.find_way(&url).await;
+            if let Some(link) = messenger.0.links.lock().get_mut(&url).filter(|link| link.way != way) {
+                tracing::info!(peer = url, ?way, "the way to another node changed");
+                link.way = way;
+            }
+        });
+    }
+
+    /// The direct way has a head start, and after it the detour in use.
+    async fn find_way(&self, url: &str) -> Way {
+        let (roster, known) = (self.0.roster.lock().clone(), self.way_to(url));
+        let others = roster.serving().iter().filter(|member| member.url != url && member.url != self.0.url);
+        let mut relays: Vec<_> = others.map(|member| Way::Through(member.url.clone())).collect();
+        relays.sort_by_cached_key(|way| (*way != known, self.0.runtime.random()));
+        let probe = |way: Way| {
+            let handicap = match way {
+                Way::Direct => Duration::ZERO,
+                _ if way == known => PROMPT / 2,
+                _ => PROMPT,
+            };
+            let request = Request::Liveness(Liveness::Probe).encode();
+            async move {
+                sleep(handicap).await;
+                decode(url, &self.send(&way, url, request, SURVEY_TIME - handicap).await?).map(|_| way)
+            }
+            .boxed()
+        };
+        let ways = [Way::Direct].into_iter().chain(relays.into_iter().take(RELAYS_TRIED));
+        select_ok(ways.map(probe)).await.map_or(Way::None, |(way, _)| way)
+    }
+}
+
+fn decode(url: &str, reply: &[u8]) -> Result<Reply> {
+    match Reply::decode(reply) {
+        Some(Reply::Failed(error)) => Err(error),
+        Some(reply) => Ok(reply),
+        None => Err(Error::unavailable(format!("{url} sent a reply that this version cannot read"))),
+    }
+}

@@ -1,0 +1,126 @@
+//! Spreads a tree's partitions over the serving nodes of a role. Nodes with the same roster agree.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_protocol::Role;
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::base::id::mix;
+use crate::format::names::PartitionKey;
+use crate::format::roster::{Member, MemberId, StoredRoster};
+
+/// Placements that a roster remembers before it starts afresh.
+const REMEMBERED: usize = 4096;
+
+/// For each part, the position of its member.
+type Placement = Vec<usize>;
+
+/// Who works at one moment.
+#[derive(Default)]
+pub struct Roster {
+    /// Rises whenever a member starts or stops serving.
+    pub epoch: u64,
+    /// The first `serving` serve. Each of the others is the last of a role in which none does: it may only
+    /// be cut off from the other nodes, and nobody else could do its work.
+    members: Vec<Member>,
+    serving: usize,
+    pins: BTreeMap<PartitionKey, MemberId>,
+    placements: Mutex<FxHashMap<(Role, u64, u16), Placement>>,
+}
+
+impl Roster {
+    pub(super) fn new(stored: &StoredRoster) -> Self {
+        let serving = stored.serving().sorted_by_key(|member| (member.role, &member.url));
+        let last_seats = stored.seats.iter().rev().map(|seat| &seat.member);
+        let last_resorts = last_seats
+            .unique_by(|member| member.role)
+            .filter(|last| stored.serving().all(|member| member.role != last.role));
+        Roster {
+            epoch: stored.epoch,
+            serving: serving.len(),
+            members: serving.chain(last_resorts).cloned().collect(),
+            pins: stored.pins.clone(),
+            placements: Mutex::default(),
+        }
+    }
+
+    pub(super) fn is_same(&self, other: &Roster) -> bool {
+        (self.epoch, &self.members, &self.pins) == (other.epoch, &other.members, &other.pins)
+    }
+
+    /// The members that are alive and well, by role and address. A node that restarts has a new id.
+    pub fn serving(&self) -> &[Member] {
+        &self.members[..self.serving]
+    }
+
+    /// Whether this life of a node is given work.
+    pub fn serves(&self, id: MemberId) -> bool {
+        self.members.iter().any(|member| member.id == id)
+    }
+
+    pub fn count(&self, role: Role) -> usize {
+        self.serving().iter().filter(|member| member.role == role).count()
+    }
+
+    /// The compact node for work that concerns a whole tree.
+    pub fn tree_keeper(&self, name: &str) -> Option<&Member> {
+        self.member_for(Role::Compact, xxh3_64(name.as_bytes()), 0, 1)
+    }
+
+    /// The node of `role` for one of a tree's so many `partitions`.
+    pub fn keeper(&self, role: Role, partition: PartitionKey, partitions: u16) -> Option<&Member> {
+        let pinned = self.pins.get(&partition).filter(|_| role == Role::Ingest);
+        let pinned = pinned.and_then(|&id| self.serving().iter().find(|member| member.id == id));
+        pinned.or_else(|| self.member_for(role, partition.tree, partition.number, partitions))
+    }
+
+    /// The node of `role` for one of so many `parts` of the thing that `seed` stands for.
+    pub fn member_for(&self, role: Role, seed: u64, part: u16, parts: u16) -> Option<&Member> {
+        let mut placements = self.placements.lock();
+        if placements.len() > REMEMBERED {
+            placements.clear();
+        }
+        let placement =
+            placements.entry((role, seed, parts)).or_insert_with(|| self.place(role, seed, parts));
+        Some(&self.members[*placement.get(usize::from(part))?])
+    }
+
+    /// Rendezvous hashing with bounded loads: no node gets two parts more than another, and a change of
+    /// members moves few parts.
+    fn place(&self, role: Role, seed: u64, parts: u16) -> Placement {
+        let candidates = self.members.iter().enumerate().filter(|(_, member)| member.role == role);
+        let mut loads: Vec<_> =
+            candidates.map(|(index, member)| (index, xxh3_64(member.url.as_bytes()), 0)).collect();
+        let (nodes, parts) = (loads.len().max(1), usize::from(parts));
+        let place_one = |part: usize| {
+            let room = parts / nodes + usize::from(part >= parts / nodes * nodes);
+            let open = loads.iter_mut().filter(|(_, _, load)| *load < room);
+            let (index, _, load) = open.max_by_key(|(_, hash, _)| mix(mix(seed ^ hash) ^ part as u64))?;
+            *load += 1;
+            Some(*index)
+        };
+        (0..parts).map_while(place_one).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loads_differ_by_at_most_one() {
+        for (nodes, parts) in (1..20).cartesian_product([1, 8, 9, 64, 256]) {
+            let member =
+                |node| Member { id: node as u64, role: Role::Ingest, url: format!("http://node-{node}") };
+            let roster = Roster { members: (0..nodes).map(member).collect(), ..Roster::default() };
+            let placement = roster.place(Role::Ingest, 3, parts);
+            assert_eq!(placement.len(), usize::from(parts));
+            let loads = (0..nodes).map(|node| placement.iter().filter(|&&keeper| keeper == node).count());
+            let (least, most) = loads.minmax().into_option().unwrap();
+            assert!(most - least <= 1, "{parts} parts on {nodes} nodes");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The cluster's one shared record: who is in it, who coordinates it, and which partitions were moved.
+
+use std::collections::BTreeMap;
+
+use rootline_protocol::Role;
+use serde::{Deserialize, Serialize};
+
+use super::names::PartitionKey;
+use super::record::{Record, Versioned};
+
+/// Random, and new at each start of a node.
+pub type MemberId = u64;
+
+/// One life of one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: MemberId,
+    pub role: Role,
+    pub url: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoredRoster {
+    pub version: u64,
+    /// Rises whenever a member starts or stops serving.
+    pub epoch: u64,
+    /// Has a seat. `None` once the last member has left.
+    pub coordinator: Option<MemberId>,
+    /// Whether clients were sending it appends.
+    pub coordinator_has_clients: bool,
+    /// A member that is suspended moves to the end.
+    pub seats: Vec<Seat>,
+    /// Partitions that were moved, to even out the load, from the ingest node that their hash names.
+    pub pins: BTreeMap<PartitionKey, MemberId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seat {
+    pub member: Member,
+    /// False while it is suspended.
+    pub is_serving: bool,
+    /// Its recent suspensions.
+    pub strikes: u8,
+}
+
+impl StoredRoster {
+    pub fn seat(&self, id: MemberId) -> Option<&Seat> {
+        self.seats.iter().find(|seat| seat.member.id == id)
+    }
+
+    pub fn coordinator(&self) -> Option<&Member> {
+        Some(&self.seat(self.coordinator?)?.member)
+    }
+
+    pub fn serving(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.seats.iter().filter(|seat| seat.is_serving).map(|seat| &seat.member)
+    }
+}
+
+impl Record for StoredRoster {
+    const MAGIC: [u8; 4] = *b"RLRO";
+}
+
+impl Versioned for StoredRoster {
+    fn version(&mut self) -> &mut u64 {
+        &mut self.version
+    }
+}

@@ -1,0 +1,88 @@
+//! Takes a command from any node to its partition's owner, and follows the partition if it moves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_protocol::{Code, Error, NodeId, Result, Role};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{COMMAND_DEADLINE, Ingest, Routed, build, owner, partition_of};
+use crate::base::Backoff;
+use crate::catalog::Tree;
+use crate::cluster::{Command, Reply, Request};
+use crate::format::roster::Member;
+
+/// A new roster ends a pause.
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_millis(400));
+/// How often a command that waits for an owner looks again at who that is.
+const REROUTE_INTERVAL: Duration = Duration::from_millis(100);
+/// What any command costs its owner, in the bytes of a batch that cost as much.
+const COMMAND_WORK: usize = 32 << 10;
+
+impl Ingest {
+    pub async fn route(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {
+        let (partition, began, mut retries) = (partition_of(&tree, &command)?, Instant::now(), RETRIES);
+        loop {
+            self.membership.note_client();
+            let roster = self.membership.roster();
+            let result = match tree.keeper(&roster, Role::Ingest, partition) {
+                None => Err(Error::unavailable("no ingest node is running")),
+                Some(owner) => tokio::select! {
+                    biased;
+                    result = self.run_at(owner, &tree, &command) => result,
+                    moved = self.until_moved(&tree, partition, owner) => Err(moved),
+                },
+            };
+            // The client of a node that is cut off does better to try another.
+            let is_worth_retrying = |error: &Error| {
+                error.code == Code::Unavailable
+                    && began.elapsed() < self.storage.settings.route_deadline
+                    && !self.membership.is_cut_off()
+            };
+            if !result.as_ref().is_err_and(is_worth_retrying) {
+                return result;
+            }
+            let pause = retries.pause(&self.storage.runtime);
+            let _either_way = timeout(pause, self.membership.changed_from(&roster)).await;
+        }
+    }
+
+    async fn run_at(
+        self: &Arc<Self>,
+        owner: &Member,
+        tree: &Arc<Tree>,
+        command: &Command,
+    ) -> Result<Routed<NodeId>> {
+        let value = if self.membership.is_me(Some(owner)) {
+            self.execute(tree.clone(), command.clone()).await?
+        } else {
+            self.forward(tree, &owner.url, command).await?
+        };
+        Ok(Routed { value, owner: owner.url.clone(), tree: tree.id })
+    }
+
+    async fn forward(&self, tree: &Tree, owner: &str, command: &Command) -> Result<NodeId> {
+        let bytes = if let Command::Append(batch) = command { 2 * build::memory_bytes(batch) } else { 0 };
+        let _copy = self.budget.try_reserve(bytes).ok_or_else(owner::too_many_appends)?;
+        let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
+        match self.membership.messenger.ask(owner, &request, COMMAND_DEADLINE).await? {
+            Reply::Id(id) => Ok(id),
+            _ => Err(Error::unavailable(format!("{owner} sent an unexpected reply"))),
+        }
+    }
+
+    async fn until_moved(&self, tree: &Tree, partition: u16, owner: &Member) -> Error {
+        loop {
+            sleep(REROUTE_INTERVAL).await;
+            self.membership.note_client();
+            if tree.keeper(&self.membership.roster(), Role::Ingest, partition) != Some(owner) {
+                return Error::unavailable(format!("the partition has left {}", owner.url));
+            }
+        }
+    }
+}
+
+/// What a command counts for when partitions are spread by load.
+pub(super) fn work(command: &Command) -> u64 {
+    (COMMAND_WORK + if let Command::Append(batch) = command { build::work_bytes(batch) } else { 0 }) as u64
+}

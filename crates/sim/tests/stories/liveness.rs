@@ -1,0 +1,409 @@
+//! Nodes die, freeze, crawl or are cut off while writers append to every partition. Each story strikes the
+//! coordinator, which is `ingest-0`, and in another telling an ordinary member.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{Code, Role};
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::{Network, Verb, World};
+use rootline_sim::{Cluster, Tree};
+use tokio::time::{Instant, timeout};
+
+use crate::kit::*;
+
+const VICTIMS: [&str; 2] = ["ingest-0", "ingest-1"];
+const PARTITIONS: u16 = 6;
+
+/// A writer for each partition.
+struct Writers {
+    cluster: Arc<Cluster>,
+    tree: Arc<Tree>,
+    pens: Vec<Pen>,
+}
+
+/// What the writers saw.
+#[derive(Debug, Default)]
+struct Seen {
+    /// The longest wait for an acknowledgement, in seconds.
+    wait: f64,
+    /// How often the partition that moved most changed hands.
+    moves: usize,
+    /// Those that acknowledged last.
+    owners: Vec<String>,
+}
+
+impl Writers {
+    async fn start(world: &Arc<World>, nodes: [usize; 3]) -> Writers {
+        world.store.faults.lock().latency_ms = 60;
+        let (cluster, tree) = scene_with(world, nodes, Settings::for_memory(256 << 20)).await;
+        tree.grow_to(PARTITIONS).await;
+        let (via, mut pens) = (cluster.named(|role| role != Role::Compact).pop().unwrap(), Vec::new());
+        tree.describe(&via).await.unwrap();
+        for _ in 0..PARTITIONS {
+            pens.push(Pen::open(&tree, &via).await);
+        }
+        let mut writers = Writers { cluster, tree, pens };
+        let calm = writers.write_for(5.0 + world.dice.roll(0..1500) as f64 / 1000.0).await;
+        assert_eq!(calm.owners.len(), nodes[0].min(PARTITIONS.into()), "every ingest node has work");
+        writers
+    }
+
+    async fn write_for(&mut self, seconds: f64) -> Seen {
+        let (end, seen) = (Instant::now() + Duration::from_secs_f64(seconds), Mutex::new(Seen::default()));
+        let write = async |pen: &mut Pen| {
+            let mut moves = 0;
+            while Instant::now() < end {
+                let (began, owner) = (Instant::now(), pen.owner.clone());
+                pen.write(1).await;
+                moves += usize::from(!owner.is_empty() && pen.owner != owner);
+                {
+                    let mut seen = seen.lock();
+                    (seen.wait, seen.moves) =
+                        (seen.wait.max(began.elapsed().as_secs_f64()), seen.moves.max(moves));
+                }
+                wait(0.1).await;
+            }
+        };
+        join_all(self.pens.iter_mut().map(write)).await;
+        let owners = self.pens.iter().map(|pen| pen.owner.clone()).sorted().dedup().collect();
+        let seen = Seen { owners, ..seen.into_inner() };
+        println!("{seen:?}");
+        seen
+    }
+
+    /// Appends resume within `seconds`, on the other nodes, and stay there.
+    async fn assert_taken_from(&mut self, victim: &str, seconds: f64) {
+        let seen = self.write_for(8.0).await;
+        assert!(
+            seen.wait < seconds && seen.moves == 1 && !seen.owners.contains(&victim.into()),
+            "{victim}: {seen:?}"
+        );
+        self.assert_calm(40.0).await;
+    }
+
+    async fn assert_calm(&mut self, seconds: f64) {
+        let seen = self.write_for(seconds).await;
+        assert!(seen.wait < 1.0 && seen.moves == 0, "{seen:?}");
+    }
+
+    async fn assert_given_back_to(&mut self, victim: &str) {
+        let seen = self.write_for(8.0).await;
+        assert!(seen.wait < 3.0 && seen.owners.contains(&victim.into()), "{victim}: {seen:?}");
+        assert_intact(&self.tree).await;
+    }
+
+    fn cuts_around(&self, victim: &str, inwards: bool) -> Vec<(String, String)> {
+        let others = self.cluster.named(|_| true).into_iter().filter(|other| other != victim);
+        others.map(|other| if inwards { (other, victim.into()) } else { (victim.into(), other) }).collect()
+    }
+}
+
+fn for_each_victim<F: Future<Output = ()>>(tell: impl Fn(Arc<World>, Writers, &'static str) -> F) {
+    for victim in VICTIMS {
+        let tell = &tell;
+        story(
+            |world| async move { tell(world.clone(), Writers::start(&world, [3, 1, 1]).await, victim).await },
+        );
+    }
+}
+
+async fn serving(cluster: &Cluster, via: &str) -> Vec<String> {
+    let status = cluster.call(via, |node: Node| async move { Ok(node.cluster_status()) }).await.unwrap();
+    status.members.into_iter().map(|member| member.url).collect()
+}
+
+#[test]
+fn appends_resume_within_three_seconds_of_a_kill() {
+    for_each_victim(|_, mut writers, victim| async move {
+        writers.cluster.kill(victim);
+        writers.assert_taken_from(victim, 3.0).await;
+        writers.cluster.restart(victim).await;
+        writers.assert_given_back_to(victim).await;
+    });
+}
+
+#[test]
+fn appends_resume_within_three_seconds_of_a_freeze() {
+    for_each_victim(|_, mut writers, victim| async move {
+        writers.cluster.pause(victim);
+        writers.assert_taken_from(victim, 3.0).await;
+        writers.cluster.resume(victim);
+        writers.assert_given_back_to(victim).await;
+    });
+}
+
+#[test]
+fn a_node_that_drains_hands_its_partitions_over_first() {
+    for_each_victim(|_, mut writers, victim| async move {
+        let cluster = writers.cluster.clone();
+        tokio::join!(biased; cluster.drain(victim), writers.assert_taken_from(victim, 1.4));
+    });
+}
+
+#[test]
+fn a_node_that_nobody_can_call_loses_its_partitions() {
+    for_each_victim(|world, mut writers, victim| async move {
+        world.network.unreachable.lock().insert(victim.into());
+        writers.assert_taken_from(victim, 3.0).await;
+        world.network.unreachable.lock().clear();
+        writers.assert_given_back_to(victim).await;
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_one_way_loses_its_partitions() {
+    for inwards in [true, false] {
+        for_each_victim(|world, mut writers, victim| async move {
+            let cuts = writers.cuts_around(victim, inwards);
+            cuts.iter().for_each(|(from, to)| world.network.cut(from, to));
+            writers.assert_taken_from(victim, 3.0).await;
+
+            // It soon sends its own clients on their way.
+            let began = Instant::now();
+            assert_eq!(writers.tree.open_stream(victim).await.unwrap_err().code, Code::Unavailable);
+            assert!(began.elapsed() < Duration::from_secs(2));
+            cuts.iter().for_each(|(from, to)| world.network.mend(from, to));
+            writers.assert_given_back_to(victim).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_cannot_reach_the_store_loses_its_partitions() {
+    for_each_victim(|world, mut writers, victim| async move {
+        world.network.cut(victim, Network::STORE);
+        writers.assert_taken_from(victim, 5.0).await;
+        world.network.mend(victim, Network::STORE);
+        writers.assert_given_back_to(victim).await;
+    });
+}
+
+#[test]
+fn a_node_on_a_very_slow_network_loses_its_partitions() {
+    for_each_victim(|world, mut writers, victim| async move {
+        world.network.delays.lock().insert(victim.into(), Duration::from_millis(400));
+        writers.assert_taken_from(victim, 5.0).await;
+    });
+}
+
+#[test]
+fn a_node_that_is_starved_of_cpu_loses_its_partitions() {
+    for_each_victim(|_, mut writers, victim| async move {
+        let cluster = writers.cluster.clone();
+        let crawl = async {
+            loop {
+                cluster.pause(victim);
+                wait(1.0).await;
+                cluster.resume(victim);
+                wait(0.02).await;
+            }
+        };
+        tokio::select! { biased; () = crawl => {}, () = writers.assert_taken_from(victim, 5.0) => {} }
+    });
+}
+
+#[test]
+fn appends_go_round_a_cut_between_two_nodes() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        world.network.cut("query-0", "ingest-1");
+        let seen = writers.write_for(5.0).await;
+        assert!(seen.wait < 3.0 && seen.moves == 0, "{seen:?}");
+        writers.assert_calm(40.0).await;
+    });
+    // The coordinator suspends the query node, which still serves its clients.
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        world.network.cut("ingest-0", "query-0");
+        let seen = writers.write_for(8.0).await;
+        assert!(seen.wait < 3.0 && seen.moves == 0, "{seen:?}");
+        writers.assert_calm(40.0).await;
+    });
+}
+
+#[test]
+fn a_node_that_keeps_failing_is_kept_out_for_longer_each_time() {
+    for_each_victim(|_, mut writers, victim| async move {
+        let cluster = writers.cluster.clone();
+        let flicker = async {
+            loop {
+                cluster.pause(victim);
+                wait(3.0).await;
+                cluster.resume(victim);
+                wait(7.0).await;
+            }
+        };
+        let seen = tokio::select! { biased; () = flicker => unreachable!(), seen = writers.write_for(120.0) => seen };
+        assert!(seen.moves <= 3 && !seen.owners.contains(&victim.into()), "{seen:?}");
+    });
+}
+
+#[test]
+fn when_every_node_is_slow_none_is_suspended() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        world.store.faults.lock().outage = true;
+        wait(20.0).await;
+        world.store.faults.lock().outage = false;
+        assert_eq!(writers.write_for(10.0).await.moves, 0);
+    });
+    // The coordinator itself is well.
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        let slow = ["ingest-1", "ingest-2"].map(|node| (node.to_owned(), Duration::from_millis(300)));
+        world.network.delays.lock().extend(slow);
+        assert_eq!(writers.write_for(30.0).await.moves, 0);
+    });
+}
+
+#[test]
+fn a_coordinator_that_stood_still_blames_nobody() {
+    stories(0..12, |world| async move {
+        let cluster = Cluster::start(&world, Settings::tiny(), [3, 1, 1]).await;
+        wait(5.0).await;
+        let nodes = cluster.named(|_| true);
+        nodes.iter().for_each(|node| cluster.pause(node));
+        wait(10.0).await;
+        nodes.iter().for_each(|node| cluster.resume(node));
+        for _ in 0..50 {
+            wait(0.1).await;
+            assert_eq!(serving(&cluster, "query-0").await.len(), 5);
+        }
+    });
+}
+
+#[test]
+fn of_two_nodes_that_lose_each_other_the_one_with_clients_goes_on() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [2, 0, 0]).await;
+        world.network.cut("ingest-0", "ingest-1");
+        writers.assert_taken_from("ingest-0", 5.0).await;
+    });
+}
+
+#[test]
+fn the_last_node_alive_takes_all_the_work() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [4, 0, 1]).await;
+        ["ingest-0", "ingest-1", "ingest-2", "compact-0"].iter().for_each(|node| writers.cluster.kill(node));
+        let seen = writers.write_for(15.0).await;
+        assert!(seen.wait < 10.0 && seen.owners == ["ingest-3"], "{seen:?}");
+    });
+}
+
+#[test]
+fn the_only_ingest_node_serves_its_clients_while_no_node_can_reach_it() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [1, 1, 1]).await;
+        writers.pens.iter_mut().for_each(|pen| pen.via = "ingest-0".into());
+        world.network.unreachable.lock().insert("ingest-0".into());
+        writers.assert_calm(90.0).await;
+    });
+}
+
+#[test]
+fn a_first_node_that_nobody_can_call_does_not_keep_the_others_apart() {
+    story(|world| async move {
+        world.network.unreachable.lock().insert("ingest-0".into());
+        let (cluster, tree) = scene(&world, [3, 1, 1]).await;
+        assert_ne!(Pen::start(&tree, 5).await.owner, "ingest-0");
+        wait(5.0).await;
+        assert_eq!(serving(&cluster, "query-0").await, ["ingest-1", "ingest-2", "query-0", "compact-0"]);
+    });
+}
+
+#[test]
+fn of_two_nodes_that_advertise_one_address_one_stops() {
+    for leads_to in [&["victim"][..], &["twin"], &["victim", "twin"]] {
+        for_each_victim(|world, mut writers, victim| async move {
+            let cluster = writers.cluster.clone();
+            cluster.excuses_stops.store(true, Ordering::Relaxed);
+            let twin = cluster.add_advertising(Role::Ingest, victim).await;
+            let name = |&which: &&str| if which == "twin" { twin.clone() } else { victim.to_owned() };
+            world.network.shared_addresses.lock().insert(victim.into(), leads_to.iter().map(name).collect());
+
+            // Each has clients of its own, so each tries to take the address's partitions.
+            let (mut pens, fences_before) = (Vec::new(), fences(&world));
+            for via in [victim, &twin] {
+                for _ in 0..PARTITIONS {
+                    let mut pen = Pen::open(&writers.tree, "query-0").await;
+                    pen.via = via.into();
+                    pens.push(pen);
+                }
+            }
+            let clients = join_all(pens.iter_mut().map(|pen| pen.write_slowly(1000)));
+            let stop = |name: String| {
+                let node = world.network.listener(&name).unwrap().1;
+                Box::pin(async move { (node.stopped().await, name) })
+            };
+            let stopped = futures::future::select_all([stop(victim.into()), stop(twin.clone())]);
+            let (cause, stopped) = tokio::select! {
+                biased;
+                stopped = timeout(Duration::from_secs(60), stopped) => stopped.expect("neither node stops").0,
+                _ = clients => unreachable!(),
+            };
+            assert!(cause.message.contains("--advertise"), "{cause}");
+            assert!(fences(&world) - fences_before <= 3 * usize::from(PARTITIONS));
+
+            cluster.kill(&stopped);
+            let survivor = if stopped == twin { victim.to_owned() } else { twin };
+            world.network.shared_addresses.lock().insert(victim.into(), vec![survivor]);
+            writers.write_for(15.0).await;
+            writers.assert_calm(20.0).await;
+        });
+    }
+}
+
+#[test]
+fn a_hundred_idle_nodes_cost_little_and_outlive_their_coordinator() {
+    const DOLLARS_A_MILLION_READS: f64 = 0.4;
+    stories(0..1, |world| async move {
+        let mut writers = Writers::start(&world, [34, 33, 33]).await;
+        fall_silent(&writers.cluster).await;
+        assert_eq!(serving(&writers.cluster, "query-0").await.len(), 100);
+
+        let requests = world.store.requests_during(wait(30.0)).await;
+        let reads: f64 =
+            requests.iter().map(|request| if request.verb == Verb::Get { 1.0 } else { 12.5 }).sum();
+        let dollars_a_month = reads * 86_400.0 * DOLLARS_A_MILLION_READS / 1e6;
+        println!("${dollars_a_month:.2} a month");
+        assert!(dollars_a_month < 10.0);
+
+        writers.cluster.kill("ingest-0");
+        writers.cluster.kill(&writers.pens[0].owner);
+        assert!(writers.write_for(6.0).await.wait < 5.0);
+    });
+}
+
+#[test]
+fn the_roster_is_rewritten_at_most_once_a_second() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::tiny(), [3, 3, 3]).await;
+        let watch = async {
+            let version = || world.inspect(&world.stored(Object::Heartbeat)[0]);
+            let (mut last, mut changed) = (version(), None::<Instant>);
+            loop {
+                wait(0.001).await;
+                if std::mem::replace(&mut last, version()) != last {
+                    assert!(changed.replace(Instant::now()).is_none_or(|at| at.elapsed().as_millis() >= 999));
+                }
+            }
+        };
+        let churn = async {
+            for node in cluster.named(|_| true) {
+                cluster.restart(&node).await;
+                wait(0.7).await;
+            }
+            wait(5.0).await;
+        };
+        tokio::select! { biased; () = watch => {}, () = churn => {} }
+        assert_eq!(serving(&cluster, "query-0").await.len(), 9);
+    });
+}
