@@ -184,6 +184,22 @@ impl Node {
         .await
     }
 
+    /// Folds a path's rows in order, without holding them all. `start` is given the whole path's length.
+    pub async fn fold_path<T: Send + 'static>(
+        &self,
+        tree: &str,
+        leaf: NodeId,
+        query: PathQuery,
+        start: impl Fn(u32) -> T,
+        add: fn(&mut T, &rootline_protocol::Rows),
+    ) -> Result<T> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::Refusals, &trace, |tree| {
+            path::fold(&self.0.queries, tree, leaf, &query, (&start, add), &trace)
+        })
+        .await
+    }
+
     pub async fn common_ancestor(&self, tree: &str, ids: &[NodeId]) -> Result<Option<CommonAncestor>> {
         let trace = Trace::default();
         self.query(tree, Freshness::Refusals, &trace, |tree| {

@@ -24,19 +24,24 @@ const LIGHT_MEMORY_BYTES: usize = 128 << 10;
 const LIGHT_WORK_BYTES: usize = 1 << 20;
 /// A small node has fewer places and not smaller ones, as long as two remain.
 const PLACE_BYTES: u64 = 3 << 20;
+const PLACES_PER_TURN: u64 = 8;
 
 /// Places for one sort of heavy work, which are given in turn. Each comes with memory.
 pub struct Lane {
     work: &'static str,
     places: Arc<Semaphore>,
     place_bytes: usize,
+    /// For work that has outgrown its place.
+    turns: Arc<Semaphore>,
 }
 
 impl Lane {
     pub fn new(work: &'static str, bytes: u64, most_places: u64) -> Arc<Self> {
         let places = (bytes / PLACE_BYTES).clamp(2, most_places);
         let place_bytes = LIGHT_MEMORY_BYTES.max((bytes / places) as usize);
-        Arc::new(Lane { work, places: Arc::new(Semaphore::new(places as usize)), place_bytes })
+        let [places, turns] =
+            [places, places.div_ceil(PLACES_PER_TURN)].map(|n| Arc::new(Semaphore::new(n as usize)));
+        Arc::new(Lane { work, places, place_bytes, turns })
     }
 
     pub fn admission(self: &Arc<Self>) -> Admission {
@@ -56,7 +61,8 @@ pub struct Admission {
     began: Instant,
     worked: AtomicUsize,
     is_admitted: AtomicBool,
-    place: Mutex<Option<OwnedSemaphorePermit>>,
+    /// Its place, and then perhaps its turn.
+    place: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
 impl Admission {
@@ -84,16 +90,25 @@ impl Admission {
         if self.is_admitted.load(Relaxed) { Ok(turn.await) } else { self.in_time(what, turn).await }
     }
 
+    /// To be called once by work that proves larger than its place. It is not refused, but only a few run
+    /// at once: more would finish no sooner, and would take every thread.
+    pub async fn outgrow(&self) -> Result<()> {
+        self.enter().await?;
+        let turn = self.lane.turns.clone().acquire_owned().await;
+        self.place.lock().await.push(turn.expect("a lane is never closed"));
+        Ok(())
+    }
+
     /// Frees the place early, and says whether there was one.
     pub async fn leave(&self) -> bool {
-        self.place.lock().await.take().is_some()
+        self.place.lock().await.drain(..).count() > 0
     }
 
     async fn enter(&self) -> Result<()> {
         let mut place = self.place.lock().await;
-        if place.is_none() {
+        if place.is_empty() {
             let turn = self.in_time(self.lane.work, self.lane.places.clone().acquire_owned()).await?;
-            *place = Some(turn.expect("a lane is never closed"));
+            place.push(turn.expect("a lane is never closed"));
         }
         Ok(())
     }
@@ -131,5 +146,14 @@ mod tests {
         assert!(first.wait_for("replies", slow()).await.is_ok());
         drop(second);
         late.hold(1 << 20).await.unwrap();
+
+        first.outgrow().await.unwrap();
+        let leave_later = async {
+            slow().await;
+            (first.leave().await, Instant::now())
+        };
+        let ((had_place, left), turn) =
+            tokio::join!(leave_later, async { late.outgrow().await.map(|()| Instant::now()) });
+        assert!(had_place && turn == Ok(left));
     }
 }

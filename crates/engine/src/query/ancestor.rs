@@ -47,6 +47,7 @@ pub async fn common_ancestor(
         deepest => return deepest,
     }
     // The paths have too many pieces to hold, so first close in on where they part.
+    paths.admission.outgrow().await?;
     let (mut depths, safe) = (start..end, Allowance::safe_depths(&paths.admission, paths.in_flight()));
     while depths.len() > safe as usize {
         let middle = depths.start.midpoint(depths.end);

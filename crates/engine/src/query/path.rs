@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, StoreCost};
+use rootline_protocol::reply::decode_arrow_part;
+use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, StoreCost};
 
-use super::admission::Admission;
+use super::admission::{Admission, Lane};
 use super::allowance::Allowance;
 use super::pipeline::Pipeline;
-use super::plan::plan;
+use super::plan::{Plan, plan};
 use super::resolve::{Found, Path, find};
 use super::select::Selector;
+use super::step::Step;
 use super::{Queries, reply};
 use crate::base::Trace;
 use crate::catalog::Tree;
@@ -58,15 +60,8 @@ pub async fn path(
     format: Format,
     trace: &Trace,
 ) -> Result<PathReply> {
-    let admission = Arc::new(queries.long_paths.admission());
-    tree.renew_manifests(trace);
-    let leaf = find(&tree, leaf, trace).await?;
-    let (link, selector) = (leaf.link, Selector::new(query.filter.clone(), query.matching_only));
-    let (queries, trace) = (queries.clone(), trace.clone());
-    let question = Arc::new(Question { queries, tree, leaf, selector, format, admission, trace });
-
-    let depths = query.from_depth.unwrap_or(0)..link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
-    let plan = plan(&question, depths, query.last.unwrap_or(u32::MAX)).await?;
+    let (question, plan) = prove(queries, &queries.long_paths, tree, leaf, query, format, trace).await?;
+    let link = question.leaf.link;
     let mut pipeline = Pipeline::new(&question, plan.steps);
     let is_loaded = pipeline.preload(PRELOAD).await?;
 
@@ -81,4 +76,49 @@ pub async fn path(
     };
     let later_cost = (!is_loaded).then(|| Box::new(move || trace.cost()) as _);
     Ok(PathReply { summary, body: reply::body(question, pipeline), later_cost })
+}
+
+/// Folds a path's rows on the compute threads, a part at a time. `start` is given the whole path's length.
+pub async fn fold<T: Send + 'static>(
+    queries: &Arc<Queries>,
+    tree: Arc<Tree>,
+    leaf: NodeId,
+    query: &PathQuery,
+    (start, add): (impl Fn(u32) -> T, fn(&mut T, &Rows)),
+    trace: &Trace,
+) -> Result<T> {
+    let (question, plan) = prove(queries, &queries.scans, tree, leaf, query, Format::Arrow, trace).await?;
+    question.admission.work(plan.steps.iter().map(Step::decoded_bytes).sum()).await?;
+    let (mut pipeline, mut folded) =
+        (Pipeline::new(&question, plan.steps), start(question.leaf.link.depth + 1));
+    while let Some(part) = pipeline.first_part().await? {
+        let bytes = pipeline.pop().decoded_bytes();
+        let work = move || {
+            add(&mut folded, &decode_arrow_part(part.encoded.bytes.clone())?);
+            drop(part);
+            Result::<_>::Ok(folded)
+        };
+        folded = queries.runtime.compute(bytes, work).await?;
+    }
+    Ok(folded)
+}
+
+async fn prove(
+    queries: &Arc<Queries>,
+    lane: &Arc<Lane>,
+    tree: Arc<Tree>,
+    leaf: NodeId,
+    query: &PathQuery,
+    format: Format,
+    trace: &Trace,
+) -> Result<(Arc<Question>, Plan)> {
+    let admission = Arc::new(lane.admission());
+    tree.renew_manifests(trace);
+    let leaf = find(&tree, leaf, trace).await?;
+    let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
+    let selector = Selector::new(query.filter.clone(), query.matching_only);
+    let (queries, trace) = (queries.clone(), trace.clone());
+    let question = Arc::new(Question { queries, tree, leaf, selector, format, admission, trace });
+    let plan = plan(&question, depths, query.last.unwrap_or(u32::MAX)).await?;
+    Ok((question, plan))
 }

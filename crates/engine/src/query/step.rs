@@ -4,6 +4,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use rootline_protocol::Rows;
+
 use super::block::StoredBlock;
 use super::path::Question;
 use super::piece::{Nodes, Piece};
@@ -71,6 +73,15 @@ impl Step {
             }
         }
         steps
+    }
+
+    /// About the most that its rows take.
+    pub fn decoded_bytes(&self) -> usize {
+        let rows = Rows::ROW_BYTES * self.depths.len();
+        match &self.source {
+            Source::Span(span) => span.head.weight(),
+            Source::Stays { bytes, .. } | Source::Forgotten { bytes } => rows + bytes,
+        }
     }
 
     /// What keeping it keeps in memory.

@@ -130,13 +130,24 @@ pub struct Permit {
 impl Permit {
     /// Shrinking never fails. A request that is larger than a caller's whole share counts as that share.
     pub fn resize(&mut self, amount: u64) -> Result<()> {
+        self.resize_within(amount, 0)
+    }
+
+    /// For work that is done, and would be wasted: it may overdraw the pool by half, which keeps new work out.
+    pub fn resize_to_finish(&mut self, amount: u64) -> Result<()> {
+        self.resize_within(amount, self.pool.share + self.pool.share / 2)
+    }
+
+    /// Succeeds by the pool's own rule, or if all callers then hold no more than `total`.
+    fn resize_within(&mut self, amount: u64, total: u64) -> Result<()> {
         let pool = &*self.pool;
         let (from, to) = (self.amount, amount.min(pool.share));
         if from == to {
             return Ok(());
         }
         let mut holdings = pool.holdings.lock();
-        if to > from && !pool.has_room(&holdings, self.caller, from, to) {
+        if to > from && holdings.total - from + to > total && !pool.has_room(&holdings, self.caller, from, to)
+        {
             drop(holdings);
             pool.refused.inc();
             return Err(Error::overloaded(format!(
@@ -240,6 +251,15 @@ mod tests {
         assert!(permit.resize(201).is_err());
         assert_eq!(pool.in_use.get(), 710);
         permit.resize(200).unwrap();
+    }
+
+    #[test]
+    fn finished_work_may_overdraw_a_full_pool_but_not_without_bound() {
+        let pool = pool(100);
+        let mut permits = fill(&pool, GREEDY, 1);
+        permits[0].resize_to_finish(40).unwrap();
+        assert!(pool.admit(OTHER, 1).is_err());
+        assert!(permits[1].resize_to_finish(40).is_err());
     }
 
     #[test]

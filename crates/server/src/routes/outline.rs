@@ -5,10 +5,8 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
-use futures::TryStreamExt;
-use rootline_engine::PathReply;
 use rootline_protocol::json::Id;
-use rootline_protocol::{Code, Error, Format, PathQuery, Result, Rows, reply};
+use rootline_protocol::{Code, PathQuery, Rows};
 use serde::Serialize;
 
 use super::call::Call;
@@ -48,24 +46,9 @@ pub async fn outline(call: Call) -> Reply<Json<Outline>> {
         return Err(Code::BadRequest.error("an outline takes kinds, contains and from_depth").into());
     }
     let from_depth = query.from_depth.unwrap_or(0);
-    let counting = async { count(node.path(tree, leaf, query, Format::Arrow).await?, from_depth).await };
+    let counting = node.fold_path(tree, leaf, query, |nodes| Outline::new(nodes, from_depth), Outline::add);
     let (outline, _permit) = call.admit(counting).await?;
     Ok(Json(outline))
-}
-
-/// Decodes the path a part at a time, off the I/O threads.
-async fn count(path: PathReply, from_depth: u32) -> Result<Outline> {
-    let start = (Outline::new(path.summary.nodes as u32, from_depth), reply::Decoder::new(Format::Arrow));
-    let counted = path.body.try_fold(start, async |(mut outline, mut decoder), chunk| {
-        let counting = tokio::task::spawn_blocking(move || {
-            outline.add(&decoder.push(chunk)?);
-            Ok((outline, decoder))
-        });
-        counting.await.map_err(|_| Error::unavailable("counting the events failed inside the node"))?
-    });
-    let (mut outline, decoder) = counted.await?;
-    outline.add(&decoder.finish()?);
-    Ok(outline)
 }
 
 impl Outline {

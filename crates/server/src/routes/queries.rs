@@ -147,11 +147,11 @@ async fn render(
         }
     }
     let places = |bytes| 1 + (bytes / REPLY_BYTES_PER_PLACE) as u64;
-    permit.resize(places(bytes))?;
+    permit.resize_to_finish(places(bytes))?;
     let written = tokio::task::spawn_blocking(move || (write(), permit)).await;
     let (json, mut permit) =
         written.map_err(|_| Error::unavailable("writing the reply failed inside the node"))?;
-    permit.resize(places(json.len()))?;
+    permit.resize_to_finish(places(json.len()))?;
     Ok(([(CONTENT_TYPE, Format::Json.media_type())], Bytes::from_owner(Rendered { json, _permit: permit })))
 }
 

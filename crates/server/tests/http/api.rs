@@ -10,6 +10,37 @@ use serde_json::json;
 use crate::rig::*;
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_path_larger_than_the_node_comes_whole_and_ends_with_its_cost() {
+    let (store, batch_nodes) = (store(), 6);
+    let ingest = Rig::start(config(Role::Ingest), &store).await;
+    json(ingest.request(Method::PUT, "/v1/trees/t")).await;
+    let batch = chain(ingest.open_stream().await, batch_nodes, &vec![b'x'; 4 * MIB]);
+    json(ingest.append(Format::Arrow, &batch)).await;
+    let small = Rig::listen(config(Role::Query));
+    small.server.start(vec![store], rootline_engine::Settings::for_memory(16 * MIB as u64)).await.unwrap();
+
+    let route = path_to(batch.end_id() - 1);
+    let mut socket = small
+        .raw(&format!("GET {route} HTTP/1.1\r\nHost: x\r\nTE: trailers\r\nConnection: close\r\n\r\n"))
+        .await;
+    let (status, head) = read_head(&mut socket).await;
+    assert!(status == 200 && head.contains("trailer: rootline-store-reads"), "{head}");
+    let body = read_until_closed(&mut socket).await;
+    let (_, trailers) = str::from_utf8(&body).unwrap().rsplit_once("\r\n0\r\n").unwrap();
+    let reads = |fields: &str| {
+        fields
+            .lines()
+            .find_map(|line| line.strip_prefix("rootline-store-reads: ")?.parse::<usize>().ok())
+            .unwrap()
+    };
+    assert!(reads(trailers) >= reads(&head) + batch_nodes - 1, "{head}{trailers}");
+
+    assert_eq!(json(small.get(&route)).await["nodes"].as_array().unwrap().len(), batch_nodes);
+    let outline = json(small.get(&route.replace("/path", "/outline"))).await;
+    assert_eq!(outline["events_by_kind"]["log"], serde_json::json!([1, 1, 1, 1, 1, 1]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_tree_lives_its_whole_life_through_a_query_node() {
     let store = store();
     let ingest = Rig::start(config(Role::Ingest), &store).await;
