@@ -1,5 +1,6 @@
 //! The `rootline` program: every server role, the local cluster and the client.
 
+mod allocator;
 mod commands;
 mod connection;
 mod exit;
@@ -14,9 +15,6 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use commands::{compare, demo, find, inspect, path, status, trees, up};
 use connection::{Connected, Leading};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An event store for branching simulations: append a tree, read any root-to-leaf path.
 #[derive(Parser)]
@@ -106,6 +104,7 @@ fn main() -> ExitCode {
     let Cli { leading, command } = Cli::parse();
     if let Command::Serve(args) = &command {
         args.set_priority();
+        allocator::fit_to(args.memory());
     }
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Command::Import(_) = &command {

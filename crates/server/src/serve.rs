@@ -112,9 +112,14 @@ impl Args {
         }
     }
 
+    /// The node's budget in bytes.
+    pub fn memory(&self) -> u64 {
+        self.memory.unwrap_or_else(memory::default_budget)
+    }
+
     fn config(&self) -> anyhow::Result<Config> {
         let files = rlimit::increase_nofile_limit(u64::MAX).context("raising the limit on open files")?;
-        let memory = self.memory.unwrap_or_else(memory::default_budget);
+        let memory = self.memory();
         ensure!(
             memory >= MIN_MEMORY.as_u64(),
             "a node needs at least {MIN_MEMORY}; raise its cgroup's limit"

@@ -79,7 +79,7 @@ impl Step {
     pub fn decoded_bytes(&self) -> usize {
         let rows = Rows::ROW_BYTES * self.depths.len();
         match &self.source {
-            Source::Span(span) => span.head.weight(),
+            Source::Span(span) => span.head.contents.bytes + Rows::ROW_BYTES * span.head.depths().len(),
             Source::Stays { bytes, .. } | Source::Forgotten { bytes } => rows + bytes,
         }
     }
