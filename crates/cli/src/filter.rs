@@ -27,6 +27,7 @@ impl FilterArgs {
         EventFilter {
             kinds: self.kinds.as_ref().map(named),
             contains: contains.map(|text| text.as_bytes().into()),
+            ..EventFilter::default()
         }
     }
 }

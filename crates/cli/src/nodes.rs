@@ -102,7 +102,7 @@ pub async fn with_key(client: &Client, tree: &str, key: &str) -> Result<Vec<Node
 
 /// The node's depth and key, as one row without events.
 pub async fn summary(client: &Client, tree: &str, id: NodeId) -> rootline_protocol::Result<Rows> {
-    let filter = EventFilter { kinds: Some([].into()), contains: None };
+    let filter = EventFilter { kinds: Some([].into()), ..EventFilter::default() };
     Ok(client.path(tree, id, &PathQuery { filter, last: Some(1), ..PathQuery::default() }).await?.rows)
 }
 

@@ -52,7 +52,7 @@ fn main() {
         for (name, with_events) in [("all events", true), ("no events", false)] {
             for nodes in [100, 1000, 30_000] {
                 let (depths, ids) = ((0..).take(nodes).collect(), (1 << 52..).take(nodes).collect());
-                let rows = Rows { depths, ids, payloads: payloads(nodes, with_events) };
+                let rows = Rows { depths, ids, payloads: payloads(nodes, with_events), ..Rows::default() };
                 let part = reply::encode_part(format, &rows);
                 let body =
                     Bytes::from([reply::opening(format), part.clone(), reply::closing(format)].concat());

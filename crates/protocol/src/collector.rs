@@ -76,6 +76,11 @@ impl Collector {
         Ok(())
     }
 
+    /// Gives the parent of the reply's node that is being read.
+    pub fn add_parent(&mut self, parent: Option<NodeId>) {
+        self.rows.parents.push(parent);
+    }
+
     /// Adds a reply's nodes that have no key and no events, at consecutive ids and depths.
     pub fn add_bare_nodes(&mut self, id: NodeId, depths: Range<u32>) {
         self.nodes += depths.len();
@@ -109,6 +114,9 @@ impl Collector {
         let depth = depth.and_then(|depth| u32::try_from(depth).ok());
         let depth = depth.ok_or_else(|| self.in_node("depth", bad_request("is not a 32-bit number")))?;
         self.rows.depths.push(depth);
+        if ![0, self.rows.depths.len()].contains(&self.rows.parents.len()) {
+            return Err(self.in_node("parent", bad_request("is given for only some of the nodes")));
+        }
         Ok(())
     }
 

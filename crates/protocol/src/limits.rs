@@ -15,5 +15,12 @@ pub const PATH_NODES: u32 = 10_000_000;
 pub const PARTITIONS: u16 = 512;
 pub const SEARCH_PAGE_NODES: usize = 10_000;
 pub const COMMON_ANCESTOR_IDS: usize = 1000;
+pub const REGEX_BYTES: usize = 4096;
+/// Of a regular expression once it is compiled.
+pub const COMPILED_REGEX_BYTES: usize = 1 << 20;
+/// The ids or keys of a union of paths, and the nodes that the keys name.
+pub const UNION_PATHS: usize = 10_000;
+/// The kinds whose outcomes one call counts.
+pub const OUTCOME_KINDS: usize = 64;
 /// Nodes that one key lookup may return.
 pub const KEY_MATCHES: usize = 1_000_000;

@@ -31,11 +31,13 @@ impl Batch {
     }
 }
 
-/// Nodes of a reply. The three columns have one entry a node.
+/// Nodes of a reply. The columns have one entry a node.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Rows {
     pub depths: Vec<u32>,
     pub ids: Vec<NodeId>,
+    /// Empty in a path's reply. `None` is a root's.
+    pub parents: Vec<Option<NodeId>>,
     pub payloads: Payloads,
 }
 
@@ -44,7 +46,7 @@ impl Rows {
     pub const ROW_BYTES: usize = 16;
 
     pub fn memory_bytes(&self) -> usize {
-        self.payloads.byte_len() + Self::ROW_BYTES * self.len()
+        self.payloads.byte_len() + Self::ROW_BYTES * self.len() + size_of_val(&self.parents[..])
     }
 
     pub fn len(&self) -> usize {
@@ -58,6 +60,7 @@ impl Rows {
     pub fn extend_from(&mut self, other: &Rows, rows: std::ops::Range<usize>) {
         self.depths.extend(&other.depths[rows.clone()]);
         self.ids.extend(&other.ids[rows.clone()]);
+        self.parents.extend(other.parents.get(rows.clone()).unwrap_or_default());
         self.payloads.extend_from(&other.payloads, rows);
     }
 }

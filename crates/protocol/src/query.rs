@@ -1,6 +1,9 @@
 //! What a reader may ask for.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use crate::{NodeId, Pattern};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Format {
@@ -18,6 +21,38 @@ pub struct EventFilter {
     pub kinds: Option<BTreeSet<String>>,
     /// Keeps events whose body holds these exact bytes.
     pub contains: Option<Vec<u8>>,
+    /// Keeps events in whose body this finds a match.
+    pub regex: Option<Pattern>,
+    /// Both ends are included. With either, an event without a time is left out.
+    pub from_time: Option<i64>,
+    pub to_time: Option<i64>,
+}
+
+impl EventFilter {
+    pub fn of_kinds(kinds: impl IntoIterator<Item: Into<String>>) -> Self {
+        EventFilter { kinds: Some(kinds.into_iter().map(Into::into).collect()), ..Self::default() }
+    }
+
+    /// `None` if time does not matter.
+    pub fn times(&self) -> Option<RangeInclusive<i64>> {
+        let all = || self.from_time.unwrap_or(i64::MIN)..=self.to_time.unwrap_or(i64::MAX);
+        self.from_time.or(self.to_time).map(|_| all())
+    }
+}
+
+/// Keeps a matching event by where it is in the tree. The default keeps all.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Selection {
+    /// In this node's subtree, the node included.
+    pub under: Option<NodeId>,
+    /// An event of one of these kinds comes earlier on its path, which may be in the same node.
+    pub preceded_by: Option<BTreeSet<String>>,
+    /// No event of these kinds does.
+    pub not_preceded_by: Option<BTreeSet<String>>,
+    /// For both: only earlier events whose body holds these bytes count...
+    pub preceded_by_contains: Option<Vec<u8>>,
+    /// ...and only those at most this many depths above.
+    pub within: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,17 +75,88 @@ impl PathQuery {
     }
 }
 
+/// The union of the paths to several nodes, each narrowed by `path`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PathsQuery {
+    pub leaves: Leaves,
+    pub path: PathQuery,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Leaves {
+    Ids(Vec<NodeId>),
+    /// Every node that has one of these keys.
+    Keys(Vec<String>),
+}
+
+const PAGE_NODES: usize = 100;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SearchQuery {
     pub filter: EventFilter,
+    pub selection: Selection,
     /// The most nodes in one page.
     pub limit: usize,
     /// From the page before.
     pub cursor: Option<String>,
+    /// From an earlier search's last page, or [`Self::NOW`]. Keeps what was committed after that.
+    pub since: Option<String>,
+}
+
+impl SearchQuery {
+    /// As `since`, gives no nodes and a token to go on from.
+    pub const NOW: &str = "now";
 }
 
 impl Default for SearchQuery {
     fn default() -> Self {
-        SearchQuery { filter: EventFilter::default(), limit: 100, cursor: None }
+        let (filter, selection) = Default::default();
+        SearchQuery { filter, selection, limit: PAGE_NODES, cursor: None, since: None }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChildrenQuery {
+    /// Narrows each child's events, and leaves out no child.
+    pub filter: EventFilter,
+    pub limit: usize,
+    pub cursor: Option<String>,
+}
+
+impl Default for ChildrenQuery {
+    fn default() -> Self {
+        ChildrenQuery { filter: EventFilter::default(), limit: PAGE_NODES, cursor: None }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CountsQuery {
+    pub filter: EventFilter,
+    pub selection: Selection,
+    pub group_by: GroupBy,
+    /// Keeps the largest groups.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum GroupBy {
+    #[default]
+    Kind,
+    /// By kind and body.
+    Body,
+}
+
+/// `filter.kinds` is required: it names the outcomes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OutcomesQuery {
+    pub filter: EventFilter,
+    pub selection: Selection,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ExportQuery {
+    /// All of a new snapshot, or one node's subtree in it.
+    Whole { under: Option<NodeId> },
+    /// One of the parts of an [`crate::ExportPlan`].
+    Part(String),
 }

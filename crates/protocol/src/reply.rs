@@ -1,4 +1,4 @@
-//! The body of a path reply: `opening, part, separator, part, ..., closing`.
+//! The body of a streamed reply: `opening, part, separator, part, ..., closing`.
 //!
 //! A part depends on nothing but its own rows, so it can be encoded once and reused in any reply.
 
@@ -12,6 +12,14 @@ pub fn opening(format: Format) -> Bytes {
         Format::Json => Bytes::from_static(json::OPENING),
         Format::Arrow => arrow::reply_opening(),
         Format::Compact => arrow::compact::opening(),
+    }
+}
+
+/// For rows with parents, which have no compact form.
+pub fn forest_opening(format: Format) -> Bytes {
+    match format {
+        Format::Json => opening(format),
+        Format::Arrow | Format::Compact => arrow::forest_opening(),
     }
 }
 

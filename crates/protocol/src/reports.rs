@@ -27,11 +27,13 @@ pub struct PathSummary {
     pub cost: StoreCost,
 }
 
-/// A page may be short, even empty, and still have a cursor; only `None` ends the search.
+/// Of a search, or of a node's children. A page may be short, even empty, and still have a cursor; only `None` ends the search.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SearchPage {
     pub rows: Rows,
     pub cursor: Option<String>,
+    /// On a search's last page: asks for what is committed after this search.
+    pub since: Option<String>,
     /// Each kind that was asked for but that the tree has never seen, with the nearest ones it has.
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }

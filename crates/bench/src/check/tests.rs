@@ -54,7 +54,7 @@ fn encode(format: Format, path: &[Row]) -> Bytes {
             payloads.push(row.key.as_deref(), events);
         }
         let (depths, ids) = part.iter().map(|row| (row.depth, row.id)).unzip();
-        reply::encode_part(format, &Rows { depths, ids, payloads })
+        reply::encode_part(format, &Rows { depths, ids, payloads, ..Rows::default() })
     });
     let rows = parts.collect::<Vec<_>>().join(&*reply::separator(format));
     [&*reply::opening(format), &rows, &reply::closing(format)].concat().into()

@@ -59,7 +59,12 @@ impl Bench<'_> {
 
     /// The first crashes, in as many pages as it takes.
     async fn search(&self, client: &Client, crashes: &[(Node, u64)]) -> Result<f64> {
-        let mut query = SearchQuery { filter: Kinds::Crashes.filter(), limit: CRASHES, cursor: None };
+        let mut query = SearchQuery {
+            filter: Kinds::Crashes.filter(),
+            limit: CRASHES,
+            cursor: None,
+            ..SearchQuery::default()
+        };
         let (mut rest, mut total_ms) = (crashes, 0.0);
         loop {
             let (page, ms) = timed(client.search(&self.target.tree, &query)).await?;

@@ -47,7 +47,7 @@ impl Kinds {
     pub fn filter(self) -> EventFilter {
         let kept = FORMS.iter().map(|form| form.0).filter(|kind| self.keeps(kind));
         let kinds: BTreeSet<_> = kept.map(String::from).collect();
-        EventFilter { kinds: (self != Kinds::All).then_some(kinds), contains: None }
+        EventFilter { kinds: (self != Kinds::All).then_some(kinds), ..EventFilter::default() }
     }
 
     /// What our clients ask for.

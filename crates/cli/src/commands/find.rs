@@ -28,8 +28,13 @@ pub async fn search(client: Client, args: SearchArgs) -> Result<()> {
     let mut found = SearchPage { cursor: args.cursor, ..SearchPage::default() };
     loop {
         let limit = limits::SEARCH_PAGE_NODES.min(args.limit as usize - found.rows.len());
-        let query = SearchQuery { filter: args.events.filter(), limit, cursor: found.cursor };
-        let SearchPage { rows, cursor, unknown_kinds } = client.search(&args.tree, &query).await?;
+        let query = SearchQuery {
+            filter: args.events.filter(),
+            limit,
+            cursor: found.cursor,
+            ..SearchQuery::default()
+        };
+        let SearchPage { rows, cursor, unknown_kinds, .. } = client.search(&args.tree, &query).await?;
         found.rows.extend_from(&rows, 0..rows.len());
         (found.cursor, found.unknown_kinds) = (cursor, unknown_kinds);
         if found.cursor.is_none() || found.rows.len() >= args.limit as usize {

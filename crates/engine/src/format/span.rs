@@ -88,7 +88,7 @@ impl SpanHead {
         };
         let mut ids = Vec::with_capacity(nodes);
         self.ids()?.0.into_iter().for_each(|run| ids.extend(run));
-        Some(Rows { depths: self.depths().collect(), ids, payloads })
+        Some(Rows { depths: self.depths().collect(), ids, payloads, ..Rows::default() })
     }
 
     /// The verified frame of the body as a part of an Arrow reply.

@@ -1,5 +1,6 @@
 //! Applies a query's filter to nodes.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use memchr::memmem::Finder;
@@ -10,6 +11,8 @@ pub struct Selector {
     pub filter: Arc<EventFilter>,
     /// Leaves out the nodes with no matching event.
     pub matching_only: bool,
+    keeps_all_events: bool,
+    times: Option<RangeInclusive<i64>>,
     kinds: Option<FxHashSet<Vec<u8>>>,
     text: Option<Finder<'static>>,
 }
@@ -19,7 +22,8 @@ impl Selector {
         let kinds =
             filter.kinds.as_ref().map(|kinds| kinds.iter().map(|kind| kind.clone().into_bytes()).collect());
         let text = filter.contains.as_ref().map(|text| Finder::new(text).into_owned());
-        Selector { filter: Arc::new(filter), matching_only, kinds, text }
+        let (keeps_all_events, times) = (filter == EventFilter::default(), filter.times());
+        Selector { filter: Arc::new(filter), matching_only, keeps_all_events, times, kinds, text }
     }
 
     pub fn keeps_all(&self) -> bool {
@@ -27,7 +31,7 @@ impl Selector {
     }
 
     pub fn keeps_all_events(&self) -> bool {
-        self.filter.kinds.is_none() && self.text.is_none()
+        self.keeps_all_events
     }
 
     /// Adds the node to `rows` with its matching events, unless it is left out.
@@ -49,8 +53,10 @@ impl Selector {
         payload.raw_events().any(|event| self.matches(&event))
     }
 
-    fn matches(&self, event: &RawEvent) -> bool {
+    pub fn matches(&self, event: &RawEvent) -> bool {
         self.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
+            && self.times.as_ref().is_none_or(|times| event.time.is_some_and(|time| times.contains(&time)))
             && self.text.as_ref().is_none_or(|text| text.find(event.body).is_some())
+            && self.filter.regex.as_ref().is_none_or(|regex| regex.is_match(event.body))
     }
 }

@@ -15,12 +15,14 @@ pub async fn check_answers(node: &Node, model: &Model) {
 
     // All events, a kind that digests hold, and one that only bodies do.
     for kind in [None, Some("fault"), Some("log")] {
-        let filter = EventFilter { kinds: kind.map(|kind| [kind.to_owned()].into()), contains: None };
+        let filter =
+            EventFilter { kinds: kind.map(|kind| [kind.to_owned()].into()), ..EventFilter::default() };
         for (&leaf, format) in leaves.iter().flat_map(|leaf| [(leaf, Format::Arrow), (leaf, Format::Json)]) {
             let expected = model.rows(model.path(leaf), kind);
             assert!(path(node, leaf, filter.clone(), format).await == expected, "{leaf} {kind:?} {format:?}");
         }
-        let page = node.search(TREE, SearchQuery { filter, limit: 10_000, cursor: None }).await.unwrap();
+        let page =
+            node.search(TREE, SearchQuery { filter, limit: 10_000, ..SearchQuery::default() }).await.unwrap();
         let matching = model.with_events(kind);
         assert!(kind.is_none_or(|kind| description.events_by_kind[kind] == matching.len() as u64));
         assert!(page.cursor.is_none() && page.rows == model.rows(matching, kind), "a search for {kind:?}");

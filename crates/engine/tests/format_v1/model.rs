@@ -94,7 +94,7 @@ impl Model {
     pub fn rows(&self, ids: Vec<NodeId>, kind: Option<&str>) -> Rows {
         let mut payloads = Payloads::default();
         ids.iter().for_each(|id| self.nodes[id].push_to(&mut payloads, kind));
-        Rows { depths: ids.iter().map(|id| self.nodes[id].depth).collect(), ids, payloads }
+        Rows { depths: ids.iter().map(|id| self.nodes[id].depth).collect(), ids, payloads, ..Rows::default() }
     }
 
     fn ids_where(&self, keep: impl Fn(&Appended) -> bool) -> Vec<NodeId> {

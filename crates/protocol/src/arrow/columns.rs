@@ -7,7 +7,7 @@ use arrow_array::{Array, ArrayAccessor, ArrayRef, GenericListArray, GenericListV
 use arrow_array::{OffsetSizeTrait, RecordBatch, downcast_dictionary_array, downcast_integer_array};
 use arrow_schema::DataType;
 
-use crate::collector::Collector;
+use crate::collector::{Collector, Side};
 use crate::error::{bad_request, quoted};
 use crate::rules::{check_key_length, check_kind_length};
 use crate::{Error, Event, Result};
@@ -19,6 +19,8 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
     let link_name = nodes.side.link_name();
     let ids = integers("id", batch.column_by_name("id"))?;
     let links = integers(link_name, batch.column_by_name(link_name))?;
+    let parents = batch.column_by_name("parent").filter(|_| nodes.side == Side::Reply);
+    let parents = parents.map(|parents| integers("parent", Some(parents))).transpose()?;
     let keys = binaries("key", batch.column_by_name("key"))?;
     let (event_ranges, items) = lists("events", batch.column_by_name("events"))?;
     let events = Events::new(items)?;
@@ -29,6 +31,10 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
         }
         let id = present(ids(row)).and_then(narrow).map_err(|error| nodes.in_node("id", error))?;
         let link = links(row).map(narrow).transpose().map_err(|error| nodes.in_node(link_name, error))?;
+        if let Some(parents) = &parents {
+            let parent = parents(row).map(narrow).transpose();
+            nodes.add_parent(parent.map_err(|error| nodes.in_node("parent", error))?);
+        }
         let key = keys(row).map(|key| check_key_length(key.len()).and_then(|()| text(key))).transpose();
         nodes.end_node(id, link, key.map_err(|error| nodes.in_node("key", error))?)?;
     }

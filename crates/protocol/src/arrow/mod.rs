@@ -15,7 +15,7 @@ mod write;
 pub(crate) use frames::{END_MARKER, message_length};
 pub(crate) use read::Reader;
 pub(crate) use sizes::decoded_size;
-pub(crate) use write::{reply_opening, write_batch, write_part};
+pub(crate) use write::{forest_opening, reply_opening, write_batch, write_part};
 
 use crate::Error;
 use crate::error::bad_request;

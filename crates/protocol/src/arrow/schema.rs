@@ -34,6 +34,15 @@ pub(super) static REPLY: LazyLock<SchemaRef> = LazyLock::new(|| {
     ])
 });
 
+/// For nodes that are not one path.
+pub(super) static FOREST: LazyLock<SchemaRef> = LazyLock::new(|| {
+    with_payload(vec![
+        Field::new("depth", DataType::UInt32, false),
+        Field::new("id", DataType::UInt64, false),
+        Field::new("parent", DataType::UInt64, true),
+    ])
+});
+
 pub(super) fn with_payload(mut fields: Vec<Field>) -> SchemaRef {
     let key = Field::new("key", DataType::Utf8, true);
     let events = Field::new("events", DataType::List(EVENT.clone()), false);

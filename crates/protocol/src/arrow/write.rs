@@ -34,14 +34,31 @@ pub(crate) fn reply_opening() -> Bytes {
     Bytes::from_static(&OPENING)
 }
 
+pub(crate) fn forest_opening() -> Bytes {
+    schema_message(&schema::FOREST).into()
+}
+
 impl Rows {
-    /// With the columns of an Arrow reply.
+    /// With the columns of an Arrow reply, and `parent` among them if the rows have parents.
     ///
     /// # Panics
     /// If the bodies pass 2 GiB.
     pub fn to_record_batch(&self) -> RecordBatch {
-        let (depths, ids) = (UInt32Array::from(self.depths.clone()), UInt64Array::from(self.ids.clone()));
-        record_batch(&schema::REPLY, vec![Arc::new(depths), Arc::new(ids)], &self.payloads)
+        match self.parents.is_empty() {
+            true => record_batch(&schema::REPLY, self.depths_and_ids(), &self.payloads),
+            false => self.to_forest_record_batch(),
+        }
+    }
+
+    /// The same for rows that are not one path, which has `parent` even if there are no rows.
+    pub fn to_forest_record_batch(&self) -> RecordBatch {
+        let mut columns = self.depths_and_ids();
+        columns.push(Arc::new(UInt64Array::from_iter(&self.parents)));
+        record_batch(&schema::FOREST, columns, &self.payloads)
+    }
+
+    fn depths_and_ids(&self) -> Vec<ArrayRef> {
+        vec![Arc::new(UInt32Array::from(self.depths.clone())), Arc::new(UInt64Array::from(self.ids.clone()))]
     }
 }
 

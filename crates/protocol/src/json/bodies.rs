@@ -27,6 +27,19 @@ impl<'de> Deserialize<'de> for Id {
     }
 }
 
+/// For `#[serde(with)]` on a plain id.
+pub(crate) mod decimal {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(id: &NodeId, serializer: S) -> Result<S::Ok, S::Error> {
+        Id(*id).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeId, D::Error> {
+        Id::deserialize(deserializer).map(|id| id.0)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StreamOpened {
     /// The writer numbers its nodes from here.
@@ -125,13 +138,16 @@ impl Error {
 #[derive(Serialize, Deserialize)]
 struct SearchTail {
     cursor: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    since: Option<String>,
     #[serde(default)]
     unknown_kinds: BTreeMap<String, Vec<String>>,
 }
 
 impl SearchPage {
     pub fn to_json(&self) -> Vec<u8> {
-        let tail = SearchTail { cursor: self.cursor.clone(), unknown_kinds: self.unknown_kinds.clone() };
+        let (cursor, since) = (self.cursor.clone(), self.since.clone());
+        let tail = SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone() };
         let tail = serde_json::to_vec(&tail).expect("writing to memory");
         let tail_after_its_brace = &tail[1..];
         [OPENING, &write_part(&self.rows), b"],", tail_after_its_brace].concat()
@@ -140,9 +156,9 @@ impl SearchPage {
     pub fn from_json(json: &[u8]) -> Result<SearchPage> {
         let mut nodes = Collector::new(Side::Reply);
         read_nodes(json, &mut nodes)?;
-        let SearchTail { cursor, unknown_kinds } =
+        let SearchTail { cursor, since, unknown_kinds } =
             serde_json::from_slice(json).map_err(|error| bad_request(format!("search page: {error}")))?;
-        Ok(SearchPage { rows: nodes.take_rows(), cursor, unknown_kinds })
+        Ok(SearchPage { rows: nodes.take_rows(), cursor, since, unknown_kinds })
     }
 }
 
@@ -171,12 +187,28 @@ pub struct PathBody {
     pub nodes: Vec<FoundNode>,
 }
 
+/// Either `ids` or `keys`. A path's filters may stand here as well as in the query string.
+#[derive(ToSchema)]
+pub struct PathsRequest {
+    pub ids: Option<Vec<Id>>,
+    /// Every node that has one of these keys is a leaf.
+    pub keys: Option<Vec<String>>,
+}
+
+/// Each node once, with its parent.
+#[derive(ToSchema)]
+pub struct ForestBody {
+    pub nodes: Vec<FoundNode>,
+}
+
 /// Nodes in id order, each with its matching events.
 #[derive(ToSchema)]
 pub struct SearchBody {
     pub nodes: Vec<FoundNode>,
     /// Asks for the next page. Only null ends the search: a page may be short and still have one.
     pub cursor: Option<String>,
+    /// On a search's last page: asks for what is committed after this search.
+    pub since: Option<String>,
     /// Each kind that the tree has never seen, with the nearest ones that it has.
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }
@@ -186,6 +218,8 @@ pub struct FoundNode {
     /// 0 for a root.
     pub depth: u32,
     pub id: Id,
+    /// Null for a root. A path's nodes have no such field.
+    pub parent: Option<Id>,
     pub key: Option<String>,
     pub events: Vec<NodeEvent>,
 }

@@ -75,7 +75,7 @@ impl Slot {
         Some(match (self, name) {
             (Slot::Document, "nodes") => Slot::Nodes,
             (Slot::Node, "id") => Slot::Id,
-            (Slot::Node, "parent") if side == Side::Append => Slot::Parent,
+            (Slot::Node, "parent") => Slot::Parent,
             (Slot::Node, "depth") if side == Side::Reply => Slot::Depth,
             (Slot::Node, "key") => Slot::Key,
             (Slot::Node, "events") => Slot::Events,
@@ -107,7 +107,8 @@ impl Slot {
 #[derive(Default)]
 struct Found {
     id: NodeId,
-    link: Option<u64>,
+    parent: Option<NodeId>,
+    depth: Option<u64>,
     has_key: bool,
     key: String,
     kind: String,
@@ -156,7 +157,7 @@ impl State<'_> {
         let found = &mut self.found;
         match self.slot {
             Slot::Id => found.id = rules::decimal_id(text)?,
-            Slot::Parent => found.link = Some(rules::decimal_id(text)?),
+            Slot::Parent => found.parent = Some(rules::decimal_id(text)?),
             Slot::Key => {
                 rules::check_key_length(text.len())?;
                 text.clone_into(&mut found.key);
@@ -190,7 +191,7 @@ impl State<'_> {
     fn integer(&mut self, number: i128) -> Result<()> {
         match (self.slot, i64::try_from(number)) {
             (Slot::Time, Ok(time)) => self.found.time = Some(time),
-            (Slot::Depth, Ok(depth)) => self.found.link = u64::try_from(depth).ok(),
+            (Slot::Depth, Ok(depth)) => self.found.depth = u64::try_from(depth).ok(),
             _ => return Err(self.wrong_type()),
         }
         Ok(())
@@ -207,7 +208,14 @@ impl State<'_> {
         match self.slot {
             Slot::Node => {
                 let key = std::mem::take(&mut found.has_key).then_some(found.key.as_str());
-                self.nodes.end_node(found.id, found.link.take(), key)
+                let link = match self.nodes.side {
+                    Side::Append => found.parent.take(),
+                    Side::Reply => found.depth.take(),
+                };
+                if self.nodes.side == Side::Reply && seen & Slot::Parent.bit() != 0 {
+                    self.nodes.add_parent(found.parent.take());
+                }
+                self.nodes.end_node(found.id, link, key)
             }
             Slot::Event if std::mem::take(&mut found.has_body) => {
                 self.nodes.add_event(Event { kind: &found.kind, time: found.time.take(), body: &found.body })

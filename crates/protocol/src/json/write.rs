@@ -8,11 +8,7 @@ use crate::{Batch, Event, NodeId, Payload, Payloads, Rows};
 pub(crate) fn write_batch(batch: &Batch) -> Vec<u8> {
     let mut json = Json::for_payloads(&batch.payloads);
     json.raw(OPENING).list(batch.parents.iter().enumerate(), |json, (node, parent)| {
-        json.raw(br#"{"id":"#).id(batch.first_id.wrapping_add(node as u64)).raw(br#","parent":"#);
-        match *parent {
-            Some(parent) => json.id(parent),
-            None => json.raw(b"null"),
-        };
+        json.raw(br#"{"id":"#).id(batch.first_id.wrapping_add(node as u64)).parent(*parent);
         json.payload(batch.payloads.get(node)).raw(b"}");
     });
     json.raw(CLOSING);
@@ -24,6 +20,9 @@ pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
     let mut json = Json::for_payloads(&rows.payloads);
     json.list(rows.payloads.iter().enumerate(), |json, (node, payload)| {
         json.raw(br#"{"depth":"#).number(rows.depths[node]).raw(br#","id":"#).id(rows.ids[node]);
+        if let Some(&parent) = rows.parents.get(node) {
+            json.parent(parent);
+        }
         json.payload(payload).raw(b"}");
     });
     json.0
@@ -48,6 +47,14 @@ impl Json {
 
     fn id(&mut self, id: NodeId) -> &mut Self {
         self.raw(b"\"").number(id).raw(b"\"")
+    }
+
+    fn parent(&mut self, parent: Option<NodeId>) -> &mut Self {
+        self.raw(br#","parent":"#);
+        match parent {
+            Some(parent) => self.id(parent),
+            None => self.raw(b"null"),
+        }
     }
 
     fn text(&mut self, text: &str) -> &mut Self {

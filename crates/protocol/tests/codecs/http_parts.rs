@@ -15,9 +15,18 @@ fn kinds(kinds: &[&str]) -> Option<BTreeSet<String>> {
 
 #[test]
 fn queries_come_back_unchanged() {
-    let odd = EventFilter { kinds: kinds(&["a b+c", "é&=%"]), contains: Some((0..=255).collect()) };
-    for filter in [EventFilter::default(), EventFilter { kinds: kinds(&[]), contains: None }, odd] {
-        let search = SearchQuery { filter: filter.clone(), limit: 10_000, cursor: Some("a/+=".to_owned()) };
+    let odd = EventFilter {
+        kinds: kinds(&["a b+c", "é&=%"]),
+        contains: Some((0..=255).collect()),
+        ..EventFilter::default()
+    };
+    for filter in [EventFilter::default(), EventFilter { kinds: kinds(&[]), ..EventFilter::default() }, odd] {
+        let search = SearchQuery {
+            filter: filter.clone(),
+            limit: 10_000,
+            cursor: Some("a/+=".to_owned()),
+            ..SearchQuery::default()
+        };
         assert_eq!(SearchQuery::parse(&search.to_query_string()), Ok(search));
         let path =
             PathQuery { filter, matching_only: true, from_depth: Some(3), to_depth: Some(3), last: Some(0) };

@@ -108,7 +108,12 @@ fn search_pages_come_back_unchanged() {
     let empty: Value = serde_json::from_slice(&SearchPage::default().to_json()).unwrap();
     assert_eq!(empty, json!({"nodes": [], "cursor": null, "unknown_kinds": {}}));
     let unknown_kinds = BTreeMap::from([("fualt".to_owned(), vec!["fault".to_owned()])]);
-    let page = SearchPage { rows: rows(1, 20), cursor: Some("\"c\"".to_owned()), unknown_kinds };
+    let page = SearchPage {
+        rows: rows(1, 20),
+        cursor: Some("\"c\"".to_owned()),
+        unknown_kinds,
+        ..SearchPage::default()
+    };
     assert_eq!(SearchPage::from_json(&page.to_json()), Ok(page));
 }
 

@@ -1,5 +1,6 @@
 //! The codecs, through the public API.
 
+mod across;
 mod arrow_expansion;
 mod arrow_input;
 mod compact;

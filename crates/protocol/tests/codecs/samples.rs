@@ -44,6 +44,7 @@ pub fn rows(seed: u64, nodes: usize) -> Rows {
         depths: (0..nodes).map(|_| random.random()).collect(),
         ids: (0..nodes).map(|_| random.random()).collect(),
         payloads: payloads(random, nodes),
+        ..Rows::default()
     }
 }
 

@@ -66,6 +66,11 @@ pub struct EventFilter {
     kinds: Option<String>,
     /// Keeps events whose body holds these exact bytes.
     contains: Option<String>,
+    /// Keeps events in whose body this matches, in the syntax of Rust's `regex` crate.
+    regex: Option<String>,
+    /// Inclusive. With either end, an event without a time is left out.
+    from_time: Option<i64>,
+    to_time: Option<i64>,
 }
 
 #[derive(IntoParams)]

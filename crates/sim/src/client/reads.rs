@@ -66,7 +66,12 @@ impl Tree {
         let (mut first_began, mut found, mut cursor) = (None, Vec::new(), None);
         loop {
             let (began, page) = persist(|| async {
-                let query = SearchQuery { filter: filter.clone(), limit, cursor: cursor.clone() };
+                let query = SearchQuery {
+                    filter: filter.clone(),
+                    limit,
+                    cursor: cursor.clone(),
+                    ..SearchQuery::default()
+                };
                 let request = |node: rootline_engine::Node| async move { node.search(name, query).await };
                 let (began, reply) = self.request(&self.cluster.any(), (what, &cursor), request).await;
                 Ok((began, reply.map_err(|error| self.excuse(error, false, what))?))

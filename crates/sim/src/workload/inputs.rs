@@ -34,6 +34,7 @@ pub fn filter(dice: &Dice) -> EventFilter {
     EventFilter {
         kinds: dice.maybe(0.6, || (0..dice.pick(&[0, 1, 1, 1, 2, 3])).map(kind).collect()),
         contains: dice.maybe(0.25, || dice.pick(&[&b"disk"[..], b"k t", b"\xff", b"absent"]).to_vec()),
+        ..EventFilter::default()
     }
 }
 

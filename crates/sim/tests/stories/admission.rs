@@ -70,7 +70,11 @@ fn searches_that_match_nothing_are_finished_or_refused_in_time() {
         pen.write_alike(200, None, &[b'x'; 50_000]).await;
         world.store.faults.lock().latency_ms = 100;
         let search = |node: Node| async move {
-            let filter = EventFilter { kinds: None, contains: Some(b"nothing has this".into()) };
+            let filter = EventFilter {
+                kinds: None,
+                contains: Some(b"nothing has this".into()),
+                ..EventFilter::default()
+            };
             node.search("main", SearchQuery { filter, ..SearchQuery::default() }).await.map(drop)
         };
         assert_sheds_load(&tree, root, search).await;

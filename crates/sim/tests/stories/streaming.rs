@@ -43,7 +43,7 @@ fn a_path_far_larger_than_memory_comes_whole_however_it_is_narrowed_or_stored() 
         let leaves = [pen.write(1300).await, branch.write(1300).await];
         for _before_and_after_compaction in 0..2 {
             restart_with(&tree, 200_000).await;
-            let logs = EventFilter { kinds: Some(["log".into()].into()), contains: None };
+            let logs = EventFilter { kinds: Some(["log".into()].into()), ..EventFilter::default() };
             let matching = PathQuery { filter: logs, matching_only: true, ..PathQuery::default() };
             let last = PathQuery { last: Some(1000), ..matching.clone() };
             let others = (0..6).map(|_| inputs::path_query(tree.dice(), 2999));

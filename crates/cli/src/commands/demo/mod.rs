@@ -62,7 +62,7 @@ async fn show(config: Config) -> Result<()> {
     let search = Search::default();
     try_join_all((0..WORKERS).map(|_| explore(&client, &search))).await?;
 
-    let query = SearchQuery { filter: kinds(&["crash"]), limit: 1, cursor: None };
+    let query = SearchQuery { filter: kinds(&["crash"]), limit: 1, ..SearchQuery::default() };
     let crash = first_match(&client, query).await?;
     let tree = client.describe_tree(TREE).await?;
     print(format!("A run crashed at node {crash}, in a tree of {}.", count(tree.nodes, "node")))?;
@@ -128,5 +128,9 @@ async fn first_match(client: &Client, mut query: SearchQuery) -> Result<NodeId> 
 }
 
 fn kinds(kinds: &[&str]) -> EventFilter {
-    EventFilter { kinds: Some(kinds.iter().map(|kind| kind.to_string()).collect()), contains: None }
+    EventFilter {
+        kinds: Some(kinds.iter().map(|kind| kind.to_string()).collect()),
+        contains: None,
+        ..EventFilter::default()
+    }
 }

@@ -39,7 +39,7 @@ impl Job {
                 let (ids, payloads) = nodes(source).filter(|(ids, _)| ids.len() == row.depths().len())?;
                 let weight = Some(payloads.byte_len() + Rows::ROW_BYTES * ids.len())
                     .filter(|&weight| weight <= largest)?;
-                let rows = Rows { depths: row.depths().collect(), ids, payloads };
+                let rows = Rows { depths: row.depths().collect(), ids, payloads, ..Rows::default() };
                 Some((
                     span::encode(row.links.last().map(|top| top.id), &rows, level + 1 == STORED_LEVELS),
                     weight as u32,

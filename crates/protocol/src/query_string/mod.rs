@@ -3,6 +3,8 @@
 //! Values are form-encoded bytes: `+` is a space and `%XX` any byte. An unknown or repeated parameter
 //! is refused, since ignoring it would answer another question than the one that was meant.
 
+mod queries;
+
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
@@ -10,59 +12,9 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_e
 
 use crate::error::{bad_request, quoted};
 use crate::identity::Incarnation;
-use crate::{EventFilter, NodeId, PathQuery, Result, SearchQuery, limits, rules};
+use crate::{NodeId, Result, limits, rules};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b',');
-
-impl PathQuery {
-    pub fn parse(query: &str) -> Result<Self> {
-        let [kinds, contains, nodes, from_depth, to_depth, last] =
-            parameters(query, ["kinds", "contains", "nodes", "from_depth", "to_depth", "last"])?;
-        let query = PathQuery {
-            filter: filter(kinds, contains)?,
-            matching_only: nodes.read(matching_only)?.unwrap_or(false),
-            from_depth: from_depth.read(number)?,
-            to_depth: to_depth.read(number)?,
-            last: last.read(number)?,
-        };
-        if query.from_depth.unwrap_or(0) > query.to_depth.unwrap_or(u32::MAX) {
-            return Err(bad_request("parameter from_depth: is greater than to_depth"));
-        }
-        Ok(query)
-    }
-
-    pub fn to_query_string(&self) -> String {
-        join([
-            self.filter.kinds.as_ref().map(format_kinds),
-            self.filter.contains.as_ref().map(|bytes| pair("contains", bytes)),
-            self.matching_only.then(|| pair("nodes", "matching")),
-            self.from_depth.map(|depth| format!("from_depth={depth}")),
-            self.to_depth.map(|depth| format!("to_depth={depth}")),
-            self.last.map(|last| format!("last={last}")),
-        ])
-    }
-}
-
-impl SearchQuery {
-    pub fn parse(query: &str) -> Result<Self> {
-        let [kinds, contains, limit, cursor] = parameters(query, ["kinds", "contains", "limit", "cursor"])?;
-        let limit = limit.read(|text| count(text, limits::SEARCH_PAGE_NODES, "a page", "nodes"))?;
-        Ok(SearchQuery {
-            filter: filter(kinds, contains)?,
-            limit: limit.unwrap_or(SearchQuery::default().limit),
-            cursor: cursor.read(|text| Ok(text.to_owned()))?.filter(|cursor| !cursor.is_empty()),
-        })
-    }
-
-    pub fn to_query_string(&self) -> String {
-        join([
-            self.filter.kinds.as_ref().map(format_kinds),
-            self.filter.contains.as_ref().map(|bytes| pair("contains", bytes)),
-            Some(format!("limit={}", self.limit)),
-            self.cursor.as_ref().map(|cursor| pair("cursor", cursor)),
-        ])
-    }
-}
 
 /// For a call that takes no parameters.
 pub fn parse_nothing(query: &str) -> Result<()> {
@@ -109,6 +61,12 @@ pub fn format_kinds(kinds: &BTreeSet<String>) -> String {
     list("kinds", kinds)
 }
 
+/// `under=ID`, which is optional.
+pub fn parse_under(query: &str) -> Result<Option<NodeId>> {
+    let [under] = parameters(query, ["under"])?;
+    under.read(rules::decimal_id)
+}
+
 /// `partitions=N`, which is optional.
 pub fn parse_partitions(query: &str) -> Result<Option<u16>> {
     let [partitions] = parameters(query, ["partitions"])?;
@@ -143,22 +101,36 @@ impl Parameter {
     }
 }
 
-fn parameters<const N: usize>(query: &str, names: [&'static str; N]) -> Result<[Parameter; N]> {
-    let decode = |text: &str| percent_decode_str(&text.replace('+', " ")).collect::<Vec<u8>>();
-    let mut found = names.map(|name| Parameter { name, value: None });
-    for pair in query.split('&').filter(|pair| !pair.is_empty()) {
-        let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-        let name = decode(name);
-        let Some(parameter) = found.iter_mut().find(|parameter| parameter.name.as_bytes() == name) else {
-            let known = if N == 0 { "none".to_owned() } else { names.join(", ") };
-            let name = quoted(&String::from_utf8_lossy(&name));
-            return Err(bad_request(format!("unknown parameter {name}; this call takes {known}")));
-        };
-        if parameter.value.replace(decode(value)).is_some() {
-            return Err(bad_request(format!("parameter {}: is given twice", parameter.name)));
+/// The parameters of a request whose names have been checked.
+struct Parameters(Vec<Parameter>);
+
+impl Parameters {
+    fn of(query: &str, names: &[&'static str]) -> Result<Self> {
+        let decode = |text: &str| percent_decode_str(&text.replace('+', " ")).collect::<Vec<u8>>();
+        let mut found: Vec<_> = names.iter().map(|&name| Parameter { name, value: None }).collect();
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+            let name = decode(name);
+            let Some(parameter) = found.iter_mut().find(|parameter| parameter.name.as_bytes() == name) else {
+                let known = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
+                let name = quoted(&String::from_utf8_lossy(&name));
+                return Err(bad_request(format!("unknown parameter {name}; this call takes {known}")));
+            };
+            if parameter.value.replace(decode(value)).is_some() {
+                return Err(bad_request(format!("parameter {}: is given twice", parameter.name)));
+            }
         }
+        Ok(Parameters(found))
     }
-    Ok(found)
+
+    fn take(&mut self, name: &'static str) -> Parameter {
+        let parameter = self.0.iter_mut().find(|parameter| parameter.name == name);
+        Parameter { name, value: parameter.expect("the call takes this parameter").value.take() }
+    }
+}
+
+fn parameters<const N: usize>(query: &str, names: [&'static str; N]) -> Result<[Parameter; N]> {
+    Parameters::of(query, &names).map(|mut found| names.map(|name| found.take(name)))
 }
 
 /// Reads a call's one parameter, which is required.
@@ -167,25 +139,9 @@ fn only<T>(query: &str, name: &'static str, parse: impl FnOnce(&str) -> Result<T
     parameter.read(parse)?.ok_or_else(|| bad_request(format!("parameter {name}: is missing")))
 }
 
-fn filter(kinds: Parameter, contains: Parameter) -> Result<EventFilter> {
-    // Every body holds the empty string.
-    Ok(EventFilter {
-        kinds: kinds.read(kind_set)?,
-        contains: contains.value.filter(|bytes| !bytes.is_empty()),
-    })
-}
-
 fn kind_set(kinds: &str) -> Result<BTreeSet<String>> {
     let kinds = kinds.split(',').filter(|kind| !kind.is_empty());
     kinds.map(|kind| rules::check_kind_length(kind.len()).map(|()| kind.to_owned())).collect()
-}
-
-fn matching_only(nodes: &str) -> Result<bool> {
-    match nodes {
-        "matching" => Ok(true),
-        "all" => Ok(false),
-        _ => Err(bad_request(format!("{} is neither \"matching\" nor \"all\"", quoted(nodes)))),
-    }
 }
 
 /// A number past 32 bits means the same as the largest one: no depth or count comes near either.
@@ -209,8 +165,4 @@ fn pair(name: &str, value: impl AsRef<[u8]>) -> String {
 
 fn list(name: &str, items: impl IntoIterator<Item: Display>) -> String {
     pair(name, items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(","))
-}
-
-fn join(pairs: impl IntoIterator<Item = Option<String>>) -> String {
-    pairs.into_iter().flatten().collect::<Vec<_>>().join("&")
 }

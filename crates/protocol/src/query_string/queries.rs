@@ -1,0 +1,259 @@
+//! The queries that take several parameters.
+
+use serde_json::{Map, Value};
+
+use super::{Parameter, Parameters, count, kind_set, list, number, pair};
+use crate::error::{bad_request, quoted};
+use crate::json::Id;
+use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Leaves, OutcomesQuery};
+use crate::{PathQuery, PathsQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
+
+const FILTER: &[&str] = &["kinds", "contains", "regex", "from_time", "to_time"];
+const SELECTION: &[&str] = &["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within"];
+const PAGE: &[&str] = &["limit", "cursor"];
+
+impl PathQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let mut given =
+            Parameters::of(query, &[FILTER, &["nodes", "from_depth", "to_depth", "last"]].concat())?;
+        let nodes = |text: &str| either(text, [("matching", true), ("all", false)]);
+        let query = PathQuery {
+            filter: EventFilter::take(&mut given)?,
+            matching_only: given.take("nodes").read(nodes)?.unwrap_or(false),
+            from_depth: given.take("from_depth").read(number)?,
+            to_depth: given.take("to_depth").read(number)?,
+            last: given.take("last").read(number)?,
+        };
+        if query.from_depth.unwrap_or(0) > query.to_depth.unwrap_or(u32::MAX) {
+            return Err(bad_request("parameter from_depth: is greater than to_depth"));
+        }
+        Ok(query)
+    }
+
+    pub fn to_query_string(&self) -> String {
+        join(self.filter.pairs().into_iter().chain([
+            self.matching_only.then(|| pair("nodes", "matching")),
+            shown("from_depth", self.from_depth),
+            shown("to_depth", self.to_depth),
+            shown("last", self.last),
+        ]))
+    }
+}
+
+impl PathsQuery {
+    /// The body's fields other than `ids` and `keys` count as parameters.
+    pub fn parse(query: &str, body: &[u8]) -> Result<Self> {
+        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+        let malformed = |place| move |error| bad_request(format!("{place}: {error}"));
+        let mut fields: Map<_, _> = serde_json::from_slice(body).map_err(malformed("the request body"))?;
+        fields.retain(|_, value| !value.is_null());
+        let leaves = match (fields.remove("ids"), fields.remove("keys")) {
+            (Some(ids), None) => {
+                let ids: Vec<Id> = serde_json::from_value(ids).map_err(malformed("ids"))?;
+                rules::at_most(ids.len(), limits::UNION_PATHS, "a request", "ids")?;
+                Leaves::Ids(ids.into_iter().map(|id| id.0).collect())
+            }
+            (None, Some(keys)) => {
+                let keys: Vec<String> = serde_json::from_value(keys).map_err(malformed("keys"))?;
+                rules::at_most(keys.len(), limits::UNION_PATHS, "a request", "keys")?;
+                keys.iter().try_for_each(|key| rules::check_key_length(key.len()))?;
+                Leaves::Keys(keys)
+            }
+            _ => return Err(bad_request("the request body needs either \"ids\" or \"keys\"")),
+        };
+        let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        let pairs = fields.iter().map(|(name, value)| match value.as_array() {
+            Some(items) => Some(list(name, items.iter().map(text))),
+            None => Some(pair(name, text(value))),
+        });
+        Ok(PathsQuery { leaves, path: PathQuery::parse(&join(pairs.chain([Some(query.to_owned())])))? })
+    }
+
+    /// The query string is that of `path`.
+    pub fn to_body(&self) -> Vec<u8> {
+        let body = match &self.leaves {
+            Leaves::Ids(ids) => serde_json::json!({"ids": ids.iter().copied().map(Id).collect::<Vec<_>>()}),
+            Leaves::Keys(keys) => serde_json::json!({"keys": keys}),
+        };
+        body.to_string().into_bytes()
+    }
+}
+
+impl SearchQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let mut given = Parameters::of(query, &[FILTER, SELECTION, PAGE, &["since"]].concat())?;
+        Ok(SearchQuery {
+            filter: EventFilter::take(&mut given)?,
+            selection: Selection::take(&mut given)?,
+            limit: given.take("limit").read(page_limit)?.unwrap_or(Self::default().limit),
+            cursor: given.take("cursor").token()?,
+            since: given.take("since").token()?,
+        })
+    }
+
+    pub fn to_query_string(&self) -> String {
+        join(self.filter.pairs().into_iter().chain(self.selection.pairs()).chain([
+            shown("limit", Some(self.limit)),
+            shown("cursor", self.cursor.as_ref()),
+            shown("since", self.since.as_ref()),
+        ]))
+    }
+}
+
+impl ChildrenQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let mut given = Parameters::of(query, &[FILTER, PAGE].concat())?;
+        Ok(ChildrenQuery {
+            filter: EventFilter::take(&mut given)?,
+            limit: given.take("limit").read(page_limit)?.unwrap_or(Self::default().limit),
+            cursor: given.take("cursor").token()?,
+        })
+    }
+
+    pub fn to_query_string(&self) -> String {
+        let page = [shown("limit", Some(self.limit)), shown("cursor", self.cursor.as_ref())];
+        join(self.filter.pairs().into_iter().chain(page))
+    }
+}
+
+impl CountsQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let mut given = Parameters::of(query, &[FILTER, SELECTION, &["group_by", "limit"]].concat())?;
+        let group_by = |text: &str| either(text, [("kind", GroupBy::Kind), ("body", GroupBy::Body)]);
+        Ok(CountsQuery {
+            filter: EventFilter::take(&mut given)?,
+            selection: Selection::take(&mut given)?,
+            group_by: given.take("group_by").read(group_by)?.unwrap_or_default(),
+            limit: given.take("limit").read(|text| count(text, usize::MAX, "a reply", "groups"))?,
+        })
+    }
+
+    pub fn to_query_string(&self) -> String {
+        join(self.filter.pairs().into_iter().chain(self.selection.pairs()).chain([
+            (self.group_by == GroupBy::Body).then(|| pair("group_by", "body")),
+            shown("limit", self.limit),
+        ]))
+    }
+}
+
+impl OutcomesQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let mut given = Parameters::of(query, &[FILTER, SELECTION].concat())?;
+        let filter = EventFilter::take(&mut given)?;
+        let missing = || bad_request("parameter kinds: is missing; it names the outcomes to count");
+        let kinds = filter.kinds.as_ref().ok_or_else(missing)?;
+        rules::at_most(kinds.len(), limits::OUTCOME_KINDS, "a request for outcomes", "kinds")?;
+        Ok(OutcomesQuery { filter, selection: Selection::take(&mut given)? })
+    }
+
+    pub fn to_query_string(&self) -> String {
+        join(self.filter.pairs().into_iter().chain(self.selection.pairs()))
+    }
+}
+
+impl ExportQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let mut given = Parameters::of(query, &["under", "part"])?;
+        let part = given.take("part").read(|part| Ok(part.to_owned()))?;
+        match (given.take("under").read(rules::decimal_id)?, part) {
+            (under, None) => Ok(ExportQuery::Whole { under }),
+            (None, Some(part)) => Ok(ExportQuery::Part(part)),
+            _ => Err(bad_request("parameter under: belongs to the call that gave the part")),
+        }
+    }
+
+    /// That of a whole export also asks for its plan.
+    pub fn to_query_string(&self) -> String {
+        match self {
+            ExportQuery::Whole { under } => join([shown("under", *under)]),
+            ExportQuery::Part(part) => pair("part", part),
+        }
+    }
+}
+
+impl EventFilter {
+    fn take(given: &mut Parameters) -> Result<Self> {
+        let filter = EventFilter {
+            kinds: given.take("kinds").read(kind_set)?,
+            contains: given.take("contains").bytes(),
+            regex: given.take("regex").read(Pattern::new)?.filter(|regex| !regex.as_str().is_empty()),
+            from_time: given.take("from_time").read(time)?,
+            to_time: given.take("to_time").read(time)?,
+        };
+        if filter.times().is_some_and(|times| times.is_empty()) {
+            return Err(bad_request("parameter from_time: is greater than to_time"));
+        }
+        Ok(filter)
+    }
+
+    fn pairs(&self) -> [Option<String>; 5] {
+        [
+            self.kinds.as_ref().map(|kinds| list("kinds", kinds)),
+            self.contains.as_ref().map(|bytes| pair("contains", bytes)),
+            shown("regex", self.regex.as_ref().map(Pattern::as_str)),
+            shown("from_time", self.from_time),
+            shown("to_time", self.to_time),
+        ]
+    }
+}
+
+impl Selection {
+    fn take(given: &mut Parameters) -> Result<Self> {
+        let selection = Selection {
+            under: given.take("under").read(rules::decimal_id)?,
+            preceded_by: given.take("preceded_by").read(kind_set)?,
+            not_preceded_by: given.take("not_preceded_by").read(kind_set)?,
+            preceded_by_contains: given.take("preceded_by_contains").bytes(),
+            within: given.take("within").read(number)?,
+        };
+        let narrows = selection.preceded_by_contains.is_some() || selection.within.is_some();
+        if narrows && selection.preceded_by.is_none() && selection.not_preceded_by.is_none() {
+            return Err(bad_request("preceded_by_contains and within need preceded_by or not_preceded_by"));
+        }
+        Ok(selection)
+    }
+
+    fn pairs(&self) -> [Option<String>; 5] {
+        [
+            shown("under", self.under),
+            self.preceded_by.as_ref().map(|kinds| list("preceded_by", kinds)),
+            self.not_preceded_by.as_ref().map(|kinds| list("not_preceded_by", kinds)),
+            self.preceded_by_contains.as_ref().map(|bytes| pair("preceded_by_contains", bytes)),
+            shown("within", self.within),
+        ]
+    }
+}
+
+impl Parameter {
+    /// Every body holds the empty string.
+    fn bytes(self) -> Option<Vec<u8>> {
+        self.value.filter(|bytes| !bytes.is_empty())
+    }
+
+    /// An empty one counts as absent, so that a loop can start with it.
+    fn token(self) -> Result<Option<String>> {
+        Ok(self.read(|text| Ok(text.to_owned()))?.filter(|token| !token.is_empty()))
+    }
+}
+
+fn page_limit(text: &str) -> Result<usize> {
+    count(text, limits::SEARCH_PAGE_NODES, "a page", "nodes")
+}
+
+fn time(text: &str) -> Result<i64> {
+    text.parse().map_err(|_| bad_request(format!("{} is not a signed 64-bit whole number", quoted(text))))
+}
+
+fn either<T>(text: &str, choices: [(&str, T); 2]) -> Result<T> {
+    let (first, second) = (choices[0].0, choices[1].0);
+    let chosen = choices.into_iter().find_map(|(name, value)| (name == text).then_some(value));
+    chosen.ok_or_else(|| bad_request(format!("{} is neither {first:?} nor {second:?}", quoted(text))))
+}
+
+fn shown(name: &str, value: Option<impl ToString>) -> Option<String> {
+    value.map(|value| pair(name, value.to_string()))
+}
+
+fn join(pairs: impl IntoIterator<Item = Option<String>>) -> String {
+    pairs.into_iter().flatten().collect::<Vec<_>>().join("&")
+}

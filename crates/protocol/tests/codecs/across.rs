@@ -1,0 +1,96 @@
+//! The questions across a tree, and their replies.
+
+use bytes::Bytes;
+use rootline_protocol::{ChildrenQuery, Code, CountsQuery, EventFilter, ExportQuery, Format, Group, GroupBy};
+use rootline_protocol::{Leaves, OutcomesQuery, PathQuery, PathsQuery, Rows, SearchPage, SearchQuery};
+use rootline_protocol::{Selection, reply};
+
+use crate::samples::rows;
+
+#[test]
+fn queries_come_back_unchanged() {
+    let filter = EventFilter {
+        regex: Some(r"(?-u)a+ \xff&=%".parse().unwrap()),
+        from_time: Some(i64::MIN),
+        to_time: Some(-3),
+        ..EventFilter::of_kinds(["crash", "pass"])
+    };
+    let selection = Selection {
+        under: Some(u64::MAX),
+        preceded_by: filter.kinds.clone(),
+        not_preceded_by: Some([].into()),
+        preceded_by_contains: Some(vec![0, 255]),
+        within: Some(0),
+    };
+    let (filter, selection, token) = (|| filter.clone(), || selection.clone(), || Some("a/+=".to_owned()));
+    let search =
+        SearchQuery { filter: filter(), selection: selection(), limit: 3, cursor: token(), since: token() };
+    assert_eq!(SearchQuery::parse(&search.to_query_string()), Ok(search));
+    let children = ChildrenQuery { filter: filter(), limit: 3, cursor: token() };
+    assert_eq!(ChildrenQuery::parse(&children.to_query_string()), Ok(children));
+    let counts =
+        CountsQuery { filter: filter(), selection: selection(), group_by: GroupBy::Body, limit: Some(9) };
+    assert_eq!(CountsQuery::parse(&counts.to_query_string()), Ok(counts));
+    let outcomes = OutcomesQuery { filter: filter(), selection: selection() };
+    assert_eq!(OutcomesQuery::parse(&outcomes.to_query_string()), Ok(outcomes));
+    for export in [ExportQuery::Whole { under: Some(7) }, ExportQuery::Part("a+".into())] {
+        assert_eq!(ExportQuery::parse(&export.to_query_string()), Ok(export));
+    }
+    for leaves in [Leaves::Ids(vec![7, u64::MAX]), Leaves::Keys(vec!["a,\"".into(), String::new()])] {
+        let paths = PathsQuery { leaves, path: PathQuery { filter: filter(), ..PathQuery::default() } };
+        assert_eq!(PathsQuery::parse(&paths.path.to_query_string(), &paths.to_body()), Ok(paths));
+    }
+}
+
+#[test]
+fn a_unions_filters_may_stand_in_its_body() {
+    let in_body = PathsQuery::parse("last=2", br#"{"ids": ["7"], "kinds": ["a", "b"], "from_time": -1}"#);
+    assert_eq!(in_body.unwrap().path, PathQuery::parse("kinds=a,b&from_time=-1&last=2").unwrap());
+}
+
+#[test]
+fn a_question_that_cannot_be_meant_is_refused_by_name() {
+    let union = |query, body: &str| PathsQuery::parse(query, body.as_bytes()).map(drop);
+    for (parsed, code, naming) in [
+        (
+            SearchQuery::parse("regex=(a").map(drop),
+            Code::BadRequest,
+            "regex: not a regular expression: unclosed",
+        ),
+        (SearchQuery::parse(r"regex=\w{999}").map(drop), Code::TooLarge, "parameter regex"),
+        (SearchQuery::parse("from_time=2&to_time=1").map(drop), Code::BadRequest, "from_time"),
+        (SearchQuery::parse("to_time=1.5").map(drop), Code::BadRequest, "to_time"),
+        (CountsQuery::parse("within=3").map(drop), Code::BadRequest, "need preceded_by"),
+        (CountsQuery::parse("group_by=key").map(drop), Code::BadRequest, "group_by"),
+        (OutcomesQuery::parse("").map(drop), Code::BadRequest, "kinds: is missing"),
+        (union("", r#"{"ids": [], "keys": []}"#), Code::BadRequest, "either"),
+        (union("", r#"{"ids": [7]}"#), Code::BadRequest, "ids"),
+        (union("", r#"{"ids": [], "kind": "a"}"#), Code::BadRequest, "unknown parameter \"kind\""),
+        (union("kinds=a", r#"{"ids": [], "kinds": "b"}"#), Code::BadRequest, "twice"),
+    ] {
+        let error = parsed.unwrap_err();
+        assert!(error.code == code && error.message.contains(naming), "{error:?}");
+    }
+}
+
+#[test]
+fn rows_keep_their_parents() {
+    let rows = Rows { parents: vec![None, Some(0), Some(u64::MAX)], ..rows(1, 3) };
+    for format in [Format::Json, Format::Arrow] {
+        let body = [reply::forest_opening(format), reply::encode_part(format, &rows), reply::closing(format)];
+        assert_eq!(reply::decode(format, Bytes::from(body.concat())).as_ref(), Ok(&rows));
+    }
+    let page = SearchPage { rows, since: Some("t".into()), ..SearchPage::default() };
+    assert_eq!(SearchPage::from_json(&page.to_json()), Ok(page));
+}
+
+#[test]
+fn a_groups_body_may_be_any_bytes() {
+    for body in [&b"text"[..], b"", b"\xff\x00"] {
+        let mut group = Group { newest: u64::MAX, ..Group::default() };
+        group.set_body(body.to_vec());
+        let json = serde_json::to_string(&group).unwrap();
+        assert!(json.contains(r#""newest":"18446744073709551615""#), "{json}");
+        assert_eq!(serde_json::from_str::<Group>(&json).unwrap().body_bytes().as_deref(), Some(body));
+    }
+}
