@@ -85,3 +85,21 @@ async fn a_node_serves_for_its_drain_after_it_has_stopped_being_ready() {
     assert!(timeout(GIVE_UP, node.child.wait()).await.unwrap().unwrap().success());
     assert!(signalled.elapsed() >= Duration::from_secs(4));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_engine_must_not_go_on_exits_with_the_cause() {
+    let store = store().await;
+    let mut node = Node::spawn(&mut serve(&[&store])).await;
+    node.logged("serving").await;
+    node.save_path(1).await;
+
+    let bucket = format!("{}/bucket", store.url());
+    let listing =
+        http_client().get(format!("{bucket}?list-type=2")).send().await.unwrap().text().await.unwrap();
+    for key in listing.split("<Key>").skip(1).filter_map(|rest| rest.split('<').next()) {
+        http_client().delete(format!("{bucket}/{key}")).send().await.unwrap().error_for_status().unwrap();
+    }
+    let _asking = tokio::spawn(http_client().post(format!("{}/v1/trees/t/streams", node.url)).send());
+    assert!(node.logged("this node must not go on").await.contains("restored"));
+    assert_eq!(timeout(GIVE_UP, node.child.wait()).await.unwrap().unwrap().code(), Some(1));
+}
