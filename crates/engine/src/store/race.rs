@@ -44,6 +44,7 @@ pub struct Lane {
     quantile: f64,
     hedge_delay: Mutex<Duration>,
     least_delay: Duration,
+    longest_throttled_backoff: Duration,
 }
 
 impl Lane {
@@ -55,6 +56,7 @@ impl Lane {
             quantile,
             hedge_delay: Mutex::new(Duration::from_millis(80)),
             least_delay: HEDGE_DELAYS.start,
+            longest_throttled_backoff: LONGEST_BACKOFF,
         }
     }
 
@@ -66,6 +68,11 @@ impl Lane {
 
     pub async fn until_it_has_room(&self) {
         drop((self.in_flight.acquire().await, self.window.enter().await));
+    }
+
+    /// For the few requests that acknowledgements wait on, which must be first to find the quota back.
+    pub fn urgent(self) -> Self {
+        Lane { longest_throttled_backoff: THROTTLED_BACKOFF, ..self }
     }
 
     /// Nudges the delay towards the quantile, so a store that slows down gets no extra load.
@@ -176,7 +183,7 @@ impl Racer {
                     Err(error) => {
                         if self.note_failure(&error, written).is_some() {
                             lane.window.note_refusal();
-                            backoff = backoff.max(THROTTLED_BACKOFF);
+                            backoff = backoff.clamp(THROTTLED_BACKOFF, lane.longest_throttled_backoff);
                         }
                         (cause, observed) = (error, true);
                         next_attempt = Instant::now() + self.runtime.jitter(backoff);
