@@ -47,7 +47,7 @@ pub struct LocalArgs {
     /// How many faults may be going on at once
     #[arg(long, default_value_t = 2, value_name = "N")]
     overlap: usize,
-    #[arg(long, default_value = "s3", value_parser = ["s3", "instant"])]
+    #[arg(long, default_value = "s3", value_parser = ["s3", "new-bucket", "one-write-a-second", "instant"])]
     store_profile: String,
     #[arg(long, default_value_t = 3, value_name = "N")]
     ingest: usize,
