@@ -235,7 +235,8 @@ impl Node {
 
     pub async fn describe_tree(&self, tree: &str) -> Result<TreeDescription> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| describe::describe(tree, &trace)).await
+        self.query(tree, Freshness::All, &trace, |tree| describe::describe(&self.0.queries, tree, &trace))
+            .await
     }
 
     pub async fn tree_status(&self, tree: &str) -> Result<TreeStatus> {

@@ -9,6 +9,8 @@ pub const BODY_BYTES: usize = 4 << 20;
 pub const NODE_EVENTS: usize = 65_536;
 pub const KEY_BYTES: usize = 1024;
 pub const KIND_BYTES: usize = 255;
+/// A tree's description lists the first so many by name. The tree may have any number.
+pub const LISTED_KINDS: usize = 65_536;
 pub const STREAM_BATCHES_IN_FLIGHT: usize = 16;
 pub const STREAM_IDS: u64 = 4_000_000_000;
 pub const PATH_NODES: u32 = 10_000_000;

@@ -54,7 +54,7 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
     let kinds = kinds.into_iter().map(|(kind, events)| [kind, HumanCount(events).to_string()]);
     print_headed(["kind", "events"], kinds)?;
     if description.kinds_truncated {
-        note("The tree has more kinds than are counted.");
+        note("The tree has more kinds than are listed.");
     }
     Ok(())
 }

@@ -11,6 +11,7 @@ use crate::format::archive::Pointer;
 use crate::format::jobs::{Claim, Jobs};
 use crate::format::manifest::{Manifest, Work};
 use crate::format::rows;
+use crate::format::tally::KindCount;
 use crate::jobs::Root;
 use crate::lsm::View;
 use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
@@ -20,6 +21,7 @@ pub enum Output {
     Archived(Archived),
     Pointers(table::Merged<Pointer>),
     Rows(table::Merged<rows::Row>),
+    Kinds(table::Merged<KindCount>),
 }
 
 impl Root for Manifest {
@@ -35,19 +37,24 @@ impl Root for Manifest {
     }
 
     fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {
-        match (work, output) {
-            (_, Output::Merged(merged)) => merged.publish(self),
-            (_, Output::Archived(archived)) => archived.publish(self, settings),
+        let replaced = match (work, output) {
+            (_, Output::Merged(merged)) => return merged.publish(self, settings),
+            (_, Output::Archived(archived)) => return archived.publish(self, settings),
             (Work::Pointers(merge), Output::Pointers(merged)) => {
                 self.archive.pointers.publish(merge, merged, &settings.table);
-                self.jobs.discard_files(merged.replaced.iter().copied());
+                &merged.replaced
             }
             (Work::Rows(merge), Output::Rows(merged)) => {
                 self.archive.rows.publish(merge, merged, &settings.table);
-                self.jobs.discard_files(merged.replaced.iter().copied());
+                &merged.replaced
+            }
+            (Work::Kinds(merge), Output::Kinds(merged)) => {
+                self.kinds.publish(merge, merged, &settings.table);
+                &merged.replaced
             }
             _ => unreachable!("a job's output is of its work's kind"),
-        }
+        };
+        self.jobs.discard_files(replaced.iter().copied());
     }
 }
 
@@ -64,6 +71,7 @@ pub async fn run(files: Files, budgets: Arc<Budgets>, view: View, claim: Claim<W
         Work::Pointers(merge) => {
             Output::Pointers(merge_table(&manifest.archive.pointers, merge, files, &budgets, job).await?)
         }
+        Work::Kinds(merge) => Output::Kinds(merge_table(&manifest.kinds, merge, files, &budgets, job).await?),
         Work::Rows(merge) => {
             Output::Rows(merge_table(&manifest.archive.rows, merge, files, &budgets, job).await?)
         }

@@ -11,16 +11,17 @@ use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt};
 use rootline_protocol::{Code, Result};
 
+use super::summary::LogSummary;
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Budget, Settings};
 use crate::format::block::Block;
-use crate::format::file::{Item, SlotKind};
+use crate::format::file::Item;
 use crate::format::manifest::{Manifest, Run};
-use crate::format::tally::{Sum, Tally};
+use crate::format::tally::Sum;
 use crate::lsm::Storage;
 use crate::lsm::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
 use crate::lsm::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
-use crate::lsm::table::Files;
+use crate::lsm::table::{Files, Writer};
 use crate::lsm::{Source, View};
 
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
@@ -47,21 +48,11 @@ pub struct Merged {
     log: Option<LogSummary>,
 }
 
-#[derive(Default)]
-struct LogSummary {
-    tally: Tally,
-    streams: u32,
-    /// The slots that are no fences.
-    commits: Vec<u64>,
-}
-
 impl Merged {
-    pub fn publish(&self, manifest: &mut Manifest) {
+    pub fn publish(&self, manifest: &mut Manifest, settings: &Settings) {
         manifest.replace_runs(self.run.clone());
         if let Some(log) = &self.log {
-            manifest.tally.add(&log.tally);
-            manifest.streams = manifest.streams.max(log.streams);
-            manifest.jobs.discard_slots(log.commits.iter().copied());
+            log.publish(manifest, settings);
             manifest.floor = self.run.slots.end;
         }
     }
@@ -77,8 +68,12 @@ pub async fn merge(
 ) -> Result<Merged> {
     let storage = files.storage.clone();
     let runs: Vec<_> = view.manifest.runs_in(&claimed).collect();
-    let slots: Vec<_> =
-        view.tail.iter().filter(|slot| runs.is_empty() && claimed.contains(&slot.header.number)).collect();
+    let slots: Vec<_> = view
+        .tail
+        .iter()
+        .filter(|slot| runs.is_empty() && claimed.contains(&slot.header.number))
+        .cloned()
+        .collect();
     let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
     let from_slots =
         slots.iter().map(|slot| (vec![view.slot_source(slot)], slot.index.sum, [slot.header.written_ms; 2]));
@@ -92,7 +87,8 @@ pub async fn merge(
         let bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
         // Every slot is read whole, and its heads are also held decoded.
-        let held = bytes / 4 * 5 + blocks * u64::from(BLOCK_OVERHEAD_BYTES);
+        let held =
+            bytes / 4 * 5 + blocks * u64::from(BLOCK_OVERHEAD_BYTES) + LogSummary::memory_bytes(&slots);
         budgets.logs.reserve(needs(bytes, held)).await
     } else {
         let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
@@ -100,14 +96,13 @@ pub async fn merge(
     };
 
     let mut writer = RunWriter::new(storage.clone(), view.key, job);
-    let mut log = LogSummary::default();
     merge_items(&storage, &inputs, &mut writer).await?;
     let mut rows =
         Sorted::new(inputs.iter().map(|files| scan::rows(&storage, files.clone())), |row| *row).await?;
     while let Some(row) = rows.next().await? {
         writer.push_row(row).await?;
     }
-    let (files, sum) = writer.finish().await?;
+    let (written, sum) = writer.finish().await?;
     if sum != sums.into_iter().sum() {
         return Err(Code::Corrupt.error(format!(
             "the merge of slots {:?} in {} does not balance",
@@ -117,13 +112,10 @@ pub async fn merge(
     }
     storage.metrics.merges.inc();
 
-    for slot in &slots {
-        log.tally.add(&slot.header.tally);
-        log.commits.extend((slot.header.kind == SlotKind::Commit).then_some(slot.header.number));
-        log.streams = log.streams.max(slot.header.streams);
-    }
-    let run = Run { slots: claimed, first_ms: times[0][0], last_ms: times[times.len() - 1][1], sum, files };
-    Ok(Merged { run, log: runs.is_empty().then_some(log) })
+    let writer = Writer::after(files, job, written.len());
+    let log = if runs.is_empty() { Some(LogSummary::of(view, &slots, &writer).await?) } else { None };
+    let (first_ms, last_ms) = (times[0][0], times[times.len() - 1][1]);
+    Ok(Merged { run: Run { slots: claimed, first_ms, last_ms, sum, files: written }, log })
 }
 
 async fn merge_items(storage: &Arc<Storage>, inputs: &[Vec<Source>], writer: &mut RunWriter) -> Result<()> {

@@ -11,6 +11,7 @@ mod keeper;
 mod merge;
 mod orphans;
 mod policy;
+mod summary;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

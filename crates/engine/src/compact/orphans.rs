@@ -85,6 +85,7 @@ async fn orphans_among(
                 Some(label) => {
                     archive.pointers.holds(files, name, &label).await?
                         || archive.rows.holds(files, name, &label).await?
+                        || manifest.kinds.holds(files, name, &label).await?
                 }
                 None => false,
             },

@@ -50,15 +50,17 @@ fn archive_oldest(manifest: &Manifest) -> Option<Work> {
 }
 
 fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
-    let (mut of_pointers, mut of_rows) = (Vec::new(), Vec::new());
+    let [mut of_pointers, mut of_rows, mut of_kinds] = [const { Vec::new() }; 3];
     for claim in &manifest.jobs.claims {
         match &claim.work {
             Work::Pointers(merge) => of_pointers.push(merge),
             Work::Rows(merge) => of_rows.push(merge),
+            Work::Kinds(merge) => of_kinds.push(merge),
             Work::Merge(_) | Work::Archive(_) => {}
         }
     }
-    (manifest.archive.pointers.next_merge(of_pointers, &settings.table).map(Work::Pointers))
+    (manifest.kinds.next_merge(of_kinds, &settings.table).map(Work::Kinds))
+        .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &settings.table).map(Work::Pointers))
         .or_else(|| manifest.archive.rows.next_merge(of_rows, &settings.table).map(Work::Rows))
 }
 

@@ -11,7 +11,7 @@ use super::jobs::Jobs;
 use super::record::{Record, Versioned};
 use super::rows::Row;
 use super::table::{self, Merge, Table};
-use super::tally::{Sum, Tally};
+use super::tally::{KindCount, Sum, Tally};
 use super::{after_header, upgrade};
 use crate::base::Settings;
 use crate::base::wire::unframe;
@@ -30,6 +30,8 @@ pub struct Manifest {
     /// Oldest first. Together they hold the slots from the archive's end to the floor, each once.
     pub runs: Vec<Run>,
     pub tally: Tally,
+    /// Counts to add to the tally's.
+    pub kinds: Table<KindCount>,
     pub jobs: Jobs<Work>,
     /// The key in the folder after which the search for orphans goes on.
     pub searched_to: String,
@@ -45,9 +47,10 @@ pub enum Work {
     Merge(Range<u64>),
     /// Archives the oldest run, which has these slots.
     Archive(Range<u64>),
-    /// Merges in the archive's tables.
+    /// Merges in the tables.
     Pointers(Merge),
     Rows(Merge),
+    Kinds(Merge),
 }
 
 impl Manifest {
@@ -78,7 +81,8 @@ impl Manifest {
     pub fn backlog_percent(&self, settings: &Settings) -> usize {
         let runs = &self.runs[self.runs.partition_point(|run| run.slots.end <= self.inherited_below)..];
         let files: usize = runs.iter().map(|run| run.files.len()).sum();
-        (100 * runs.len() / settings.backlog_runs).max(100 * files / settings.backlog_files)
+        let runs = runs.len().max(self.kinds.young.len() + self.kinds.ripe.len());
+        (100 * runs / settings.backlog_runs).max(100 * files / settings.backlog_files)
     }
 
     /// The data files whose names are in the manifest itself.
@@ -100,7 +104,7 @@ impl Manifest {
         fn of<R: table::Row>(table: &Table<R>) -> impl Iterator<Item = (u64, u64, u64)> {
             table.segments().map(|segment| (segment.name, segment.files, segment.bytes))
         }
-        of(&self.archive.pointers).chain(of(&self.archive.rows))
+        of(&self.archive.pointers).chain(of(&self.archive.rows)).chain(of(&self.kinds))
     }
 }
 

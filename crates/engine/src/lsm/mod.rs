@@ -8,6 +8,7 @@ mod blocks;
 mod bulk;
 mod continuity;
 mod head_cache;
+pub mod kinds;
 mod partition;
 mod rows;
 pub mod run_writer;

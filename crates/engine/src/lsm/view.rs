@@ -62,10 +62,15 @@ impl View {
         self.tail.iter().find(|slot| slot.header.kind == SlotKind::Commit).map(|slot| slot.header.written_ms)
     }
 
+    pub fn tallies(&self) -> impl Iterator<Item = &Tally> {
+        self.tail.iter().map(|slot| &slot.header.tally).chain([&self.manifest.tally])
+    }
+
+    /// Without the kinds, which [`super::Partition::count_kinds`] counts.
     pub fn tally(&self) -> Tally {
-        let mut tally = self.manifest.tally.clone();
-        self.tail.iter().for_each(|slot| tally.add(&slot.header.tally));
-        tally
+        let mut total = Tally::default();
+        self.tallies().for_each(|tally| total.add_nodes(tally));
+        total
     }
 
     pub fn slot_source(&self, slot: &Slot) -> Source {

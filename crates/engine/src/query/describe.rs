@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rootline_protocol::{PartitionStatus, Result, Role, TreeDescription, TreeStatus};
 
+use super::{Queries, kinds};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
@@ -13,8 +14,10 @@ use crate::format::tally::Tally;
 use crate::levels;
 use crate::lsm::View;
 
-pub async fn describe(tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
+pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
+    let admission = queries.scans.admission();
     let (views, levels) = prove_with_levels(&tree, trace).await?;
+    let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
     let tally = total(&views);
     Ok(TreeDescription {
@@ -28,8 +31,8 @@ pub async fn describe(tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription>
             + views.iter().map(|view| view.manifest.stored().1 + view.tail_bytes()).sum::<u64>(),
         merge_lag_s,
         pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
-        kinds_truncated: tally.kinds_truncated,
-        events_by_kind: tally.kinds,
+        kinds_truncated: kinds.has_more,
+        events_by_kind: kinds.events,
     })
 }
 
@@ -61,9 +64,9 @@ async fn prove_with_levels(tree: &Tree, trace: &Trace) -> Result<(Vec<Arc<View>>
     tokio::try_join!(tree.prove_all(&of_partitions), levels)
 }
 
-pub fn total(views: &[Arc<View>]) -> Tally {
+fn total(views: &[Arc<View>]) -> Tally {
     let mut total = Tally::default();
-    views.iter().for_each(|view| total.add(&view.tally()));
+    views.iter().for_each(|view| total.add_nodes(&view.tally()));
     total
 }
 

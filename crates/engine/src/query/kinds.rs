@@ -1,18 +1,26 @@
-//! Points out the kinds that a tree has never seen, which are usually typos.
+//! Counts a tree's kinds, and points out those that it has never seen, which are usually typos.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::Result;
+use rootline_protocol::{Result, limits};
 
 use super::Queries;
 use super::admission::Admission;
-use super::describe::total;
 use crate::base::Trace;
 use crate::catalog::Tree;
-use crate::format::tally::Tally;
+use crate::format::rows::Term;
+use crate::format::tally::KindCounts;
+use crate::lsm::View;
 
+const PARTITIONS_IN_FLIGHT: usize = 8;
+/// Each may hold as many kinds as are listed.
+const COUNTS_IN_FLIGHT: usize = 2;
+/// About what a lookup of a kind in a partition's index rows decodes.
+const LOOKUP_BYTES: usize = 128 << 10;
 const SUGGESTIONS: usize = 3;
 /// Comparing two kinds takes the product of their lengths in steps. One call takes this many at most, which
 /// is under a second. Unknown kinds past that are still listed, with no suggestions.
@@ -28,18 +36,71 @@ pub async fn unknown_kinds(
     trace: &Trace,
 ) -> Result<BTreeMap<String, Vec<String>>> {
     let admission = queries.scans.admission();
-    unknown_in(queries, &admission, total(&tree.prove_all(trace).await?), kinds).await
+    unknown_in(queries, &admission, &tree, &tree.prove_all(trace).await?, kinds, trace).await
 }
 
 pub(super) async fn unknown_in(
     queries: &Queries,
     admission: &Admission,
-    tally: Tally,
+    tree: &Tree,
+    views: &[Arc<View>],
     kinds: &BTreeSet<String>,
+    trace: &Trace,
 ) -> Result<BTreeMap<String, Vec<String>>> {
-    let unknown = kinds.iter().filter(|&kind| !tally.kinds_truncated && !tally.kinds.contains_key(kind));
-    let unknown = unknown.cloned().collect_vec();
-    suggest(queries, admission, unknown, tally.kinds.into_keys().collect()).await
+    let is_tallied = |kind: &String| {
+        views.iter().flat_map(|view| view.tallies()).any(|tally| tally.kinds.contains_key(kind))
+    };
+    let untallied = views.iter().filter(|view| !view.tallies_have_all_kinds()).collect_vec();
+    let if_unknown = async |kind: &String, trace: Trace| {
+        let range = &Term::kind(tree.id, kind).rows_from(0);
+        for some in untallied.chunks(PARTITIONS_IN_FLIGHT) {
+            admission.work(some.len() * LOOKUP_BYTES).await?;
+            let look =
+                async |view: &&Arc<View>| tree.partition(view.key.number).rows(range, 1, &trace.fork()).await;
+            if !try_join_all(some.iter().map(look)).await?.concat().is_empty() {
+                return Result::<_>::Ok(None);
+            }
+        }
+        Ok(Some(kind.clone()))
+    };
+    let checks = kinds.iter().filter(|kind| !is_tallied(kind)).map(|kind| if_unknown(kind, trace.fork()));
+    let unknown: Vec<_> =
+        stream::iter(checks.collect_vec()).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
+    let unknown = unknown.into_iter().flatten().collect_vec();
+    if unknown.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let (_, known) = count(admission, tree, views, trace).await?;
+    suggest(queries, admission, unknown, known.events.into_keys().collect()).await
+}
+
+/// The kinds of these views or of later ones, with the views that were counted.
+pub(super) async fn count(
+    admission: &Admission,
+    tree: &Tree,
+    views: &[Arc<View>],
+    trace: &Trace,
+) -> Result<(Vec<Arc<View>>, KindCounts)> {
+    if !views.iter().all(|view| view.tallies_have_all_kinds()) {
+        admission.hold(admission.most_bytes()).await?;
+    }
+    let in_partition = async |number, trace: Trace| {
+        let partition = tree.partition(number);
+        let count = || async {
+            let view = partition.view(&trace).await?;
+            Ok((partition.count_kinds(&view, limits::LISTED_KINDS, &trace).await?, view))
+        };
+        partition.despite_compaction(&trace, count).await
+    };
+    let counts = views.iter().map(|view| in_partition(view.key.number, trace.fork())).collect_vec();
+    let mut counts = stream::iter(counts).buffered(COUNTS_IN_FLIGHT);
+    let (mut counted, mut total) = (Vec::new(), KindCounts::first(limits::LISTED_KINDS));
+    while let Some((counts, view)) = counts.try_next().await? {
+        total.add_all(&counts.events);
+        total.has_more |= counts.has_more || view.manifest.tally.kinds_truncated;
+        counted.push(view);
+    }
+    Ok((counted, total))
 }
 
 async fn suggest(

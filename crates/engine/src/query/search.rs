@@ -14,7 +14,6 @@ use tokio::time::Instant;
 use super::Queries;
 use super::admission::Admission;
 use super::block::StoredBlock;
-use super::describe::total;
 use super::kinds::unknown_in;
 use super::read_ahead::{ReadAhead, Room};
 use super::select::Selector;
@@ -43,11 +42,11 @@ pub async fn search(
     let bad_cursor = |_| Code::BadRequest.error("cursor: not one that a search returned");
     let mut next_id: NodeId = query.cursor.as_deref().map_or(Ok(0), str::parse).map_err(bad_cursor)?;
     let admission = queries.scans.admission();
-    let tally = total(&tree.prove_all(trace).await?);
+    let views = tree.prove_all(trace).await?;
     let kinds = query.filter.kinds.as_ref();
     let mut page = SearchPage::default();
     if let Some(kinds) = kinds {
-        page.unknown_kinds = unknown_in(queries, &admission, tally, kinds).await?;
+        page.unknown_kinds = unknown_in(queries, &admission, &tree, &views, kinds, trace).await?;
     }
     let terms = match kinds {
         Some(kinds) => kinds

@@ -1,7 +1,7 @@
 //! Checks a whole tree: every checksum, every link and the counts. It may run beside a live cluster.
 
-mod archive;
 mod links;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -106,7 +106,7 @@ async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<
 
     let Findings { mut found, sum } = findings;
     let adds_up = !found.problems.is_empty() || (found.nodes, sum) == recorded_totals(&view);
-    match archive::tables_add_up(&partition).await {
+    match tables::add_up(&partition).await {
         Ok(true) if adds_up => {}
         Ok(_) => {
             found.problems.push(format!("the files of {} do not add up to its totals", folder.manifest()))

@@ -9,6 +9,7 @@ mod damage;
 mod fencing;
 mod freshness;
 mod ids;
+mod kinds;
 mod kit;
 mod lifecycle;
 mod liveness;

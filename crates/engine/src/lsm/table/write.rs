@@ -30,10 +30,15 @@ pub struct Writer {
 impl Writer {
     /// The job must have been claimed. All its files must go through this one writer.
     pub fn new(files: Files, job: u64) -> Self {
+        Writer::after(files, job, 0)
+    }
+
+    /// For a job that has written its first files in another way.
+    pub fn after(files: Files, job: u64, written: usize) -> Self {
         Writer {
             files,
             job,
-            numbered: 0.into(),
+            numbered: written.into(),
             values_numbered: names::FIRST_VALUE_FILE.into(),
             turns: Semaphore::new(FILES_IN_FLIGHT),
         }

@@ -1,4 +1,4 @@
-//! Checks the tables of a partition's archive.
+//! Checks a partition's tables.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -9,6 +9,7 @@ use rootline_protocol::Result;
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::format::archive::Pointer;
+use crate::format::manifest::Manifest;
 use crate::format::rows::sum_row;
 use crate::format::tally::Sum;
 use crate::lsm::Partition;
@@ -17,11 +18,12 @@ use crate::lsm::table::{Files, Row, Table};
 /// The sum of each file that has been read, so that a retry reads only what merges have written since.
 type Sums = tokio::sync::Mutex<BTreeMap<u64, Sum>>;
 
-/// Whether the tables hold what was put into them.
-pub async fn tables_add_up(partition: &Arc<Partition>) -> Result<bool> {
+/// Whether they can be read, and the archive's hold what was put into them.
+pub async fn add_up(partition: &Arc<Partition>) -> Result<bool> {
     let (files, sums) = (&partition.files(), &Sums::default());
     let check = || async {
-        let archive = &partition.known().manifest.archive;
+        let Manifest { archive, kinds, .. } = &*partition.known().manifest;
+        sum_table(kinds, files, |_| Sum::default(), sums).await?;
         let mut sum = sum_table(&archive.pointers, files, Pointer::sum, sums).await?;
         sum += sum_table(&archive.rows, files, sum_row, sums).await?;
         Ok(sum == archive.totals.of_tables)

@@ -1,0 +1,60 @@
+//! What a manifest takes over from the slots that a merge turns into a run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rootline_protocol::Result;
+
+use crate::base::Settings;
+use crate::format::file::SlotKind;
+use crate::format::manifest::Manifest;
+use crate::format::tally::{KindCount, KindCounts, Tally, are_few};
+use crate::lsm::kinds::count_in_slots;
+use crate::lsm::table::{Segment, Writer};
+use crate::lsm::{Slot, View};
+
+#[derive(Default)]
+pub struct LogSummary {
+    nodes: Tally,
+    /// The manifest's counts with the slots' added, in one form or the other. Only merges of the log change
+    /// those, and only one is claimed at a time.
+    few_kinds: BTreeMap<String, u64>,
+    many_kinds: Vec<Segment<Arc<str>>>,
+    streams: u32,
+    /// The slots that are no fences.
+    commits: Vec<u64>,
+}
+
+impl LogSummary {
+    /// About what the counts take, if no two blocks share a kind.
+    pub fn memory_bytes(slots: &[Arc<Slot>]) -> u64 {
+        let uncounted = slots.iter().filter(|slot| slot.header.tally.kinds_truncated);
+        uncounted.flat_map(|slot| &slot.index.blocks).map(|entry| 4 * u64::from(entry.head.len)).sum()
+    }
+
+    pub async fn of(view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
+        let (mut summary, mut counts) = (LogSummary::default(), KindCounts::first(usize::MAX));
+        for Slot { header, .. } in slots.iter().map(Arc::as_ref) {
+            summary.nodes.add_nodes(&header.tally);
+            summary.streams = summary.streams.max(header.streams);
+            summary.commits.extend((header.kind == SlotKind::Commit).then_some(header.number));
+        }
+        counts.add_all(&view.manifest.tally.kinds);
+        let kinds = count_in_slots(&writer.files.storage, view, slots, counts).await?.events;
+        if are_few(&kinds) {
+            summary.few_kinds = kinds;
+        } else {
+            let rows = kinds.into_iter().map(|(kind, events)| KindCount { kind: kind.into(), events });
+            summary.many_kinds = writer.run(rows.collect()).await?;
+        }
+        Ok(summary)
+    }
+
+    pub fn publish(&self, manifest: &mut Manifest, settings: &Settings) {
+        manifest.tally.add_nodes(&self.nodes);
+        manifest.tally.kinds.clone_from(&self.few_kinds);
+        manifest.kinds.add_run(self.many_kinds.clone(), &settings.table);
+        manifest.streams = manifest.streams.max(self.streams);
+        manifest.jobs.discard_slots(self.commits.iter().copied());
+    }
+}
