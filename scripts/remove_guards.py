@@ -13,7 +13,10 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 ENGINE = Path("crates/engine/src")
-TESTS = ["cargo", "test", "--package", "rootline-sim", "--test", "stories", "--test", "seeds"]
+SUITES = {
+    "simulation": ["cargo", "test", "--package", "rootline-sim", "--test", "stories", "--test", "seeds"],
+    "races": ["cargo", "test", "--package", "rootline-engine", "--lib", "races::"],
+}
 # Tests that take this long are stuck.
 TIMEOUT_SECONDS = 1800
 
@@ -31,12 +34,12 @@ def patched_files(name: str, guard: dict[str, Any]) -> dict[Path, str]:
     return files
 
 
-def failing_tests(copy: Path) -> list[str]:
-    build = subprocess.run([*TESTS, "--no-run"], cwd=copy, capture_output=True, text=True, check=False)
+def failing_tests(copy: Path, suite: str) -> list[str]:
+    build = subprocess.run([*SUITES[suite], "--no-run"], cwd=copy, capture_output=True, text=True, check=False)
     if build.returncode != 0:
         sys.exit(f"the copy in {copy} does not build:\n{build.stderr}")
     run = subprocess.run(
-        [*TESTS, "--no-fail-fast"],
+        [*SUITES[suite], "--no-fail-fast"],
         cwd=copy,
         capture_output=True,
         text=True,
@@ -70,15 +73,17 @@ def main() -> None:
     shutil.copytree(ROOT / "crates", copy / "crates", dirs_exist_ok=True, copy_function=shutil.copy)
     for manifest in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / manifest, copy)
-    if failures := failing_tests(copy):
-        sys.exit(f"with every guard in place, these tests fail: {', '.join(failures)}")
+    suites = {name: guards[name].get("suite", "simulation") for name in patches}
+    for suite in set(suites.values()):
+        if failures := failing_tests(copy, suite):
+            sys.exit(f"with every guard in place, these tests fail: {', '.join(failures)}")
 
     unnoticed = []
     for name, files in patches.items():
         sound = {path: (copy / path).read_text() for path in files}
         for path, text in files.items():
             (copy / path).write_text(text)
-        failures = failing_tests(copy)
+        failures = failing_tests(copy, suites[name])
         for path, text in sound.items():
             (copy / path).write_text(text)
         print(f"{name}: {guards[name]['about']}", *failures or ["UNNOTICED"], sep="\n    ", flush=True)

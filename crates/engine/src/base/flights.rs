@@ -2,18 +2,17 @@
 
 use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use rustc_hash::FxHashMap;
 
 use super::Trace;
 use crate::base::fault::Outcome;
 use crate::base::runtime::Runtime;
+use crate::base::sync::Mutex;
 
 /// The result, and the rounds that it took.
 type Landing<V> = Shared<oneshot::Receiver<(Outcome<V>, u32)>>;
@@ -64,10 +63,14 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
     }
 }
 
+fn raise(begun: &mut u64, ticket: u64) {
+    *begun = ticket.max(*begun);
+}
+
 /// Shares the reads of something that changes.
 #[derive(Default)]
 pub struct Refresher<V> {
-    begun: Arc<AtomicU64>,
+    begun: Arc<Mutex<u64>>,
     turn: Arc<tokio::sync::Mutex<()>>,
     flights: Flights<Option<u64>, V>,
 }
@@ -78,12 +81,12 @@ impl<V: Clone + Send + Sync + 'static> Refresher<V> {
     where
         F: Future<Output = Outcome<V>> + Send + 'static,
     {
-        let ticket = self.begun.load(Ordering::SeqCst) + 1;
+        let ticket = *self.begun.lock() + 1;
         let flight = |trace| {
             let (begun, turn, read) = (self.begun.clone(), self.turn.clone(), read(trace));
             async move {
                 let _turn = turn.lock().await;
-                begun.fetch_max(ticket, Ordering::SeqCst);
+                raise(&mut begun.lock(), ticket);
                 read.await
             }
         };

@@ -8,8 +8,11 @@ pub mod fault;
 mod flights;
 pub mod id;
 pub mod metrics;
+#[cfg(test)]
+pub mod races;
 pub mod runtime;
 mod settings;
+pub mod sync;
 #[cfg(test)]
 pub mod testing;
 mod trace;

@@ -10,11 +10,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared, join, ready, try_join};
-use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::base::metrics::tree_label;
+use crate::base::sync::Mutex;
 use crate::base::{Reservation, Trace};
 use crate::catalog::Written;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};

@@ -11,6 +11,8 @@ mod named;
 mod numbering;
 mod owner;
 mod parents;
+#[cfg(test)]
+mod races;
 mod route;
 mod stream;
 

@@ -8,12 +8,12 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::base::Backoff;
+use crate::base::sync::Mutex;
 use crate::store::Store;
 
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(3));

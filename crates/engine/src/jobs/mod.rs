@@ -7,6 +7,8 @@ mod garbage;
 mod nudger;
 mod orphans;
 #[cfg(test)]
+mod races;
+#[cfg(test)]
 mod tests;
 mod worker;
 

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use rootline_protocol::Role;
 use tokio::time::{Instant, sleep};
 
+use crate::base::sync::Mutex;
 use crate::base::{Backoff, Runtime};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Nudge, Reply, Request};

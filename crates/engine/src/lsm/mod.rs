@@ -10,6 +10,8 @@ mod continuity;
 mod head_cache;
 pub mod kinds;
 mod partition;
+#[cfg(test)]
+mod races;
 mod rows;
 pub mod run_writer;
 pub mod scan;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rootline_protocol::Role;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Stage;
 use crate::layout::Object;
@@ -15,6 +15,8 @@ use crate::world::{Mishap, Network, NetworkFaults, StoreFaults, Verb};
 
 /// Longer than any lease, timeout or grace.
 const LONGEST_INCIDENT_MS: u64 = 15_000;
+
+const LONGEST_SURGE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Incident {
@@ -27,6 +29,12 @@ pub enum Incident {
     OneWayCut,
     /// A node reaches the store, but no other node.
     Isolation,
+    /// A node calls the others, but none can call it.
+    Unreachable,
+    /// A node runs for moments only, or its network is slow.
+    Crawl,
+    /// Many more clients, with little rest.
+    Overload,
     ClockJump,
     StoreOutage,
     NewNode,
@@ -35,9 +43,23 @@ pub enum Incident {
 }
 
 impl Incident {
-    pub const ALL: [Incident; 10] = {
+    pub const ALL: [Incident; 13] = {
         use Incident::*;
-        [Crash, Drain, Pause, PauseMidRequest, OneWayCut, Isolation, ClockJump, StoreOutage, NewNode, Verify]
+        [
+            Crash,
+            Drain,
+            Pause,
+            PauseMidRequest,
+            OneWayCut,
+            Isolation,
+            Unreachable,
+            Crawl,
+            Overload,
+            ClockJump,
+            StoreOutage,
+            NewNode,
+            Verify,
+        ]
     };
 }
 
@@ -117,6 +139,25 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
             over.await;
             cuts.iter().for_each(|(from, to)| world.network.mend(from, to));
         }
+        Incident::Unreachable => {
+            world.network.unreachable.lock().insert(victim.to_owned());
+            over.await;
+            world.network.unreachable.lock().remove(victim);
+        }
+        Incident::Crawl if dice.chance(0.5) => {
+            world.network.delays.lock().insert(victim.to_owned(), dice.delay(1500));
+            over.await;
+            world.network.delays.lock().remove(victim);
+        }
+        Incident::Crawl => {
+            while Instant::now() < over.deadline() {
+                cluster.pause(victim);
+                sleep_until(over.deadline().min(Instant::now() + dice.delay(1500))).await;
+                cluster.resume(victim);
+                sleep(Duration::from_millis(20)).await;
+            }
+        }
+        Incident::Overload => stage.surge(over.deadline().min(Instant::now() + LONGEST_SURGE)).await,
         Incident::ClockJump => {
             // Up to a day, either way, and the clock stays wrong.
             cluster.process(victim).set_clock_error(dice.skewed(86_400_000) as i64 * dice.pick(&[-1, 1]));

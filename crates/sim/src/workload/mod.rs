@@ -56,6 +56,21 @@ impl Stage {
         Instant::now() < self.curtain
     }
 
+    /// Runs a crowd of more writers and readers until `curtain`.
+    async fn surge(&self, curtain: Instant) {
+        let crowd = Arc::new(Stage {
+            cluster: self.cluster.clone(),
+            plan: Plan { think_ms: 500, ..self.plan.clone() },
+            trees: Mutex::new(self.trees.lock().clone()),
+            curtain,
+            has_damaged_packs: Mutex::default(),
+        });
+        let world = &self.cluster.world;
+        let writers = join_all((0..4).map(|_| world.spawn(writer::write(crowd.clone()))));
+        let readers = join_all((0..12).map(|_| world.spawn(reader::read(crowd.clone()))));
+        tokio::join!(biased; writers, readers);
+    }
+
     fn live_trees(&self) -> Vec<Arc<Tree>> {
         self.trees.lock().iter().filter(|tree| tree.is_live()).cloned().collect()
     }

@@ -8,7 +8,7 @@ use rootline_engine::Settings;
 use super::faults::Incident;
 use crate::world::{Dice, Mishap, NetworkFaults, StoreFaults};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Plan {
     /// Ingest, query and compact.
     pub node_counts: [usize; 3],

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use rootline_engine::Settings;
+use rootline_sim::layout::Object;
+use rootline_sim::world::Request;
+use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
 
@@ -35,5 +39,41 @@ fn a_machine_half_as_fast_ends_up_with_half_the_partitions() {
         cluster.kill("ingest-0");
         join_all(pens.iter_mut().map(|pen| pen.write(1))).await;
         assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
+    const TREES: usize = 1000;
+    stories(0..1, |world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 1, 1]).await;
+        wait(2.0).await;
+        cluster.kill("compact-0");
+        let write = async |number| {
+            let tree = Tree::create(&cluster, format!("small-{number}").leak(), 1).await;
+            Pen::start(&tree, 3).await;
+        };
+        stream::iter(0..TREES).map(write).buffer_unordered(100).count().await;
+
+        wait(15.0).await;
+        let calls_before = *world.network.calls.lock();
+        let mut requests = world.store.requests_during(wait(30.0)).await;
+        requests.retain(|request| !request.concerns(Object::Heartbeat));
+        let calls = *world.network.calls.lock() - calls_before;
+        assert!(calls < 500 && requests.is_empty(), "{calls} calls and {} requests in 30 s", requests.len());
+
+        // The store is slow enough for all of them at once to time out.
+        world.store.faults.lock().latency_ms = 1000;
+        cluster.settings.lock().store_deadline = Duration::from_secs(2);
+        cluster.restart("compact-0").await;
+        let settle = async {
+            let is_work = |request: &Request| !request.concerns(Object::Heartbeat);
+            while world.store.requests_during(wait(10.0)).await.iter().any(is_work) {
+                assert!(world.now() < Duration::from_secs(900), "{} slots are left", world.commits().len());
+            }
+        };
+        let requests = world.store.requests_during(settle).await.len();
+        println!("{requests} requests until {:?}", world.now());
+        assert!(requests < 200 * TREES && world.commits().is_empty(), "{requests} requests");
     });
 }

@@ -1,0 +1,34 @@
+use rootline_protocol::Role;
+
+use super::log::Log;
+use crate::base::Settings;
+use crate::base::races::{check, on_two_threads};
+use crate::catalog::{Tree, fence};
+use crate::cluster::Membership;
+use crate::format::descriptor::Descriptor;
+use crate::format::file::SlotKind;
+use crate::jobs::{Nudger, Outbox};
+use crate::lsm::Storage;
+
+/// With no writer a commit would never end, and with two they would lose a slot to each other.
+#[test]
+fn a_log_with_entries_has_exactly_one_writer() {
+    check(async |environment| {
+        let storage = Storage::new(&environment, Settings::tiny(), Role::Ingest);
+        let membership =
+            Membership::join(storage.store.clone(), environment.peers, Role::Ingest, "here".into()).await;
+        let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
+        let tree = Tree::new(storage, "t", &Descriptor::default());
+        let (_, slot) = fence(&tree.partition(0), SlotKind::Fence).await.unwrap();
+        let log = Log::after_fence(tree.partition(0), slot, Nudger::new(outbox, tree, 0));
+        on_two_threads(|| {
+            let log = log.clone();
+            async move {
+                for _ in 0..2 {
+                    log.barrier().await.unwrap();
+                }
+            }
+        })
+        .await;
+    });
+}
