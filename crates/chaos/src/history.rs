@@ -237,6 +237,16 @@ pub enum Harm {
     Kill,
     Freeze,
     Terminate,
+    /// Frozen but for a moment in each second.
+    Crawl,
+    /// Nothing that clients or other nodes send reaches it. Its own calls go on.
+    Unreachable,
+    /// It gets what they send, but they get no reply.
+    OneWayCut,
+    /// A flood of large appends.
+    Overload,
+    /// Killed, and started again with a clock that is wrong by this many seconds. It stays wrong.
+    Skew(i64),
     /// The body of a `PUT /_faults`.
     Store(serde_json::Value),
 }

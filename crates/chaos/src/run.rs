@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures::future::try_join_all;
 use rootline_local::{Cluster, Config, Role};
 use tokio::time::sleep;
 
-use crate::faults::Injector;
+use crate::faults::{Injector, Proxy};
 use crate::history::{Entry, Recorder};
 use crate::http::Api;
 use crate::workload::{Load, Workload};
@@ -64,7 +65,9 @@ impl RunArgs {
     pub async fn against_local_cluster(&self, seed: u64, dir: &Path) -> anyhow::Result<()> {
         let LocalArgs { overlap, ingest, query, compact, ref store_profile, ref memory, .. } = self.local;
         let (store_profile, memory) = (store_profile.clone(), Some(memory.clone()));
+        let proxies = try_join_all((0..ingest + query + compact).map(|_| Proxy::start())).await?;
         let config = Config {
+            fronts: proxies.iter().map(|proxy| proxy.front.clone()).collect(),
             ingest,
             query,
             compact,
@@ -75,7 +78,7 @@ impl RunArgs {
         let cluster = Cluster::start(config).await?;
         let urls = [cluster.urls(Role::Ingest), cluster.urls(Role::Query)].concat();
         let recorder = Arc::new(Recorder::create(&self.history)?);
-        let injector = Injector::new(cluster, self.local.store_profile.clone(), recorder.clone());
+        let injector = Injector::new(cluster, proxies, self.local.store_profile.clone(), recorder.clone());
         let faults = injector.inject(seed, Duration::from_secs(self.seconds), overlap);
         tokio::select! {
             result = self.record(seed, &urls, recorder, faults) => result,

@@ -116,6 +116,11 @@ impl Cluster {
         Ok((index, status?))
     }
 
+    /// Holds from the process's next start.
+    pub fn set_env(&mut self, index: usize, name: &str, value: &str) {
+        self.file.processes[index].env.insert(name.into(), value.into());
+    }
+
     /// Runs an ended process's recorded command, without waiting for it to serve.
     pub fn respawn(&mut self, index: usize) -> Result<()> {
         self.spawn(index)?;

@@ -30,6 +30,15 @@ pub struct Config {
     pub node_args: Vec<String>,
     /// More environment for every `rootline serve`.
     pub node_env: BTreeMap<String, String>,
+    /// Proxies of the caller's, one for each of the first nodes.
+    pub fronts: Vec<Front>,
+}
+
+/// A node listens on `node_port`, and is known by a `url` that leads there.
+#[derive(Clone, Debug)]
+pub struct Front {
+    pub url: String,
+    pub node_port: u16,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +65,7 @@ impl Config {
             memory: None,
             node_args: Vec::new(),
             node_env: BTreeMap::new(),
+            fronts: Vec::new(),
         }
     }
 
@@ -71,8 +81,14 @@ impl Config {
         }
         let bucket = self.bucket(&processes);
         let roles = counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
-        for (role, port) in roles.zip(&ports) {
-            processes.push(self.node(role, port.number, &bucket)?);
+        for (number, (role, port)) in roles.zip(&ports).enumerate() {
+            let front = self.fronts.get(number);
+            let mut node = self.node(role, front.map_or(port.number, |front| front.node_port), &bucket)?;
+            if let Some(Front { url, .. }) = front {
+                node.command.extend(["--advertise".into(), url.clone()]);
+                node.url = url.clone();
+            }
+            processes.push(node);
         }
         Ok((processes, ports))
     }

@@ -19,7 +19,7 @@ mod process;
 mod session;
 
 pub use cluster::Cluster;
-pub use config::{Bucket, Config};
+pub use config::{Bucket, Config, Front};
 pub use nix::sys::signal::Signal;
 pub use ports::Port;
 pub use process::{ClusterFile, Process, Role};

@@ -17,6 +17,11 @@ pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("a runtime without drivers needs no resources")
 });
 
+/// How `rootline chaos` gives one process a wrong clock.
+static CLOCK_ERROR_SECONDS: LazyLock<i64> = LazyLock::new(|| {
+    std::env::var("ROOTLINE_TEST_CLOCK_ERROR").ok().and_then(|seconds| seconds.parse().ok()).unwrap_or(0)
+});
+
 /// A burst of compression must not keep a commit's thread waiting for a core. Only Linux gives each
 /// thread its own niceness.
 fn yield_to_io_threads() {
@@ -53,6 +58,7 @@ impl Host for Machine {
     }
 
     fn unix_ms(&self) -> u64 {
-        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64);
+        now.saturating_add_signed(CLOCK_ERROR_SECONDS.saturating_mul(1000))
     }
 }

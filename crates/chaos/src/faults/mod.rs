@@ -1,6 +1,8 @@
 //! Carries out a plan of faults on a local cluster, and notices processes that die by themselves.
 
+mod flood;
 mod plan;
+mod proxy;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::history::{Entry, Fault, Harm, Recorder, Victim};
 use plan::Planned;
+use proxy::Cut;
+pub use proxy::Proxy;
 
 const POLL: Duration = Duration::from_millis(20);
 /// How long a process may take to obey SIGTERM, and the store to start again.
@@ -26,15 +30,21 @@ pub struct Injector {
     processes: Vec<Process>,
     /// Held while a process is meant to be down, frozen or faulty.
     suffering: Vec<tokio::sync::Mutex<()>>,
+    proxies: Vec<Proxy>,
     store_profile: String,
     recorder: Arc<Recorder>,
 }
 
 impl Injector {
-    pub fn new(cluster: Cluster, store_profile: String, recorder: Arc<Recorder>) -> Self {
+    pub fn new(
+        cluster: Cluster,
+        proxies: Vec<Proxy>,
+        store_profile: String,
+        recorder: Arc<Recorder>,
+    ) -> Self {
         let processes = cluster.processes().to_vec();
         let suffering = processes.iter().map(|_| Default::default()).collect();
-        Self { cluster: Mutex::new(cluster), processes, suffering, store_profile, recorder }
+        Self { cluster: Mutex::new(cluster), processes, suffering, proxies, store_profile, recorder }
     }
 
     /// Returns once the last fault is undone.
@@ -92,8 +102,29 @@ impl Injector {
                 sleep_until(over).await;
                 signal(Signal::SIGCONT)
             }
-            Harm::Kill | Harm::Terminate => {
-                signal(if *harm == Harm::Kill { Signal::SIGKILL } else { Signal::SIGTERM })?;
+            Harm::Crawl => {
+                while Instant::now() < over {
+                    signal(Signal::SIGSTOP)?;
+                    sleep_until(over.min(Instant::now() + Duration::from_secs(1))).await;
+                    signal(Signal::SIGCONT)?;
+                    sleep(POLL).await;
+                }
+                Ok(())
+            }
+            Harm::Unreachable | Harm::OneWayCut => {
+                let proxy = self.proxies.iter().find(|proxy| proxy.front.url == self.processes[victim].url);
+                let proxy = proxy.context("only a node can be cut off")?;
+                proxy.set_cut(Some(if *harm == Harm::Unreachable { Cut::Requests } else { Cut::Replies }));
+                sleep_until(over).await;
+                proxy.set_cut(None);
+                Ok(())
+            }
+            Harm::Overload => flood::flood(&self.processes[victim].url, over).await,
+            Harm::Kill | Harm::Terminate | Harm::Skew(_) => {
+                if let Harm::Skew(seconds) = harm {
+                    self.cluster.lock().set_env(victim, "ROOTLINE_TEST_CLOCK_ERROR", &seconds.to_string());
+                }
+                signal(if *harm == Harm::Terminate { Signal::SIGTERM } else { Signal::SIGKILL })?;
                 if timeout(GRACE, self.until_ended(victim)).await.is_err() {
                     self.report(victim, "ignored SIGTERM");
                     signal(Signal::SIGKILL)?;

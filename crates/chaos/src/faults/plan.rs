@@ -62,6 +62,14 @@ fn shuffled_deck(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
             deck.push((harm, all(role).choose(rng).copied().into_iter().collect()));
         }
     }
+    for role in [Role::Ingest, Role::Query, Role::Compact] {
+        let skew = Harm::Skew(rng.random_range(-86_400..86_400));
+        let mut harms = vec![Harm::Unreachable, Harm::OneWayCut, Harm::Crawl, skew];
+        harms.extend((role != Role::Compact).then_some(Harm::Overload));
+        deck.extend(
+            harms.into_iter().map(|harm| (harm, all(role).choose(rng).copied().into_iter().collect())),
+        );
+    }
     let mut percent = |range| f64::from(rng.random_range::<u8, Range<u8>>(range)) / 100.0;
     let store_faults = [
         json!({"outage": true}),
@@ -84,7 +92,8 @@ fn shuffled_deck(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
 fn length_ms(harm: &Harm, role: Role, rng: &mut StdRng) -> u64 {
     let range = match (harm, role, rng.random_range(0..4)) {
         (Harm::Store(faults), _, 0 | 1) if faults.get("hold").is_some() => 20_000..28_000,
-        (Harm::Store(_), _, _) => 2_000..6_000,
+        (Harm::Skew(_), _, _) => 100..500,
+        (Harm::Store(_) | Harm::Overload, _, _) => 2_000..6_000,
         (_, Role::Store, _) => 200..4_000,
         (Harm::Freeze, _, 0) => 20_000..28_000,
         (_, _, 1) => 100..3_000,
@@ -120,6 +129,10 @@ mod tests {
                 assert!(plan.iter().any(|fault| fault.harm == harm && ROLES[fault.victims[0]] == role));
             }
         }
+        for harm in [Harm::Unreachable, Harm::OneWayCut, Harm::Crawl, Harm::Overload] {
+            assert!(plan.iter().any(|fault| fault.harm == harm && ROLES[fault.victims[0]] == Role::Ingest));
+        }
+        assert!(plan.iter().any(|fault| matches!(fault.harm, Harm::Skew(_))));
         for process in 0..ROLES.len() {
             let own: Vec<_> = plan.iter().filter(|fault| fault.victims.contains(&process)).collect();
             assert!(own.windows(2).all(|pair| pair[0].at + pair[0].lasts < pair[1].at));

@@ -33,6 +33,8 @@ const URL_BYTES: usize = 300;
 const LEAVING_TIME: Duration = Duration::from_secs(6);
 /// A node stops once another has served at its address through this many rosters. A dead one lasts three at most.
 const TWIN_ROSTERS: u32 = 8;
+/// A node that can be called has a seat well before this many.
+const UNSEATED_ROSTERS: u32 = 6;
 
 pub struct Membership {
     pub me: Member,
@@ -62,6 +64,7 @@ struct State {
     troubled: Option<Instant>,
     last_client: Option<Instant>,
     twin_rosters: u32,
+    rosters_without_seat: u32,
 }
 
 impl Membership {
@@ -248,6 +251,14 @@ impl Membership {
             state.pulse = if coordinator.is_none() || is_my_last_life { Pulse::gone() } else { Pulse::new() };
         }
         state.has_had_seat |= stored.seat(self.me.id).is_some();
+        state.rosters_without_seat =
+            if stored.seat(self.me.id).is_some() { 0 } else { state.rosters_without_seat + 1 };
+        if state.rosters_without_seat == UNSEATED_ROSTERS && !state.is_leaving {
+            tracing::warn!(
+                url = self.me.url,
+                "this node gets no work, since the coordinator cannot call it; check --advertise"
+            );
+        }
         self.stop_if_address_is_taken(state, &stored);
         let roster = Roster::new(&stored);
         if !roster.is_same(&self.roster()) {
@@ -291,6 +302,7 @@ impl State {
             troubled: None,
             last_client: None,
             twin_rosters: 0,
+            rosters_without_seat: 0,
         }
     }
 

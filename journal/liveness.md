@@ -1,0 +1,96 @@
+# Liveness between nodes
+
+## The problem
+
+In 0.2.0 each node rewrote a heartbeat object and listed all of them, twice a second. That had three faults.
+
+- It proved that a node reached the store, which is not what its partitions need. A node that nobody could call kept them, and on
+  separate machines a tree's appends stopped for the whole of a 30 s cut.
+- It cost $52 a month for each node, so $300 for the default six and $5,200 for a hundred, and it broke the limit of one write a
+  second to a name that some stores have.
+- Nodes agreed on placement only by computing the same hash, so nothing measured could enter into it.
+
+## Options
+
+Only the last was built. The others were worked out on paper, at $5 a million writes or listings and $0.40 a million reads.
+
+| option | idle cost a month | why not |
+|---|---|---|
+| slower heartbeats in the store, with complaints in their names | $5 a node at one in 10 s | a complaint is seen only at the next listing: either the cost or the 3 s is missed |
+| everyone probes everyone, and each decides for itself | nothing | 50,000 calls a second at 100 nodes. Under a partial cut the views differ for good, and two owners fence each other |
+| gossip, as in SWIM | nothing | views converge but are never the same by construction. Both sides of a split go on, and placement by load needs a leader anyway |
+| Raft among the nodes | nothing | needs a majority of nodes that have no disks and come and go. The store is already the arbiter |
+| a coordinator, and one swapped roster | $8.50 at any size | |
+
+The roster makes agreement trivial: a version names one placement. The coordinator is not trusted with anything. A wrong roster
+costs takeovers, and fences keep the answers right.
+
+## What decided the details
+
+- **The call back.** A heartbeat shows that the member can call out. The probe shows that its address leads to that same life.
+  One mechanism thus covers a firewall, a wrong `--advertise`, a reused port and two nodes at one address.
+- **Elections need both peers and the store.** Peers alone cannot tell "all the others died" from "I am cut off". The store alone
+  takes 3.2 s, since the roster may be written only once a second and is renewed at 1.5 s. So a majority acts at once, and a
+  minority waits for the roster to stand still.
+- **A renewal is put off while anyone is late.** Otherwise it would use up the one write of that second just before a suspension.
+- **A cut between two members is relayed, not judged.** Neither is at fault, and whichever was suspended would look well to the
+  coordinator and come back.
+- **The way to the store is tested only after a request has stalled.** Testing it all the time is the old bill again.
+- **The loser of a shared address exits.** Keeping it out is not enough behind a load balancer, where it gets half of the winner's calls.
+
+## Wrong guesses, each found by a story
+
+- *A third of the heartbeats on time is enough.* A coordinator that ran for 20 ms in each second answered half of them promptly,
+  in a burst, and kept its partitions while appends took 2 s. The limit is now 60% of 4 s.
+- *The coordinator can trust its own ears.* One on a slow link saw the others turn slow one after another, and suspended the first
+  while the rest still looked well. Now only a member that has *just* answered promptly counts as a witness.
+- *A new coordinator may presume everyone well.* For 4 s it did so for the node that had just been suspended, which passed its
+  2 s of probation meanwhile. Probation now starts once there is a whole window of evidence.
+- *Count the serving members to know who is the minority.* The winner of a two-node election had itself been suspended, counted
+  nobody, and waited 4 s more: 7.2 s in all.
+- *Start watching at the first revision.* That is a second after the election, and then a renewal came first. With the coordinator
+  and one owner killed together among 100 nodes, appends waited 5.6 s.
+- `tokio::sync::watch` for the roster broke the replay of seeds, as docs/simulation.md had warned.
+
+## Results
+
+The simulation, with 3 ingest nodes, 6 partitions and a store of up to 60 ms: the longest wait of any append, over four seeds with the
+coordinator as the victim and four with another node. `cargo test -p rootline-sim --test stories liveness -- --nocapture` prints them.
+
+RESULTS
+
+## Spreading by load
+
+Each ingest node reports its CPU use and its work by partition. Their ratio is its cost, which predicts a move at both ends. Queue
+lengths or latencies were not used: they say who is behind, but not what another machine could take.
+
+A model of 16 machines, in which the busiest sets the pace and each measure is off by up to 5%, gives the share of all capacity in use:
+
+| machines | partitions | by count | by load |
+|---|---|---|---|
+| half of them half as fast | 32 | 67% | 89% |
+| | 64 | 67% | 89% |
+| | 256 | 67% | 93% |
+
+With 32, 89% is the best there is: three partitions on each fast machine and one on each slow one. Costs taken from one window
+let noise pass for a gain of 10%, and made two useless moves in 25 minutes at 64 partitions. Smoothing them ended that. One late move
+is left at 256. This has not been measured on separate machines. It also cannot see a machine that is slow because other programs take
+its cores, since the node's own CPU time does not rise.
+
+## Many small trees
+
+Each partition had its own nudger, which gave up after 1 s and then read the descriptor, and the receiver read the descriptor for each
+attempt. Once the store's queue was longer than a second, every attempt failed and added to the queue. Now one outbox sends up to 256
+nudges in a message, one message at a time to each compact node, and the receiver passes on what is not its own. Chores start only
+while no read is queueing for the store.
+
+A cap on the chores that run was the first idea. But a busy partition's chore never ends, and a small one's is mostly the 12 s of
+waiting for collection: 256 at a time would take 45 minutes for 10,000 trees.
+
+SMALL
+
+## Left open
+
+- Every change of the serving members still makes each compact node sweep all trees, at 20 a second.
+- Two nodes alone cannot outvote each other, so the death of the coordinator of two takes the 3.2 s and more.
+- A crashed node's roster entry holds back nothing, but a whole cluster that restarts at new addresses also waits those 3.2 s.
