@@ -6,7 +6,7 @@ use crate::world::{Request, Verb, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Object {
-    Heartbeat,
+    Roster,
     Probe,
     Witness,
     Descriptor,
@@ -23,7 +23,7 @@ pub enum Object {
 impl Object {
     pub fn at(key: &str) -> Option<Object> {
         match key.split('/').collect::<Vec<_>>()[..] {
-            ["members", ..] => Some(Object::Heartbeat),
+            ["members", ..] => Some(Object::Roster),
             ["probes", ..] => Some(Object::Probe),
             ["witnesses", _] => Some(Object::Witness),
             ["catalog", _] => Some(Object::Descriptor),

@@ -51,12 +51,12 @@ pub async fn assert_verified(tree: &Tree) {
     assert_eq!(found.nodes, tree.model.lock().saved().len() as u64, "the nodes that verify counts");
 }
 
-/// Waits until the cluster makes no more store requests, heartbeats aside.
+/// Waits until the cluster makes no more store requests, the roster's aside.
 pub async fn fall_silent(cluster: &Cluster) {
     let began = Instant::now();
     loop {
         let requests = cluster.world.store.requests_during(sleep(QUIET)).await;
-        let Some(request) = requests.iter().rfind(|request| !request.concerns(Object::Heartbeat)) else {
+        let Some(request) = requests.iter().rfind(|request| !request.concerns(Object::Roster)) else {
             return;
         };
         assert!(began.elapsed() < CATCHING_UP, "idle trees still cause requests, such as {request}");

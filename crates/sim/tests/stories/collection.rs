@@ -176,10 +176,7 @@ fn short_listings_with_writes_between_their_pages_lose_nothing() {
         // No answer rests on a listing. One past a log's end can only show a hole.
         let requests = world.store.requests_during(read_back(&tree)).await;
         for listing in requests.iter().filter(|request| request.verb == Verb::List) {
-            assert!(
-                listing.concerns(Object::Heartbeat) || listing.key.filename() == Some("log"),
-                "{listing}"
-            );
+            assert!(listing.concerns(Object::Roster) || listing.key.filename() == Some("log"), "{listing}");
         }
     });
 }
@@ -194,7 +191,7 @@ fn sweeping_an_idle_tree_takes_few_reads_and_listing_it_again_none() {
         let reads = |requests: Vec<Request>| {
             requests
                 .iter()
-                .filter(|request| request.verb == Verb::Get && !request.concerns(Object::Heartbeat))
+                .filter(|request| request.verb == Verb::Get && !request.concerns(Object::Roster))
                 .count()
         };
 
@@ -216,7 +213,7 @@ fn an_idle_tree_makes_no_store_requests() {
         read_back(&tree).await;
         fall_silent(&cluster).await;
         let mut requests = world.store.requests_during(wait(300.0)).await;
-        requests.retain(|request| !request.concerns(Object::Heartbeat));
+        requests.retain(|request| !request.concerns(Object::Roster));
         assert!(requests.is_empty(), "{requests:?}");
     });
 }

@@ -85,9 +85,9 @@ pub fn hold(world: &World, node: &str, chooses: impl Fn(&Request) -> bool + Send
 /// The others think that `node` is dead, and it never learns what they do, until the trap is released.
 pub fn keep_in_the_dark(world: &World, node: &str) -> Trap {
     let name = node.to_owned();
-    let trap = world.store.trap_all(Mishap::Error, move |request| {
-        request.is_from(&name) && request.concerns(Object::Heartbeat)
-    });
+    let trap = world
+        .store
+        .trap_all(Mishap::Error, move |request| request.is_from(&name) && request.concerns(Object::Roster));
     world.network.isolate_until_released(node, &trap);
     trap
 }

@@ -118,7 +118,7 @@ fn a_compactor_that_only_the_owner_took_for_dead_still_hears_of_its_work() {
 
         // The compactor never sees the members change, so it makes no sweep.
         let _blind =
-            hold(&world, "compact-0", |request| !request.is_write() && request.concerns(Object::Heartbeat));
+            hold(&world, "compact-0", |request| !request.is_write() && request.concerns(Object::Roster));
         cluster.pause("compact-0");
         wait_until_presumed_dead().await;
         pen.write(5).await;

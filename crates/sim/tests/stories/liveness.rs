@@ -387,7 +387,7 @@ fn the_roster_is_rewritten_at_most_once_a_second() {
     story(|world| async move {
         let cluster = Cluster::start(&world, Settings::tiny(), [3, 3, 3]).await;
         let watch = async {
-            let version = || world.inspect(&world.stored(Object::Heartbeat)[0]);
+            let version = || world.inspect(&world.stored(Object::Roster)[0]);
             let (mut last, mut changed) = (version(), None::<Instant>);
             loop {
                 wait(0.001).await;

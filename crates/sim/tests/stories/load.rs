@@ -58,7 +58,7 @@ fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
         wait(15.0).await;
         let calls_before = *world.network.calls.lock();
         let mut requests = world.store.requests_during(wait(30.0)).await;
-        requests.retain(|request| !request.concerns(Object::Heartbeat));
+        requests.retain(|request| !request.concerns(Object::Roster));
         let calls = *world.network.calls.lock() - calls_before;
         assert!(calls < 500 && requests.is_empty(), "{calls} calls and {} requests in 30 s", requests.len());
 
@@ -67,7 +67,7 @@ fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
         cluster.settings.lock().store_deadline = Duration::from_secs(2);
         cluster.restart("compact-0").await;
         let settle = async {
-            let is_work = |request: &Request| !request.concerns(Object::Heartbeat);
+            let is_work = |request: &Request| !request.concerns(Object::Roster);
             while world.store.requests_during(wait(10.0)).await.iter().any(is_work) {
                 assert!(world.now() < Duration::from_secs(900), "{} slots are left", world.commits().len());
             }

@@ -30,7 +30,7 @@ impl Backup {
     /// Leaves the witnesses and the roster as they are, as a copy of one tree's objects would, or a copy made a moment ago.
     fn restore_unwitnessed(&self, tree: &Tree) {
         let (world, now) = (tree.world(), Backup::of(tree).0);
-        let witnesses = [Object::Witness, Object::Heartbeat].map(|object| world.stored(object)).concat();
+        let witnesses = [Object::Witness, Object::Roster].map(|object| world.stored(object)).concat();
         self.restore(tree);
         for key in witnesses {
             let bytes = now.get(&key).unwrap().1;
