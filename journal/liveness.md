@@ -20,7 +20,7 @@ Only the last was built. The others were worked out on paper, at $5 a million wr
 | everyone probes everyone, and each decides for itself | nothing | 50,000 calls a second at 100 nodes. Under a partial cut the views differ for good, and two owners fence each other |
 | gossip, as in SWIM | nothing | views converge but are never the same by construction. Both sides of a split go on, and placement by load needs a leader anyway |
 | Raft among the nodes | nothing | needs a majority of nodes that have no disks and come and go. The store is already the arbiter |
-| a coordinator, and one swapped roster | $8.50 at any size | |
+| a coordinator, and one swapped roster | $9 at any size | |
 
 The roster makes agreement trivial: a version names one placement. The coordinator is not trusted with anything. A wrong roster
 costs takeovers, and fences keep the answers right.
@@ -57,7 +57,18 @@ costs takeovers, and fences keep the answers right.
 The simulation, with 3 ingest nodes, 6 partitions and a store of up to 60 ms: the longest wait of any append, over four seeds with the
 coordinator as the victim and four with another node. `cargo test -p rootline-sim --test stories liveness -- --nocapture` prints them.
 
-RESULTS
+| fault | longest wait | moves of a partition |
+|---|---|---|
+| killed; frozen | 2.5 s; 2.1 s | 1 |
+| drained | 0.6 s | 1 |
+| nobody can call it; cut off one way | 2.5 s; 2.3 s | 1 |
+| cut off from the store | 3.0 s | 1 |
+| 400 ms more each way; runs 2% of the time | 1.0 s; 3.4 s | 1 |
+| a cut between two members | 1.4 s | 0 |
+| the two nodes of a cluster lose each other | 3.7 s | 1 |
+| the coordinator and an owner killed, of 100 nodes (one seed) | 3.4 s | |
+
+The hundred idle nodes' requests came to between $8.40 and $9 a month.
 
 ## Spreading by load
 

@@ -34,12 +34,12 @@ def patched_files(name: str, guard: dict[str, Any]) -> dict[Path, str]:
     return files
 
 
-def failing_tests(copy: Path, suite: str) -> list[str]:
+def failing_tests(copy: Path, suite: str, only: list[str]) -> list[str]:
     build = subprocess.run([*SUITES[suite], "--no-run"], cwd=copy, capture_output=True, text=True, check=False)
     if build.returncode != 0:
         sys.exit(f"the copy in {copy} does not build:\n{build.stderr}")
     run = subprocess.run(
-        [*SUITES[suite], "--no-fail-fast"],
+        [*SUITES[suite], "--no-fail-fast", "--", *only],
         cwd=copy,
         capture_output=True,
         text=True,
@@ -62,6 +62,7 @@ def main() -> None:
     parser.add_argument("names", nargs="*", metavar="GUARD", help="default: all")
     parser.add_argument("--scratch", type=Path, default=ROOT / "target/guards", metavar="DIR")
     parser.add_argument("--check", action="store_true", help="only check that each patch applies")
+    parser.add_argument("--only", nargs="+", default=[], metavar="TEST", help="run only tests with such a name")
     args = parser.parse_args()
     if unknown := set(args.names) - set(guards):
         parser.error(f"no guard {', '.join(sorted(unknown))}; there are {', '.join(guards)}")
@@ -75,7 +76,7 @@ def main() -> None:
         shutil.copy(ROOT / manifest, copy)
     suites = {name: guards[name].get("suite", "simulation") for name in patches}
     for suite in set(suites.values()):
-        if failures := failing_tests(copy, suite):
+        if failures := failing_tests(copy, suite, args.only):
             sys.exit(f"with every guard in place, these tests fail: {', '.join(failures)}")
 
     unnoticed = []
@@ -83,7 +84,7 @@ def main() -> None:
         sound = {path: (copy / path).read_text() for path in files}
         for path, text in files.items():
             (copy / path).write_text(text)
-        failures = failing_tests(copy, suites[name])
+        failures = failing_tests(copy, suites[name], args.only)
         for path, text in sound.items():
             (copy / path).write_text(text)
         print(f"{name}: {guards[name]['about']}", *failures or ["UNNOTICED"], sep="\n    ", flush=True)
