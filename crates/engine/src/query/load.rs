@@ -39,6 +39,7 @@ pub async fn prepare(
     step: Step,
 ) -> impl Future<Output = Result<Loaded>> {
     let (bytes, events) = match &step.source {
+        Source::Segment(encoded) => (encoded.bytes.len(), Some(Events::Encoded(Encoded::clone(encoded)))),
         Source::Span(span) => {
             let part = SpanPart::new(&question, span, &step.depths);
             match part.cached() {
@@ -73,6 +74,7 @@ pub async fn prepare(
 
 async fn read(question: &Arc<Question>, step: &Step, trace: &Trace) -> Result<Events> {
     match &step.source {
+        Source::Segment(encoded) => Ok(Events::Encoded(Encoded::clone(encoded))),
         Source::Span(span) => {
             let part = SpanPart::new(question, span, &step.depths);
             if let Some(encoded) = part.cached() {

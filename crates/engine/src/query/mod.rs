@@ -2,7 +2,8 @@
 //!
 //! A path query has two halves. First `resolve` finds the path's `piece`s through the skiptree, and `plan`
 //! proves them whole and cuts them into `step`s. Then the `pipeline` has each step `load`ed and encoded as a
-//! `part`, while `reply` sends the earlier ones. No size of path is too large for either half.
+//! `part`, while `reply` sends the earlier ones. No size of path is too large for either half. What
+//! `segments` has cached of earlier replies skips both.
 //!
 //! Heavy queries of every sort pass `admission`, and take the memory for their reads through `read_ahead`.
 
@@ -23,6 +24,7 @@ mod read_ahead;
 mod reply;
 mod resolve;
 pub mod search;
+mod segments;
 mod select;
 mod step;
 
@@ -56,6 +58,8 @@ pub struct Queries {
     encoding: Budget,
     /// For parts that clients hold. Nobody waits for it.
     lent: Budget,
+    /// How much of one reply may be in segments, which it holds outside the budgets.
+    segment_bytes: usize,
 }
 
 impl Queries {
@@ -70,6 +74,7 @@ impl Queries {
             loading: Arc::new(Budget::new(percent(35))),
             encoding: Budget::new(percent(20)),
             lent: Budget::new(percent(15)),
+            segment_bytes: shares.replies as usize / 256,
         })
     }
 }

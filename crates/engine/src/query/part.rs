@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootline_protocol::{EventFilter, Format, Result, Rows, reply};
+use rootline_protocol::{EventFilter, Format, NodeId, Result, Rows, reply};
 
 use super::block::StoredBlock;
 use super::load::{Events, Loaded};
@@ -17,8 +17,24 @@ use crate::base::{Budget, Reservation, Trace};
 use crate::levels::{self, Span, SpanName};
 use crate::store::Cached;
 
-/// A span in one format, with one filter and perhaps only its matching nodes, or (`None`) its stored body.
-pub type PartKey = (SpanName, Option<(Format, Arc<EventFilter>, bool)>);
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum PartKey {
+    /// As it is stored.
+    Body(SpanName),
+    Span {
+        name: SpanName,
+        format: Format,
+        filter: Arc<EventFilter>,
+        matching_only: bool,
+    },
+    Segment {
+        tree: u64,
+        above: Option<NodeId>,
+        last: NodeId,
+        format: Format,
+        filter: Arc<EventFilter>,
+    },
+}
 
 /// Events exist this many times while they are encoded: decoded, selected, and as they are sent.
 const COPIES: usize = 4;
@@ -121,7 +137,7 @@ impl SpanPart {
     pub fn cached(&self) -> Option<Encoded> {
         let parts = &self.question.queries.parts;
         match self.is_sent_as_stored() {
-            true => self.as_stored(&*parts.get::<Bytes>(&(self.span.name, None))?),
+            true => self.as_stored(&*parts.get::<Bytes>(&PartKey::Body(self.span.name))?),
             false => parts.get(&self.key()?).as_deref().cloned(),
         }
     }
@@ -135,7 +151,7 @@ impl SpanPart {
     pub async fn read_body(&self, trace: &Trace) -> Outcome<Bytes> {
         let Question { queries, tree, .. } = &*self.question;
         let read = |trace| self.span.clone().read_body(tree.storage.store.clone(), trace);
-        Ok(Bytes::clone(&*queries.parts.get_or_load((self.span.name, None), trace, read).await?))
+        Ok(Bytes::clone(&*queries.parts.get_or_load(PartKey::Body(self.span.name), trace, read).await?))
     }
 
     fn encoding_bytes(&self) -> usize {
@@ -184,7 +200,12 @@ impl SpanPart {
     /// Few paths leave a span at the same node, so only whole ones are cached.
     fn key(&self) -> Option<PartKey> {
         let Question { format, selector, .. } = &*self.question;
-        let encoding = || Some((*format, selector.filter.clone(), selector.matching_only));
-        self.is_whole().then(|| (self.span.name, encoding()))
+        let (name, matching_only) = (self.span.name, selector.matching_only);
+        self.is_whole().then(|| PartKey::Span {
+            name,
+            format: *format,
+            filter: selector.filter.clone(),
+            matching_only,
+        })
     }
 }

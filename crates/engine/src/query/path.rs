@@ -15,9 +15,10 @@ use super::plan::{Plan, plan};
 use super::resolve::{Found, Path, find};
 use super::select::Selector;
 use super::step::Step;
-use super::{Queries, reply};
+use super::{Queries, reply, segments};
 use crate::base::Trace;
 use crate::catalog::Tree;
+use crate::skiptree::Link;
 
 /// The headers wait this long at most for the reads that have begun, so that they can count them all, and
 /// so that a failure still gets its own status.
@@ -37,6 +38,7 @@ pub(super) struct Question {
     pub leaf: Found,
     pub selector: Selector,
     pub format: Format,
+    pub segment_ends: Vec<Link>,
     pub admission: Arc<Admission>,
     pub trace: Trace,
 }
@@ -117,8 +119,10 @@ async fn prove(
     let leaf = find(&tree, leaf, trace).await?;
     let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
     let selector = Selector::new(query.filter.clone(), query.matching_only);
+    let segment_ends = segments::ends(&tree, &leaf, &selector, format, trace).await?;
     let (queries, trace) = (queries.clone(), trace.clone());
-    let question = Arc::new(Question { queries, tree, leaf, selector, format, admission, trace });
+    let question =
+        Arc::new(Question { queries, tree, leaf, selector, format, segment_ends, admission, trace });
     let plan = plan(&question, depths, query.last.unwrap_or(u32::MAX)).await?;
     Ok((question, plan))
 }

@@ -88,6 +88,10 @@ impl Pipeline {
         Ok(None)
     }
 
+    pub fn first_step(&self) -> &Step {
+        &self.steps[0]
+    }
+
     pub fn pop(&mut self) -> Step {
         self.steps.pop_front().expect("a part has its step")
     }

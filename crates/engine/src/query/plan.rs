@@ -12,8 +12,10 @@ use super::allowance::Allowance;
 use super::path::Question;
 use super::piece::{Piece, id_at};
 use super::pipeline::Pipeline;
+use super::segments;
 use super::step::Step;
 use crate::base::fault::broken_links;
+use crate::skiptree::Link;
 
 /// Bounds the heads of spans that are held at once.
 const LONGEST_STRETCH: u32 = 1 << 20;
@@ -34,6 +36,9 @@ pub struct Plan {
 pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Result<Plan> {
     let matching_only = question.selector.matching_only;
     let first = if matching_only { depths.start } else { depths.start.max(depths.end.saturating_sub(last)) };
+    let (segments, cached) =
+        if first == 0 { segments::cached(question, depths.end) } else { Default::default() };
+    let first = cached.map_or(first, |last| last.depth + 1);
     let (mut plan, mut end, mut joint) = (Plan::default(), depths.end, None::<NodeId>);
     let (mut stretch, mut longest) = (last.saturating_mul(FIRST_STRETCH), LONGEST_STRETCH);
     while first < end && plan.rows < last as usize {
@@ -47,12 +52,21 @@ pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Re
             }
             pieces => pieces?,
         };
-        if joint.is_some_and(|joint| id_at(&pieces, end - 1) != Some(joint)) {
+        let ends = question.segment_ends.iter().copied().filter(|link| depths.contains(&link.depth));
+        let mut known = ends.chain(joint.map(|id| Link { depth: end - 1, id }));
+        if known.any(|link| id_at(&pieces, link.depth) != Some(link.id)) {
             return Err(broken_links(question.leaf.link.id));
         }
         joint = depths.start.checked_sub(1).and_then(|above| pieces.first()?.id_at(above));
         plan.add_above(question, pieces, last as usize).await?;
         (end, stretch) = (depths.start, stretch.saturating_mul(STRETCH_GROWTH));
+    }
+    if let Some(last) = cached {
+        if joint != Some(last.id) {
+            return Err(broken_links(last.id));
+        }
+        plan.rows += first as usize;
+        plan.steps.extend(segments.into_iter().rev());
     }
     plan.steps.reverse();
     Ok(plan)

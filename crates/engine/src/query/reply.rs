@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::part::Part;
 use super::path::Question;
 use super::pipeline::Pipeline;
+use super::segments::Recorder;
 use crate::base::{Budget, Reservation};
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -39,6 +40,7 @@ pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'st
             chunk: Vec::new(),
             part: None,
             slack: SLACK,
+            recorder: Some(Recorder::default()),
         };
         let outcome = tokio::select! {
             biased;
@@ -64,6 +66,7 @@ struct Sender {
     part: Option<Current>,
     /// How much longer the client may keep this waiting before it has fallen behind.
     slack: Duration,
+    recorder: Option<Recorder>,
 }
 
 /// The part that is being sent.
@@ -86,6 +89,8 @@ impl Sender {
         let (format, mut separator) = (self.question.format, Bytes::new());
         self.chunk.extend_from_slice(&reply::opening(format));
         while let Some(part) = self.next_part().await? {
+            let step = self.pipeline.first_step();
+            self.recorder.take_if(|recorder| !recorder.record(&self.question, step, &part.encoded.bytes));
             if !part.encoded.bytes.is_empty() {
                 self.chunk.extend_from_slice(&std::mem::replace(&mut separator, reply::separator(format)));
                 self.send_part(part).await?;
@@ -179,6 +184,7 @@ impl Sender {
         let is_short = |budget: &Budget| budget.free_bytes() < budget.bytes().div_ceil(2);
         if had_place || is_short(&queries.loading) || is_short(&queries.encoding) {
             self.pipeline.forget_later_steps();
+            self.recorder = None;
             if let Some(Current::Held(part)) = &self.part {
                 self.part = Some(Current::Dropped(xxh3_128(&part.encoded.bytes)));
             }

@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rootline_protocol::Rows;
+use smallvec::SmallVec;
 
 use super::block::StoredBlock;
+use super::part::Encoded;
 use super::path::Question;
 use super::piece::{Nodes, Piece};
 use crate::levels::Span;
@@ -25,6 +27,7 @@ pub struct Step {
 
 #[derive(Clone)]
 pub enum Source {
+    Segment(Arc<Encoded>),
     Span(Arc<Span>),
     Stays {
         stays: Arc<[Stay]>,
@@ -44,12 +47,24 @@ pub struct Stay {
 }
 
 impl Step {
-    /// Cuts pieces that are in order into steps.
+    /// Cuts pieces that are in order into steps. Only a span may reach across the end of a segment.
     pub fn of_pieces(question: &Question, pieces: Vec<Piece>) -> Vec<Step> {
         let (tree, kinds) = (&question.tree, question.selector.filter.kinds.as_ref());
         let block_bytes = tree.storage.settings.block_bytes;
         let (mut steps, mut stays, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let mut pieces = pieces.into_iter().peekable();
+        let cuts = question.segment_ends.iter().map(|link| link.depth + 1);
+        let cut = |mut piece: Piece| {
+            let mut pieces = SmallVec::<[Piece; 1]>::new();
+            for cut in cuts.clone().filter(|_| matches!(piece.nodes, Nodes::Stay { .. })) {
+                if piece.depths.start < cut && cut < piece.depths.end {
+                    pieces.push(Piece { depths: piece.depths.start..cut, nodes: piece.nodes.clone() });
+                    piece.depths.start = cut;
+                }
+            }
+            pieces.push(piece);
+            pieces
+        };
+        let mut pieces = pieces.into_iter().flat_map(cut).peekable();
         while let Some(Piece { depths, nodes }) = pieces.next() {
             let (depth, ids, node_bytes) = match nodes {
                 Nodes::Stay { depth, ids, node_bytes, .. } => (depth, ids, node_bytes as usize),
@@ -65,7 +80,12 @@ impl Step {
                 head.map_or(block_bytes.max(node_bytes), |head| StoredBlock::decoded_bytes(&head, kinds));
             stays.push(Stay { depth: depths.start, ids });
             let stay_follows = matches!(pieces.peek(), Some(Piece { nodes: Nodes::Stay { .. }, .. }));
-            if !stay_follows || bytes >= STEP_BLOCKS * block_bytes || stays.len() >= STEP_STAYS {
+            let ends_segment = cuts.clone().any(|cut| cut == depths.end);
+            if !stay_follows
+                || ends_segment
+                || bytes >= STEP_BLOCKS * block_bytes
+                || stays.len() >= STEP_STAYS
+            {
                 let depths = stays[0].depth..depths.end;
                 let source =
                     Source::Stays { stays: stays.drain(..).collect(), bytes: std::mem::take(&mut bytes) };
@@ -79,6 +99,7 @@ impl Step {
     pub fn decoded_bytes(&self) -> usize {
         let rows = Rows::ROW_BYTES * self.depths.len();
         match &self.source {
+            Source::Segment(encoded) => rows + encoded.bytes.len(),
             Source::Span(span) => span.head.contents.bytes + Rows::ROW_BYTES * span.head.depths().len(),
             Source::Stays { bytes, .. } | Source::Forgotten { bytes } => rows + bytes,
         }
@@ -89,6 +110,7 @@ impl Step {
         let stay_bytes = |stay: &Stay| size_of::<Stay>() + size_of_val(&stay.ids.0[..]);
         size_of::<Step>()
             + match &self.source {
+                Source::Segment(encoded) => encoded.bytes.len(),
                 Source::Span(span) => span.head.memory_bytes(),
                 Source::Stays { stays, .. } => stays.iter().map(stay_bytes).sum(),
                 Source::Forgotten { .. } => 0,

@@ -154,3 +154,40 @@ fn a_search_with_a_slow_index_still_gets_far_with_each_page() {
         assert!(took < Duration::from_secs(60), "{took:?} on the simulated clock");
     });
 }
+
+#[test]
+fn a_trunk_that_was_sent_before_is_not_looked_up_again_and_no_answer_changes() {
+    story(|world| async move {
+        // The cache holds the reply, but not the heads of its 1,500 blocks.
+        let settings = Settings { block_nodes: 2, most_cache_bytes: 200_000, ..Settings::tiny() };
+        let (_, tree) = scene_with(&world, [1, 1, 0], settings).await;
+        let mut pen = Pen::start(&tree, 3000).await;
+        let mut branch = Pen::open(&tree, "query-0").await;
+        branch.tip = pen.tip;
+        let leaves = [pen.write(5).await, branch.write(5).await];
+        let only = |kind: &str| PathQuery {
+            filter: EventFilter { kinds: Some([kind.into()].into()), ..EventFilter::default() },
+            ..PathQuery::default()
+        };
+        let reads = async |leaf, query: PathQuery, format| {
+            let ask = async { drop(tree.narrowed_path("query-0", leaf, &query, format).await.unwrap()) };
+            world
+                .store
+                .requests_during(ask)
+                .await
+                .iter()
+                .filter(|request| request.reads(Object::Slot))
+                .count()
+        };
+        let first = reads(leaves[0], only("fault"), Format::Compact).await;
+        let second = reads(leaves[1], only("fault"), Format::Compact).await;
+        assert!(10 * second < first, "{first} reads, then {second}");
+
+        reads(leaves[1], only("fault"), Format::Arrow).await;
+        reads(leaves[1], only("crash"), Format::Compact).await;
+        for depth in [0, 1, 700, 2047, 2990, 3004] {
+            reads(leaves[0], PathQuery { to_depth: Some(depth), ..only("crash") }, Format::Compact).await;
+            reads(leaves[0], PathQuery { last: Some(depth + 1), ..only("crash") }, Format::Compact).await;
+        }
+    });
+}
