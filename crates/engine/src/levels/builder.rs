@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::build::{Built, Job};
 use super::read::files;
-use super::schedule::{Schedule, free_slots};
+use super::schedule::{Schedule, built_level, free_slots};
 use super::{behind_since_ms, orphans};
 use crate::base::{Budget, Settings, Trace};
 use crate::catalog::Tree;
@@ -26,7 +26,7 @@ use crate::lsm::View;
 use crate::lsm::table::{Files, Merged, Writer};
 
 /// Of the memory for levels, bytes that are being read get one part in this many.
-const BUFFERS_SHARE: u64 = 12;
+const BUFFERS_SHARE: u64 = 32;
 /// Each archived run takes a read.
 const FIRST_RUNS: usize = 4;
 
@@ -89,7 +89,7 @@ impl Builder {
                 settings: &storage.settings,
                 member: me,
                 runs: &runs,
-                window_bytes: self.memory.bytes() / 2,
+                window_bytes: self.memory.bytes(),
                 is_quiet: is_far_behind || changed.elapsed() >= storage.settings.window_interval,
             };
             let is_settled = worker.collect(&manifest) && worker.is_idle() && schedule.is_done(&manifest);
@@ -148,6 +148,8 @@ impl Builder {
         );
         let (memory, buffers) = (self.memory.clone(), self.buffers.clone());
         async move {
+            let (began, name) = (Instant::now(), tree.name.clone());
+            let level = built_level(&claim.work);
             let built = match claim.work {
                 Work::Window(window) => Job::new(tree, writer, memory, buffers).take_window(&window).await?,
                 Work::Lists { level, files } => {
@@ -163,6 +165,11 @@ impl Builder {
                     return Ok(Output::Merged(table.merge(&merge, &writer).await?));
                 }
             };
+            let (spans, bytes): (u64, u64) = (
+                built.iter().flat_map(|added| &added.run).map(|file| file.rows).sum(),
+                built.iter().map(|added| added.span_bytes).sum(),
+            );
+            tracing::debug!(tree = name, level, spans, bytes, took = ?began.elapsed(), "built spans");
             Ok(Output::Built(Box::new(built)))
         }
     }

@@ -14,7 +14,7 @@ use crate::catalog::Tree;
 use crate::format::levels::{Place, SpanRow};
 use crate::format::names::Folder;
 use crate::format::span::SpanHead;
-use crate::format::table::Row;
+use crate::format::table::{Row, Table};
 use crate::lsm::table::Files;
 use crate::skiptree::SpanKey;
 use crate::store::{self, Cache, Cached, Fetched};
@@ -41,18 +41,30 @@ pub fn files(tree: &Tree) -> Files {
     Files { storage: tree.storage.clone(), folder: Folder::Levels(tree.id), is_lossy: false }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// Only the rows of the last minutes, which takes no more reads as a tree ages.
+    Recent,
+    All,
+}
+
 /// The rows with these keys, as of a recent manifest. Damage reads as absence.
 pub async fn rows(
     tree: &Tree,
     level: usize,
     keys: &[SpanKey],
+    reach: Reach,
     trace: &Trace,
 ) -> Result<Vec<Option<SpanRow>>> {
     let (files, keys) = (files(tree), keys.iter().map(|key| (*key, Some(key.node.id))).collect_vec());
     let find = async {
         let mut manifest = tree.levels_manifest.recent(trace).await?;
+        let get = async |table: &Table<SpanRow>, files: &Files| match reach {
+            Reach::Recent => table.recent().get(files, &keys, trace).await,
+            Reach::All => table.get(files, &keys, trace).await,
+        };
         loop {
-            let found = manifest.levels[level].table.get(&files, &keys, trace).await;
+            let found = get(&manifest.levels[level].table, &files).await;
             if !found.as_ref().is_err_and(Fault::is_damage) {
                 return found;
             }
@@ -60,10 +72,7 @@ pub async fn rows(
             let tried = std::mem::replace(&mut manifest, tree.levels_manifest.reload(trace).await?);
             if manifest.levels[level].table == tried.levels[level].table {
                 tree.storage.metrics.unusable_packs.inc();
-                return manifest.levels[level]
-                    .table
-                    .get(&Files { is_lossy: true, ..files.clone() }, &keys, trace)
-                    .await;
+                return get(&manifest.levels[level].table, &Files { is_lossy: true, ..files.clone() }).await;
             }
         }
     };
@@ -85,7 +94,7 @@ impl Spans {
                 Some(row) => Some(row),
                 None => {
                     let key = if level == highest { key } else { SpanKey { cell: key.node.id, ..key } };
-                    let row = rows(tree, level, &[key], trace).await?.pop().flatten();
+                    let row = rows(tree, level, &[key], Reach::All, trace).await?.pop().flatten();
                     row.map(|row| self.rows.insert(name, row))
                 }
             };

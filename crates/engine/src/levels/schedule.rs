@@ -16,8 +16,6 @@ use crate::format::manifest::Run;
 use crate::format::names::job_of;
 use crate::skiptree::STORED_LEVELS;
 
-/// Of one member in the lowest level: one waits for the store while the other computes.
-const LOWEST_JOBS: usize = 2;
 const MOST_LISTS_IN_A_JOB: usize = 32;
 /// No window is cut while a level has this many lists, or runs that wait for a merge. It bounds the manifest.
 const MOST_WAITING: usize = 64;
@@ -40,10 +38,8 @@ impl Schedule<'_> {
         let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
         let (builds, merges): (Vec<_>, Vec<_>) =
             mine.map(|claim| built_level(&claim.work)).partition(Option::is_some);
-        let has_room = |level| {
-            builds.iter().filter(|&&built| built == Some(level)).count()
-                < if level == 0 { LOWEST_JOBS } else { 1 }
-        };
+        // One in each level, so that windows grow while a member is busy. That makes them cheaper.
+        let has_room = |level| !builds.contains(&Some(level));
         let lists = |level| {
             let due = self.due_lists(manifest, level).into_iter().next()?;
             Some(Work::Lists { level, files: due.iter().map(|list| list.file).collect() })
@@ -161,7 +157,7 @@ pub fn free_slots(manifest: &LevelsManifest, partition: usize) -> Range<u64> {
     busy.gaps(&(0..u64::MAX)).next().unwrap_or_default()
 }
 
-fn built_level(work: &Work) -> Option<usize> {
+pub fn built_level(work: &Work) -> Option<usize> {
     match work {
         Work::Window(_) => Some(0),
         Work::Lists { level, .. } => Some(*level),

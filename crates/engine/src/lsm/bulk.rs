@@ -16,6 +16,7 @@ use crate::base::fault::Outcome;
 use crate::base::wire::unframe;
 use crate::base::{Budget, Trace, id};
 use crate::format::file::{BlockEntry, Extent};
+use crate::format::names::{FileName, job_of};
 use crate::store::{self, BULK_GAP_BYTES};
 
 const STREAMS_IN_FLIGHT: usize = 32;
@@ -23,7 +24,9 @@ const READS_IN_FLIGHT: usize = 64;
 
 /// One block's head or body, with the wanted nodes that it holds. Each comes with the caller's own note.
 pub struct Visit<'a, N> {
-    pub ids: Range<NodeId>,
+    pub entry: BlockEntry,
+    /// How many jobs its partition has begun since the one that wrote its file.
+    pub jobs_ago: u64,
     pub frame: &'a [u8],
     pub wanted: &'a [(NodeId, N)],
 }
@@ -66,11 +69,15 @@ impl Partition {
             let Some(frames) = self.unless_damaged(self.read_frames(&wanted, blocks, section).await)? else {
                 return Ok(());
             };
-            let (wanted, visitor) = (wanted.clone(), visitor.clone());
+            let (wanted, visitor, jobs) = (wanted.clone(), visitor.clone(), self.known().manifest.jobs.next);
             let work = frames.iter().map(|(_, frame)| 4 * frame.len()).sum();
             let visit = move || {
                 let visits = frames.iter().map(|((at, positions), frame)| Visit {
-                    ids: at.entry.ids(),
+                    entry: at.entry,
+                    jobs_ago: match at.file.name {
+                        FileName::Data(name) => jobs.saturating_sub(job_of(name)),
+                        FileName::Slot(_) => 0,
+                    },
                     frame,
                     wanted: &wanted[positions.clone()],
                 });

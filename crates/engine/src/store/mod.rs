@@ -84,7 +84,7 @@ impl Store {
             racer: Racer::new(runtime, metrics.clone(), settings.store_deadline, pacer),
             metrics,
             reads: Lane::new(settings.store_reads_in_flight, 0.9),
-            bulk_reads: Lane::patient(settings.store_reads_in_flight),
+            bulk_reads: Lane::bulk(settings.store_reads_in_flight),
             commits: Lane::new(512, 0.6).urgent(),
             large_commits: Lane::new(512, 0.95).urgent(),
             control: Lane::new(128, 0.9).urgent(),

@@ -45,6 +45,8 @@ pub struct Lane {
     hedge_delay: Mutex<Duration>,
     least_delay: Duration,
     longest_throttled_backoff: Duration,
+    /// How many times the store's deadline a request may take.
+    deadlines: u32,
 }
 
 impl Lane {
@@ -57,7 +59,13 @@ impl Lane {
             hedge_delay: Mutex::new(Duration::from_millis(80)),
             least_delay: HEDGE_DELAYS.start,
             longest_throttled_backoff: LONGEST_BACKOFF,
+            deadlines: 1,
         }
+    }
+
+    /// For the reads of long jobs, in which one request that fails wastes thousands that did not.
+    pub fn bulk(in_flight: usize) -> Self {
+        Lane { deadlines: 4, ..Lane::patient(in_flight) }
     }
 
     /// For bursts that fill the node's own network, where a copy only makes the rest slower.
@@ -156,7 +164,7 @@ impl Racer {
         // A throttled lane repeats only a request that seems lost.
         let least_patience = || spacing().max(HEDGE_DELAYS.end * lane.window.is_throttled().into());
         let mut patience = *lane.hedge_delay.lock() + transfer;
-        let deadline = Instant::now() + self.deadline + 4 * transfer;
+        let deadline = Instant::now() + lane.deadlines * self.deadline + 4 * transfer;
         let mut next_attempt = Instant::now() + patience;
         let stalled = Instant::now() + STALL + 4 * transfer;
         let start = |copy: Option<OwnedSemaphorePermit>| {

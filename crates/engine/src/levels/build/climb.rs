@@ -1,21 +1,31 @@
 //! Finds the ids of many stretches at once, in a few passes over the heads of their blocks.
 //!
 //! Each pass looks up every known node whose parent is not known. Trails name the nodes where a path left
-//! its blocks, and starts name the trails before, so three passes are enough for most stretches.
+//! its blocks, and starts name the trails before, so two passes are enough for most stretches.
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
+use rustc_hash::FxHashMap;
 
 use super::Job;
-use super::stretches::Stretch;
+use super::stretches::{Above, Stretch};
 use crate::format::block::Head;
 use crate::lsm::Visit;
-use crate::skiptree::Link;
+use crate::skiptree::{Link, StoredLevels};
 
 /// No stream is long enough to reach it.
 pub const UNKNOWN: NodeId = NodeId::MAX;
+
+/// Whatever damage hides is left out, or [`UNKNOWN`].
+#[derive(Default)]
+pub struct Climbed {
+    /// Of one stretch after another.
+    pub ids: Vec<NodeId>,
+    pub tops: FxHashMap<NodeId, Above>,
+}
 
 /// Where a node stands.
 #[derive(Clone, Copy)]
@@ -27,72 +37,94 @@ struct Position {
     first_depth: u32,
 }
 
-struct Climb {
-    ids: Vec<NodeId>,
-    /// The nodes that have been looked up. One in a damaged block is not tried again.
-    asked: Vec<bool>,
-}
-
 impl Job {
-    /// The ids of one stretch after another. Those that damage hides are [`UNKNOWN`].
-    pub(super) async fn climb(&self, stretches: &Arc<Vec<Stretch>>) -> Result<Vec<NodeId>> {
-        let (all, count) = (stretches.clone(), stretches.iter().map(|stretch| stretch.depths().len()).sum());
+    pub(super) async fn climb(&self, stretches: &Arc<Vec<Stretch>>) -> Result<Climbed> {
+        let (all, stored) = (stretches.clone(), self.stored);
+        let count = stretches.iter().map(|stretch| stretch.depths().len()).sum();
         let start = move || {
-            let mut ids = Vec::with_capacity(count);
+            let (mut ids, mut end) = (vec![UNKNOWN; count], 0);
             for stretch in all.iter() {
-                ids.resize(ids.len() + stretch.depths().len() - 1, UNKNOWN);
-                ids.push(stretch.end.id);
+                end += stretch.depths().len();
+                for link in stretch.known.iter().chain([&stretch.end]) {
+                    ids[end - 1 - (stretch.end.depth - link.depth) as usize] = link.id;
+                }
             }
-            Arc::new(Mutex::new(Climb { ids, asked: vec![false; count] }))
+            Arc::new(Mutex::new(Climbed { ids, tops: FxHashMap::default() }))
         };
-        let climb = self.runtime().compute(count * size_of::<NodeId>(), start).await;
+        let climbed = self.runtime().compute(count * size_of::<NodeId>(), start).await;
+        // The tops' blocks lie among those of the first pass.
+        let mut tops = stretches.iter().filter_map(|stretch| Some((stretch.top?.id, None))).collect_vec();
+        let mut asked = vec![false; count];
         loop {
-            let (known, all) = (climb.clone(), stretches.clone());
-            let wanted = self.runtime().compute(count, move || known.lock().next_pass(&all)).await;
+            let (known, all, mut edges) = (climbed.clone(), stretches.clone(), std::mem::take(&mut tops));
+            let plan = move || {
+                add_edges(&known.lock().ids, &all, &mut asked, &mut edges);
+                (edges, asked)
+            };
+            let wanted;
+            (wanted, asked) = self.runtime().compute(count, plan).await;
             if wanted.is_empty() {
-                return Ok(std::mem::take(&mut climb.lock().ids));
+                break;
             }
-            let known = climb.clone();
-            let visit = move |visits: &[Visit<Position>]| {
-                let found = ancestors(visits);
-                let ids = &mut known.lock().ids;
-                found.into_iter().for_each(|(index, id)| ids[index as usize] = id);
+            let known = climbed.clone();
+            let visit = move |visits: &[Visit<Option<Position>>]| {
+                let (ancestors, tops) = look_up(visits, stored);
+                let known = &mut *known.lock();
+                ancestors.into_iter().for_each(|(index, id)| known.ids[index as usize] = id);
+                known.tops.extend(tops);
                 Ok(())
             };
             self.visit_blocks(|entry| entry.head, || wanted, visit).await?;
         }
+        let mut climbed = std::mem::take(&mut *climbed.lock());
+        let tops = stretches.iter().filter_map(|stretch| Some(stretch.top?.id));
+        let thin = tops.filter(|top| !climbed.tops.contains_key(top)).collect();
+        climbed.tops.extend(self.above(thin).await?);
+        Ok(climbed)
     }
 }
 
-impl Climb {
-    fn next_pass(&mut self, stretches: &[Stretch]) -> Vec<(NodeId, Position)> {
-        let (mut wanted, mut start) = (Vec::new(), 0);
-        for depths in stretches.iter().map(Stretch::depths) {
-            for (index, depth) in (start..).zip(depths.clone()).skip(1) {
-                let is_edge = self.ids[index] != UNKNOWN && self.ids[index - 1] == UNKNOWN;
-                if is_edge && !std::mem::replace(&mut self.asked[index], true) {
-                    wanted.push((
-                        self.ids[index],
-                        Position { index: index as u32, depth, first_depth: depths.start },
-                    ));
-                }
+/// The known nodes whose parents are not. One in a damaged block is asked for only once.
+fn add_edges(
+    ids: &[NodeId],
+    stretches: &[Stretch],
+    asked: &mut [bool],
+    edges: &mut Vec<(NodeId, Option<Position>)>,
+) {
+    let mut start = 0;
+    for depths in stretches.iter().map(Stretch::depths) {
+        for (index, depth) in (start..).zip(depths.clone()).skip(1) {
+            let is_edge = ids[index] != UNKNOWN && ids[index - 1] == UNKNOWN;
+            if is_edge && !std::mem::replace(&mut asked[index], true) {
+                edges.push((
+                    ids[index],
+                    Some(Position { index: index as u32, depth, first_depth: depths.start }),
+                ));
             }
-            start += depths.len();
         }
-        wanted
+        start += depths.len();
     }
 }
 
-/// The ancestors in their own stretches that these blocks name, by index.
-fn ancestors(visits: &[Visit<Position>]) -> Vec<(u32, NodeId)> {
-    let mut found = Vec::new();
+type Found = (Vec<(u32, NodeId)>, Vec<(NodeId, Above)>);
+
+/// The ancestors in their own stretches that these blocks name, by index, and the tops that are not thin.
+fn look_up(visits: &[Visit<Option<Position>>], stored: StoredLevels) -> Found {
+    let (mut ancestors, mut tops) = Found::default();
     for (visit, head) in visits.iter().filter_map(|visit| Some((visit, Head::decode(visit.frame)?))) {
-        for &(id, Position { index, depth, first_depth }) in visit.wanted {
+        for &(id, position) in visit.wanted {
+            let Some(Position { index, depth, first_depth }) = position else {
+                let whole = head.topology.ancestry(id, stored.levels).filter(|ancestry| !ancestry.is_thin);
+                tops.extend(
+                    whole.map(|ancestry| (id, Above::of(&ancestry, visit, &head, stored).without_trail())),
+                );
+                continue;
+            };
             let Some((entry, ids)) = head.topology.follow(Link { depth, id }) else { continue };
             let stay = (entry.depth..).zip(ids.iter()).map(|(depth, id)| Link { depth, id });
             let links = stay.chain(entry.links()).filter(|link| link.depth >= first_depth);
-            found.extend(links.map(|link| (index - (depth - link.depth), link.id)));
+            ancestors.extend(links.map(|link| (index - (depth - link.depth), link.id)));
         }
     }
-    found
+    (ancestors, tops)
 }

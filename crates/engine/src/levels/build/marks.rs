@@ -16,8 +16,8 @@ use crate::format::rows::{MARKS, marked_anchor};
 use crate::levels::usable;
 use crate::skiptree::Link;
 
-/// About the memory that building takes for each mark.
-const MARK_BYTES: u64 = 8 << 10;
+/// About the least memory that building takes for each mark.
+const MARK_BYTES: u64 = 2 << 10;
 const PARTITIONS_IN_FLIGHT: usize = 16;
 
 struct Marks {

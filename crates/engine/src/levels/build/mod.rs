@@ -1,10 +1,11 @@
-//! One job that builds spans. `marks` reads a window's marks. `stretches`, `climb` and `lowest` turn nodes
+//! One job that builds spans. `marks` reads a window's marks. `stretches`, `climb`, `gather` and `lowest` turn nodes
 //! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all.
 //!
 //! A job reads everything from the store and keeps nothing, so any node can run any job.
 
 mod climb;
 mod copy;
+mod gather;
 mod lowest;
 mod marks;
 mod stretches;
@@ -14,12 +15,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
 use rustc_hash::FxHashMap;
 
-use super::{read, usable};
+use super::read::{self, Reach};
+use super::usable;
 use crate::base::{Budget, Runtime, Trace};
 use crate::catalog::Tree;
 use crate::format::file::{BlockEntry, Extent};
@@ -30,6 +32,8 @@ use crate::lsm::table::Writer;
 use crate::lsm::{Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
+
+const BUCKETS_IN_MEMORY: u64 = 16;
 
 /// What a job adds to each level.
 pub type Built = [Added; STORED_LEVELS];
@@ -77,35 +81,56 @@ impl Job {
         if level == 0 { self.build_lowest(nodes).boxed() } else { self.build_upper(level, nodes).boxed() }
     }
 
-    async fn find(&self, level: usize, keys: &[SpanKey]) -> Result<Vec<Option<SpanRow>>> {
-        let mut rows = self.own_rows(level, keys);
-        let others =
-            keys.iter().zip(&rows).filter(|(_, row)| row.is_none()).map(|(key, _)| *key).collect_vec();
-        let found = read::rows(&self.tree, level, &others, &Trace::default()).await?;
-        rows.iter_mut().filter(|row| row.is_none()).zip(found).for_each(|(row, found)| *row = found);
-        Ok(rows)
+    /// Fills in the `rows` that are not found yet, for those of their `keys` that are there.
+    async fn find(
+        &self,
+        level: usize,
+        rows: &mut [Option<SpanRow>],
+        keys: &[Option<SpanKey>],
+        reach: Reach,
+    ) -> Result<()> {
+        let sought = rows
+            .iter_mut()
+            .zip(keys.iter().copied())
+            .filter_map(|(row, key)| Some((key.filter(|_| row.is_none())?, row)));
+        let (keys, rows): (Vec<_>, Vec<_>) = sought.unzip();
+        if !keys.is_empty() {
+            let found = read::rows(&self.tree, level, &keys, reach, &Trace::default()).await?;
+            let own = self.rows[level].lock();
+            for (row, found, key) in izip!(rows, found, keys) {
+                *row = own.get(&key.node.id).cloned().or(found);
+            }
+        }
+        Ok(())
     }
 
     /// Leaves out only the rows that damage keeps from being built.
     async fn find_or_build(&self, level: usize, keys: &[SpanKey]) -> Result<Vec<SpanRow>> {
-        let found = self.find(level, keys).await?;
+        let (mut rows, all) = (vec![None; keys.len()], keys.iter().copied().map(Some).collect_vec());
+        self.find(level, &mut rows, &all, Reach::Recent).await?;
+        self.find(level, &mut rows, &all, Reach::All).await?;
         let missing =
-            keys.iter().zip(&found).filter(|(_, row)| row.is_none()).map(|(key, _)| *key).collect_vec();
+            keys.iter().zip(&rows).filter(|(_, row)| row.is_none()).map(|(key, _)| key.node).collect_vec();
         if !missing.is_empty() {
-            self.build(level, missing.iter().map(|key| key.node).collect()).await?;
+            self.build(level, missing).await?;
+            self.find(level, &mut rows, &all, Reach::All).await?;
         }
-        Ok(found.into_iter().chain(self.find(level, &missing).await?).flatten().collect())
+        Ok(rows.into_iter().flatten().collect())
     }
 
-    /// Keeps the items whose spans are not built.
-    async fn unbuilt<T>(&self, level: usize, items: Vec<T>, key: impl Fn(&T) -> SpanKey) -> Result<Vec<T>> {
-        let found = self.find(level, &items.iter().map(key).collect_vec()).await?;
-        Ok(items.into_iter().zip(found).filter(|(_, row)| row.is_none()).map(|(item, _)| item).collect())
-    }
-
-    fn own_rows(&self, level: usize, keys: &[SpanKey]) -> Vec<Option<SpanRow>> {
-        let rows = self.rows[level].lock();
-        keys.iter().map(|key| rows.get(&key.node.id).cloned()).collect()
+    /// Keeps the items whose spans are not built. Each has a key, and says whether its row could be old.
+    async fn unbuilt<T>(
+        &self,
+        level: usize,
+        items: Vec<T>,
+        key: impl Fn(&T) -> (SpanKey, bool),
+    ) -> Result<Vec<T>> {
+        let (keys, mut rows) = (items.iter().map(key).collect_vec(), vec![None; items.len()]);
+        let [all, old] = [true, false]
+            .map(|all| keys.iter().map(|&(key, is_old)| (all || is_old).then_some(key)).collect_vec());
+        self.find(level, &mut rows, &all, Reach::Recent).await?;
+        self.find(level, &mut rows, &old, Reach::All).await?;
+        Ok(items.into_iter().zip(rows).filter(|(_, row)| row.is_none()).map(|(item, _)| item).collect())
     }
 
     /// Writes the job's rows, and lists their nodes that the next level holds too.
@@ -149,6 +174,11 @@ impl Job {
         visit: impl Fn(&[Visit<N>]) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
         self.tree.visit_blocks(wanted, Visitor { section, buffers: self.buffers.clone(), visit }).await
+    }
+
+    /// About the nodes that are encoded together.
+    fn bucket_bytes(&self) -> u64 {
+        self.memory.bytes() / BUCKETS_IN_MEMORY
     }
 
     fn runtime(&self) -> &Runtime {

@@ -18,21 +18,38 @@ use crate::skiptree::{Ancestry, Link, StoredLevels};
 /// share the rest.
 const LONG_SPANS: u32 = 2;
 
+/// A block whose file is older than this many jobs of its partition may have rows deep in the tables.
+const OLD_JOBS: u64 = 512;
+
 /// What a node's block says of it.
 #[derive(Clone, Default)]
 pub struct Above {
     /// From the lowest stored level up.
     tower: Vec<Link>,
     anchors: Vec<Link>,
-    node_bytes: u32,
+    /// With the starts.
+    trail: Vec<Link>,
+    sizes: Sizes,
+    pub is_old: bool,
+}
+
+/// Of a node's payload, on average in its block.
+#[derive(Clone, Copy, Default)]
+pub struct Sizes {
+    pub plain: u32,
+    pub compressed: u32,
 }
 
 /// The path from below `top` down to `end`, both of which belong to the lowest level.
+#[derive(Clone)]
 pub struct Stretch {
     pub end: Link,
     pub top: Option<Link>,
-    /// A guess at the bytes of each node's payload.
-    pub node_bytes: u32,
+    /// The end's nearest ancestor in the next level.
+    pub cell: Option<NodeId>,
+    /// Some of the nodes between.
+    pub known: Box<[Link]>,
+    pub sizes: Sizes,
 }
 
 impl Stretch {
@@ -71,14 +88,15 @@ impl Job {
         while !ends.is_empty() {
             let above = self.above(ends.iter().map(|end| end.id).collect()).await?;
             let known = ends.drain(..).filter_map(|end| Some((end, above.get(&end.id)?))).collect();
-            for (end, above) in
-                self.unbuilt(0, known, |(end, above)| stored.key(0, *end, &above.tower)).await?
-            {
+            let key = |(end, above): &(Link, &Above)| (stored.key(0, *end, &above.tower), above.is_old);
+            for (end, above) in self.unbuilt(0, known, key).await? {
                 let anchor = above.anchors.last().copied();
                 let is_far = |link: &&Link| end.depth - link.depth > LONG_SPANS << stored.numbers[0];
                 let early = above.tower.iter().rfind(is_far).copied().filter(|&link| Some(link) > anchor);
                 ends.extend(early.filter(|link| seen.insert(link.id)));
-                stretches.push(Stretch { end, top: early.or(anchor), node_bytes: above.node_bytes });
+                let (top, cell) = (early.or(anchor), stored.nearest(1, &above.tower).map(|root| root.id));
+                let known = above.trail.iter().copied().filter(|&link| Some(link) > top).collect();
+                stretches.push(Stretch { end, top, cell, known, sizes: above.sizes });
             }
         }
         Ok(stretches)
@@ -91,10 +109,9 @@ impl Job {
         let visit = move |visits: &[Visit<()>]| {
             let (mut known, mut thin) = (Vec::new(), Vec::new());
             for (visit, head) in visits.iter().filter_map(|visit| Some((visit, Head::decode(visit.frame)?))) {
-                let node_bytes = (head.contents.bytes / head.topology.len()) as u32;
                 for &(id, ()) in visit.wanted.iter().dedup() {
                     let Some(ancestry) = head.topology.ancestry(id, stored.levels) else { continue };
-                    known.push((id, Above::of(&ancestry, node_bytes, stored)));
+                    known.push((id, Above::of(&ancestry, visit, &head, stored)));
                     thin.extend(ancestry.is_thin.then_some((id, ancestry)));
                 }
             }
@@ -112,10 +129,10 @@ impl Job {
                 Box::pin(self.above(thin.iter().filter_map(|(_, thin)| thin.base()).collect())).await?;
             for (id, mut ancestry) in thin {
                 let base = ancestry.base().and_then(|base| bases.get(&base));
-                if let Some((Above { node_bytes, .. }, base)) = known.remove(&id).zip(base) {
+                if let Some((above, base)) = known.remove(&id).zip(base) {
                     let tower = base.tower.iter().copied().collect();
                     ancestry.complete(&Ancestry { tower, ..Ancestry::default() }, stored.levels);
-                    known.insert(id, Above::of(&ancestry, node_bytes, stored));
+                    known.insert(id, Above { tower: stored.links(0, &ancestry.tower, &[]), ..above });
                 }
             }
         }
@@ -124,7 +141,22 @@ impl Job {
 }
 
 impl Above {
-    fn of(ancestry: &Ancestry, node_bytes: u32, stored: StoredLevels) -> Above {
-        Above { tower: stored.links(0, &ancestry.tower, &[]), anchors: ancestry.anchors.to_vec(), node_bytes }
+    pub fn of<N>(ancestry: &Ancestry, visit: &Visit<N>, head: &Head, stored: StoredLevels) -> Above {
+        let each = |bytes: usize| bytes.div_ceil(head.topology.len()) as u32;
+        Above {
+            tower: stored.links(0, &ancestry.tower, &[]),
+            anchors: ancestry.anchors.to_vec(),
+            trail: [&ancestry.starts[..], &ancestry.trail].concat(),
+            // A chunk keeps where each payload ends.
+            sizes: Sizes {
+                plain: each(head.contents.bytes) + 4,
+                compressed: each(visit.entry.body.len as usize),
+            },
+            is_old: visit.jobs_ago > OLD_JOBS,
+        }
+    }
+
+    pub fn without_trail(self) -> Above {
+        Above { trail: Vec::new(), ..self }
     }
 }

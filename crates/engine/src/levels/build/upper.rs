@@ -19,7 +19,6 @@ use crate::skiptree::{Link, SpanKey};
 use crate::store::{self, BULK_GAP_BYTES};
 
 /// Spans are built in the order of their cells, as files hold them, so small parts read no byte twice.
-const PARTS_OF_MEMORY: u64 = 12;
 const PARTS_IN_FLIGHT: usize = 2;
 /// For cutting parts before their weight is known.
 const USUAL_NODE_BYTES: u64 = 100;
@@ -38,10 +37,10 @@ impl Job {
             (SpanRow { key, links, place: None }, end)
         };
         let ends = self.find_or_build(level - 1, &keys.collect_vec()).await?.into_iter().map(lift).collect();
-        let mut spans = self.unbuilt(level, ends, |(row, _)| row.key).await?;
+        let mut spans = self.unbuilt(level, ends, |(row, _)| (row.key, false)).await?;
         spans.sort_unstable_by_key(|(row, _)| (row.links.last().map(|top| top.id), row.key.node));
 
-        let room = self.memory.bytes() / PARTS_OF_MEMORY;
+        let room = self.bucket_bytes();
         let parts = even_parts(spans, room, |(row, _)| row.depths().len() as u64 * USUAL_NODE_BYTES);
         let joins = parts.into_iter().map(|part| self.join(level, part, room)).collect_vec();
         stream::iter(joins).buffer_unordered(PARTS_IN_FLIGHT).try_collect().await

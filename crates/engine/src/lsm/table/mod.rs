@@ -73,6 +73,12 @@ impl<R: Row> Table<R> {
         self.young.len() + (ripe_files as usize).div_ceil(plan::RIPE_FILES)
     }
 
+    /// The part that holds the rows that were added last. Its size is bounded, and so are its filters.
+    pub fn recent(&self) -> Table<R> {
+        let levels = self.levels.iter().take(1).cloned().collect();
+        Table { young: self.young.clone(), ripe: self.ripe.clone(), levels }
+    }
+
     /// Each is in order, and its segments do not overlap.
     fn runs(&self) -> impl Iterator<Item = &[Segment<R::Key>]> {
         let ripe = self.ripe.chunk_by(|a, b| a.last < b.first);
