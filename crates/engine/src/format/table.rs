@@ -15,7 +15,7 @@ use sbbf_rs_safe::Filter;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::file::Extent;
+use super::file::{Extent, Prelude};
 use super::{VERSION, after_header};
 use crate::base::id::mix;
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
@@ -228,9 +228,23 @@ pub fn describe(object: &Bytes) -> Option<String> {
     Some(format!("a table's {kind}, of {} bytes\n", object.len()))
 }
 
-/// The encoded first key of the file or list that starts with these bytes.
-pub fn first_key(start: &[u8]) -> Option<&[u8]> {
-    [FILE_MAGIC, LIST_MAGIC].into_iter().find_map(|magic| Some(split_label(start, magic)?.0))
+/// What the start of an object proves it to be.
+#[derive(Debug, PartialEq)]
+pub enum Label {
+    /// A table's file or list, with its encoded first key.
+    Table(Vec<u8>),
+    Other,
+}
+
+impl Label {
+    /// Only a checksum counts, since an object that is taken for no table's may be deleted. A record has its
+    /// checksum at its end.
+    pub fn read(start: &[u8]) -> Option<Label> {
+        match [FILE_MAGIC, LIST_MAGIC].into_iter().find_map(|magic| split_label(start, magic)) {
+            Some((first_key, _)) => Some(Label::Table(first_key.to_vec())),
+            None => (Prelude::decode(start).is_some() || unframe(start).is_some()).then_some(Label::Other),
+        }
+    }
 }
 
 fn label(magic: [u8; 4], first_key: &impl Serialize) -> Vec<u8> {
@@ -252,4 +266,26 @@ fn after_label(object: &[u8], magic: [u8; 4]) -> Option<&[u8]> {
 
 fn plain(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_stdvec(value).expect("a table is plain data")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::levels::SpanRow;
+    use crate::skiptree::{Link, SpanKey};
+
+    #[test]
+    fn no_flipped_bit_gives_a_table_another_label() {
+        let key = SpanKey { cell: 7, node: Link { depth: 3, id: 9 } };
+        let (segment, file) = encode_file(0, &[SpanRow { key, links: Vec::new(), place: None }], 4);
+        for object in [file, encode_list(1, &[segment]).1] {
+            let sound = Label::read(&object);
+            assert_eq!(sound, Some(Label::Table(plain(&key))));
+            for bit in 0..8 * object.len() {
+                let mut damaged = object.to_vec();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                assert!([&None, &sound].contains(&&Label::read(&damaged)), "bit {bit}");
+            }
+        }
+    }
 }

@@ -14,12 +14,9 @@ use serde::de::DeserializeOwned;
 use super::{Files, Row, Segment, Table, in_order, owner};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::format::file::{self, Extent};
-use crate::format::levels::NodeList;
-use crate::format::manifest::Run;
-use crate::format::record::Record;
+use crate::format::file::Extent;
 use crate::format::table::{
-    Body, FileIndex, LABEL_BYTES, decode_file, decode_list, decode_page, first_key, is_sound,
+    Body, FileIndex, LABEL_BYTES, Label, decode_file, decode_list, decode_page, is_sound,
 };
 use crate::store::{Cached, Fetched, Stored};
 
@@ -182,17 +179,18 @@ impl<K: Ord> Opened<K> {
 impl Files {
     /// The first key of a table's file or list, encoded. `None` if it is gone, or is no table's.
     pub async fn label(&self, name: u64) -> Outcome<Option<Vec<u8>>> {
-        let decode = |read: Fetched| match first_key(&read.bytes) {
-            Some(key) => Some(Some(key.to_vec())),
-            None => [file::MAGIC, Run::MAGIC, NodeList::MAGIC]
-                .iter()
-                .any(|magic| read.bytes.starts_with(magic))
-                .then_some(None),
-        };
-        let path = self.folder.data(name).path();
-        match self.storage.store.read(&path, Extent::first(LABEL_BYTES), &Trace::default(), decode).await {
-            Err(Fault::Missing(_)) => Ok(None),
-            read => read,
+        let (path, mut extent) = (self.folder.data(name).path(), Extent::first(LABEL_BYTES));
+        loop {
+            let decode = |read: Fetched| match Label::read(&read.bytes) {
+                None if u64::from(extent.len) < read.meta.size => Some(Err(read.meta.size as u32)),
+                label => label.map(Ok),
+            };
+            match self.storage.store.read(&path, extent, &Trace::default(), decode).await {
+                Ok(Ok(Label::Table(first_key))) => return Ok(Some(first_key)),
+                Ok(Ok(Label::Other)) | Err(Fault::Missing(_)) => return Ok(None),
+                Ok(Err(size)) => extent = Extent::first(size),
+                Err(fault) => return Err(fault),
+            }
         }
     }
 
