@@ -55,7 +55,8 @@ fn thousands_of_kinds_have_the_same_counts_before_and_after_compaction() {
         }
         fall_silent(&cluster).await;
         assert_exact(&tree).await;
-        let (_, manifest) = world.store.bucket.lock().get(&world.stored(Object::Manifest)[0]).unwrap();
+        let key = world.stored(Object::Manifest).remove(0);
+        let (_, manifest) = world.store.bucket.lock().get(&key).unwrap();
         assert!(manifest.len() < 2000, "{} bytes", manifest.len());
         assert_intact(&tree).await;
     });
