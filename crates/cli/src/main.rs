@@ -102,11 +102,11 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let Cli { leading, command } = Cli::parse();
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Command::Serve(args) = &command {
-        args.set_priority();
+        args.prepare_process(&mut runtime);
         allocator::fit_to(args.memory());
     }
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Command::Import(_) = &command {
         // It needs no more, and each thread's stack counts against a limit on memory.
         runtime.worker_threads(2);

@@ -1,7 +1,7 @@
 //! The threads, the clock and the randomness of a real machine.
 
 use std::num::NonZero;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
@@ -30,8 +30,26 @@ fn yield_to_io_threads() {
     }
 }
 
+/// Each thread has a heap and a compressor of its own, which hold several MB whatever its work.
+const MEMORY_PER_CORE: u64 = 64 << 20;
+/// Below this, the unused parts of huge pages would be much of the budget.
+const LEAST_FOR_HUGE_PAGES: u64 = 2 << 30;
+
+static MOST_CORES: OnceLock<usize> = OnceLock::new();
+
+/// Keeps the allocator's overhead in proportion to the budget. Call it before any thread starts.
+pub fn fit_into(memory: u64) {
+    MOST_CORES.get_or_init(|| (memory / MEMORY_PER_CORE).max(2) as usize);
+    #[cfg(target_os = "linux")]
+    if memory < LEAST_FOR_HUGE_PAGES {
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+}
+
+/// Those that this process uses.
 pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, NonZero::get)
+    let machine = std::thread::available_parallelism().map_or(1, NonZero::get);
+    MOST_CORES.get().map_or(machine, |&most| most.min(machine))
 }
 
 pub fn environment(store: Arc<dyn ObjectStore>, peers: impl Peers + 'static) -> Environment {

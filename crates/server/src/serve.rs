@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::telemetry::logs::LogArgs;
 use crate::tokens::TokenArgs;
 use crate::transport::parse_http_url;
-use crate::{Config, Limits, Server, StoreArgs, TlsArgs, memory, output, panics};
+use crate::{Config, Limits, Server, StoreArgs, TlsArgs, host, memory, output, panics};
 
 const MIN_MEMORY: ByteSize = ByteSize::mib(64);
 
@@ -104,11 +104,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
-    /// Queries take all the CPU that they are offered, so on a machine that it shares a query node lets
-    /// commits go first. Threads inherit this, so call it before starting any.
-    pub fn set_priority(&self) {
+    /// Sets what threads inherit, so call it before starting any.
+    pub fn prepare_process(&self, runtime: &mut tokio::runtime::Builder) {
+        // Queries take all the CPU that they are offered, so on a machine that it shares a query node lets
+        // commits go first.
         if self.role == Role::Query {
             let _ = rustix::process::nice(8);
+        }
+        host::fit_into(self.memory());
+        if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+            runtime.worker_threads(host::cores());
         }
     }
 

@@ -79,6 +79,7 @@ pub struct Settings {
 
     /// A store request is retried for this long. It outlasts one stall of 5 s.
     pub store_deadline: Duration,
+    /// Each holds a connection and its reply, or about 100 KB.
     pub store_reads_in_flight: usize,
     /// The store is known to take one write a second to a name. Otherwise its first 429 tells.
     pub one_write_a_second: bool,
@@ -160,7 +161,7 @@ impl Settings {
             descriptor_lifetime: Duration::from_secs(6),
             housekeeping_interval: Duration::from_millis(500),
             store_deadline: Duration::from_secs(7),
-            store_reads_in_flight: 2048,
+            store_reads_in_flight: (bytes / MIB).clamp(64, 2048) as usize,
             one_write_a_second: false,
             lookups_in_flight: 256,
             route_deadline: Duration::from_secs(5),

@@ -68,7 +68,7 @@ impl Ingest {
     ) -> Arc<Self> {
         Arc::new(Ingest {
             budget,
-            parents: Parents::new(membership.clone()),
+            parents: Parents::new(membership.clone(), storage.settings.store_reads_in_flight),
             owners: Mutex::default(),
             takeovers: Flights::default(),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),

@@ -4,17 +4,20 @@
 //! store can say that a parent is unknown.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, NodeId, Result, Role};
 use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
 
 use crate::base::Trace;
 use crate::base::fault::broken_links;
@@ -28,7 +31,8 @@ use crate::skiptree::{Ancestry, Levels, Topology};
 /// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
 /// makes this node busier too.
 const OWNER_PATIENCE: Duration = Duration::from_millis(700);
-const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
+/// Two calls to one owner are this far apart, since a call costs as much as a batch however little it asks.
+const CALL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub type Ancestries = FxHashMap<NodeId, Ancestry>;
 
@@ -36,6 +40,8 @@ pub struct Parents {
     membership: Arc<Membership>,
     /// By owner and tree. A key is present while a request is in flight; its questions go in the next.
     waiting: Mutex<BTreeMap<(String, u64), Vec<Question>>>,
+    /// Of all batches together, since a lookup holds far more memory than the node that asks for it.
+    store_lookups: Arc<Semaphore>,
 }
 
 struct Question {
@@ -67,8 +73,9 @@ pub fn ancestries_at_hand(storage: &Storage, tree: u64, ids: &[NodeId]) -> Vec<B
 }
 
 impl Parents {
-    pub fn new(membership: Arc<Membership>) -> Arc<Self> {
-        Arc::new(Parents { membership, waiting: Mutex::default() })
+    pub fn new(membership: Arc<Membership>, store_lookups: usize) -> Arc<Self> {
+        let store_lookups = Arc::new(Semaphore::new(store_lookups));
+        Arc::new(Parents { membership, waiting: Mutex::default(), store_lookups })
     }
 
     /// The whole ancestries of those `ids` that are committed or in `pending` blocks. The others are proven absent.
@@ -121,14 +128,25 @@ impl Parents {
         found.extend(answers);
         metrics.parents_from_store.inc_by((wanted - found.len()) as u64);
         ids.retain(|id| !found.contains_key(id));
-        let read = |id| async move { (id, tree.head(id, &Trace::default()).await) };
-        let mut reads = stream::iter(ids).map(read).buffer_unordered(STORE_LOOKUPS_IN_FLIGHT);
+        if !ids.is_empty() {
+            Box::pin(self.read_from_store(tree, ids, &mut found)).await?;
+        }
+        Ok(found)
+    }
+
+    async fn read_from_store(&self, tree: &Tree, ids: Vec<NodeId>, found: &mut Ancestries) -> Result<()> {
+        let admit = |id| self.store_lookups.clone().acquire_owned().map(move |place| (id, place));
+        let read = |(id, place)| async move {
+            let _place = place;
+            (id, tree.head(id, &Trace::default()).await)
+        };
+        let mut reads = pin!(stream::iter(ids).then(admit).map(read).buffer_unordered(usize::MAX));
         while let Some((id, head)) = reads.next().await {
             if let Some(head) = head? {
                 found.insert(id, head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?);
             }
         }
-        Ok(found)
+        Ok(())
     }
 
     async fn ask_owners(self: &Arc<Self>, tree: &Tree, ids: &[NodeId]) -> Vec<(NodeId, Ancestry)> {
@@ -174,6 +192,7 @@ impl Parents {
 
     async fn send_waiting(self: Arc<Self>, key: (String, u64)) {
         while let Some(questions) = self.take_waiting(&key) {
+            let pace = sleep(CALL_INTERVAL);
             let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
             let reply = self
                 .membership
@@ -189,6 +208,7 @@ impl Parents {
             for Question { ids, answer } in questions {
                 let _ = answer.send(answers.by_ref().take(ids.len()).collect());
             }
+            pace.await;
         }
     }
 

@@ -23,6 +23,8 @@ const SMALL_BYTES: usize = 64 << 10;
 const DECODING_BYTES: usize = 2 * limits::BATCH_BYTES;
 /// A decoded node's parent and offset.
 const BYTES_PER_NODE: usize = 20;
+/// However small its body, an append holds this much with its connection's buffers and its own state.
+const LEAST_CHARGE: usize = 64 << 10;
 /// With less than this in flight, it is not appends that keep the CPU behind, and none is refused for it.
 const HARMLESS_BYTES: u64 = 8 << 20;
 
@@ -47,12 +49,13 @@ impl Bodies {
             return Err(Error::overloaded("this node's CPU is behind with the appends that it has"));
         }
         let mut permit = self.pool.empty_permit(caller);
-        let bytes = receive(body, limits::REQUEST_BYTES, |size| permit.resize(size as u64)).await?;
+        let charge = |permit: &mut Permit, size| permit.resize(LEAST_CHARGE.max(size) as u64);
+        let bytes = receive(body, limits::REQUEST_BYTES, |size| charge(&mut permit, size)).await?;
         let size = decoded_size(format, &bytes)?.max(bytes.len());
-        permit.resize(size as u64)?;
+        charge(&mut permit, size)?;
         let decode = move || {
             let batch = decode_batch(format, bytes)?;
-            permit.resize((batch.payloads.byte_len() + batch.len() * BYTES_PER_NODE) as u64)?;
+            charge(&mut permit, batch.payloads.byte_len() + batch.len() * BYTES_PER_NODE)?;
             Ok((batch, permit))
         };
         if size <= SMALL_BYTES {

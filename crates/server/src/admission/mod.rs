@@ -10,8 +10,9 @@ use std::time::Duration;
 pub use bodies::Bodies;
 pub use pool::{Caller, Permit, Pool, PoolMetrics};
 
-/// A connection takes a tenth of this, or a quarter once it has carried a large body.
 const MEMORY_PER_CONNECTION: u64 = 256 << 10;
+/// A connection's buffers take a twelfth of this, or a seventh once it has carried a large body.
+const MEMORY_PER_UNPARKED_CONNECTION: u64 = 512 << 10;
 /// Room for 4,000 writers and their forwarded appends on any node.
 const MIN_CONNECTIONS: u64 = 10_000;
 /// A query holds up to a quarter of this outside the engine's budgets: what is too little to queue for, and
@@ -28,6 +29,8 @@ pub struct Limits {
     /// Once work waits this long for the CPU, the largest writers are refused.
     pub cpu_wait: Duration,
     pub connections: usize,
+    /// Those that keep their buffers between requests.
+    pub unparked_connections: usize,
     /// How long a client may stop sending a body or reading a reply.
     pub patience: Duration,
 }
@@ -43,6 +46,7 @@ impl Limits {
             queries: (bytes / MEMORY_PER_QUERY).clamp(1, MOST_QUERIES),
             cpu_wait: Duration::from_millis(Self::DEFAULT_CPU_WAIT_MS),
             connections: (bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS) as usize,
+            unparked_connections: (bytes / MEMORY_PER_UNPARKED_CONNECTION) as usize,
             patience: Duration::from_secs(10),
         }
     }

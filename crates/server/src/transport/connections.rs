@@ -1,26 +1,28 @@
 //! Accepts connections, and bounds how many there are and how long a silent one lives.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::panic::AssertUnwindSafe;
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
 use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,6 +30,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use super::parking::Socket;
 use super::upload::Upload;
 use crate::Limits;
 use crate::panics::contained;
@@ -67,6 +70,8 @@ pub struct Connections {
     started: Instant,
     /// Those that have not been asked to close.
     kept: Mutex<HashMap<u64, Arc<Activity>>>,
+    /// Places for those that keep their buffers between requests.
+    unparked: Semaphore,
     open: Gauge,
     evicted: Counter,
 }
@@ -74,7 +79,6 @@ pub struct Connections {
 struct Activity {
     /// When it was accepted or last began a request, in microseconds since the start.
     last_use: AtomicU64,
-    used: AtomicBool,
     close: CancellationToken,
 }
 
@@ -83,7 +87,8 @@ impl Connections {
         let (kept, open, evicted): (_, Gauge, Counter) = Default::default();
         registry.register("http_connections", "Open connections from clients and nodes", open.clone());
         registry.register("http_connections_evicted", "Connections closed to make room", evicted.clone());
-        Arc::new(Connections { tls, limits, started: Instant::now(), kept, open, evicted })
+        let unparked = Semaphore::new(limits.unparked_connections);
+        Arc::new(Connections { tls, limits, unparked, started: Instant::now(), kept, open, evicted })
     }
 
     /// Serves until `stop`, and then until the requests in flight have their replies.
@@ -125,7 +130,7 @@ impl Connections {
                 self.evicted.inc();
             }
         }
-        let activity = Arc::new(Activity { last_use: self.now().into(), used: false.into(), close });
+        let activity = Arc::new(Activity { last_use: self.now().into(), close });
         kept.insert(id, activity.clone());
         activity
     }
@@ -148,46 +153,82 @@ impl Connections {
         let socket = Box::pin(socket);
         let tls = self.tls.read().clone();
         match tls {
-            None => Box::pin(self.speak_http(socket, client, router, activity)).await,
+            None => self.serve_or_park(socket, client, router, activity).await,
             Some(tls) => {
-                let handshake = Box::pin(timeout(self.limits.patience, tls.accept(socket)));
-                let Some(secured) = activity.close.run_until_cancelled(handshake).await else {
-                    return Ok(());
+                let secure = async {
+                    let handshake = Box::pin(timeout(self.limits.patience, tls.accept(socket)));
+                    match activity.close.run_until_cancelled(handshake).await {
+                        Some(secured) => self.serve_or_park(secured??, client, router, activity).await,
+                        None => Ok(()),
+                    }
                 };
-                Box::pin(self.speak_http(secured??, client, router, activity)).await
+                Box::pin(secure).await
             }
         }
     }
 
-    async fn speak_http(
+    async fn serve_or_park(
         &self,
         socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
         client: IpAddr,
         router: Router,
         activity: &Activity,
     ) -> anyhow::Result<()> {
-        let router = TowerToHyperService::new(router);
+        let mut socket = Socket::new(socket);
+        loop {
+            let more = timeout(IDLE_TIMEOUT, socket.wait_for_more());
+            if !activity.close.run_until_cancelled(more).await.and_then(Result::ok).unwrap_or(Ok(false))? {
+                return Ok(timeout(self.limits.patience, socket.shutdown()).await??);
+            }
+            match Box::pin(self.speak_http(socket, client, router.clone(), activity)).await? {
+                Some(parked) => socket = parked,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Serves requests until the connection ends, or is to be parked.
+    async fn speak_http<S: AsyncRead + AsyncWrite + Unpin + 'static>(
+        &self,
+        socket: Socket<S>,
+        client: IpAddr,
+        router: Router,
+        activity: &Activity,
+    ) -> anyhow::Result<Option<Socket<S>>> {
+        let (router, watch, used) =
+            (TowerToHyperService::new(router), socket.watch.clone(), AtomicBool::new(false));
         let service = service_fn(|mut request| {
             activity.last_use.store(self.now(), Relaxed);
-            activity.used.store(true, Relaxed);
+            used.store(true, Relaxed);
+            watch.note_request();
             request.extensions_mut().insert(ClientAddress(client));
             router.call(Upload::wrap(request, self.limits.patience))
         });
         let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        builder.timer(watch.clone()).header_read_timeout(IDLE_TIMEOUT);
         builder.max_buf_size(BUFFER_BYTES).max_header_size(BUFFER_BYTES);
-        let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
+        let mut connection = builder.serve_connection(TokioIo::new(socket), service);
+        let place = self.unparked.try_acquire();
+        let until_parked = poll_fn(|context| match connection.poll_unpin(context) {
+            Poll::Pending if place.is_err() && watch.is_between_requests() => Poll::Ready(Ok(true)),
+            ended => ended.map_ok(|()| false),
+        });
         tokio::select! {
             biased;
-            outcome = &mut connection => return Ok(outcome?),
+            is_parked = until_parked => return Ok(is_parked?.then(|| {
+                let http1::Parts { io, read_buf, .. } = connection.into_parts();
+                let mut socket = io.into_inner();
+                socket.unread = read_buf.to_vec();
+                socket
+            })),
             () = activity.close.cancelled() => {}
         }
         // A graceful close would wait for a first request that has only half arrived.
-        if activity.used.load(Relaxed) {
-            connection.as_mut().graceful_shutdown();
+        if used.load(Relaxed) {
+            Pin::new(&mut connection).graceful_shutdown();
             connection.await?;
         }
-        Ok(())
+        Ok(None)
     }
 }
 

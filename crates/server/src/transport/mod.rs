@@ -2,6 +2,7 @@
 
 pub mod connections;
 pub mod download;
+mod parking;
 pub mod peers;
 pub mod tls;
 pub mod upload;
