@@ -40,7 +40,7 @@ Two things failed in the simulation.
 
 ## Holes
 
-Slots are written in order, so any later slot proves that a missing one was there. Probes already go out two or more at a time, and noting the furthest that any
-found shows a single missing slot for free. A wider hole takes a listing, at the price of twelve reads. With one in every proof, a compact node's 8 proofs a second would
+Slots are written in order, so any later slot proves that a missing one was there. Probes already go out two or more at a time, so waiting for the next one
+while the manifest is read shows a single missing slot almost for free. A wider hole takes a listing, at the price of twelve reads. With one in every proof, a compact node's 8 proofs a second would
 cost $100 a month, and steady key lookups $2,600. So the log is listed where a wrong end does lasting harm, at a takeover and before calling a node unknown, and otherwise
 every 10 s. Slots that vanish from the very end leave no trace, except in the nodes that saw them, which stop.

@@ -68,11 +68,16 @@ fn raise(begun: &mut u64, ticket: u64) {
 }
 
 /// Shares the reads of something that changes.
-#[derive(Default)]
 pub struct Refresher<V> {
     begun: Arc<Mutex<u64>>,
     turn: Arc<tokio::sync::Mutex<()>>,
     flights: Flights<Option<u64>, V>,
+}
+
+impl<V> Default for Refresher<V> {
+    fn default() -> Self {
+        Refresher { begun: Arc::default(), turn: Arc::default(), flights: Flights::default() }
+    }
 }
 
 impl<V: Clone + Send + Sync + 'static> Refresher<V> {

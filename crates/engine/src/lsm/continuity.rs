@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
-use super::Partition;
+use super::{Partition, View};
+use crate::base::fault::Fault;
 use crate::base::{Refresher, Trace};
 use crate::format::file::SlotKind;
 use crate::format::names::FileName;
@@ -19,6 +20,19 @@ use crate::format::names::FileName;
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// How many void slots a listing looks past. Each restore under a running owner may leave one.
 const VOIDS: usize = 16;
+/// A listing costs as much as twelve probes.
+const LISTING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How a proof treats holes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Holes {
+    /// Lists the log unless it did so lately. Until then, several slots that vanish together look like its end.
+    Watched,
+    /// Lists the log.
+    RuledOut,
+    /// Takes a hole for the end.
+    Ignored,
+}
 
 #[derive(Default)]
 pub(super) struct Continuity {
@@ -26,11 +40,31 @@ pub(super) struct Continuity {
     pub furthest: AtomicU64,
     listings: Refresher<()>,
     /// When the log was last listed and had no hole.
-    pub listed: Mutex<Option<Instant>>,
+    listed: Mutex<Option<Instant>>,
     last_slot_checked: Mutex<Option<Instant>>,
 }
 
 impl Partition {
+    pub async fn prove_even_if_closed(self: &Arc<Self>, holes: Holes, trace: &Trace) -> Result<Arc<View>> {
+        let Continuity { furthest, listed, .. } = &self.continuity;
+        let is_due = listed.lock().is_none_or(|listed| listed.elapsed() > LISTING_INTERVAL);
+        let lists = holes == Holes::RuledOut || holes == Holes::Watched && is_due;
+        let (began, mut view) = (Instant::now(), self.find_end(lists, trace).await?);
+        let furthest = furthest.load(SeqCst);
+        if furthest > view.end() && holes != Holes::Ignored {
+            // The slots between may have been written since the end was found.
+            view = self.find_end(false, trace).await?;
+            if furthest > view.end() && !view.is_closed() {
+                *listed.lock() = None;
+                return Err(Fault::Missing(self.key.slot(view.end()).path().into()).into());
+            }
+        }
+        if lists {
+            *listed.lock() = Some(began);
+        }
+        Ok(view)
+    }
+
     /// Whether the store still has the slot with this number and nonce, or has merged or dropped it.
     pub async fn still_has(self: &Arc<Self>, number: u64, nonce: u64, trace: &Trace) -> Result<bool> {
         let (store, path) = (&self.storage.store, self.key.slot(number).path());

@@ -20,6 +20,7 @@ pub mod table;
 mod view;
 
 pub use bulk::{Visit, Visitor};
-pub use partition::{Holes, Partition};
+pub use continuity::Holes;
+pub use partition::Partition;
 pub use storage::Storage;
 pub use view::{Slot, Source, View};

@@ -5,22 +5,21 @@
 //! **proven** by finding the log's end and *then* reading a manifest whose floor has not passed that end.
 //! Slots below that floor are dropped from the view, and the others cannot have been collected yet.
 //!
-//! A slot that something else has deleted is a **hole**. It shows by any later slot, which a probe may happen
-//! to find, and a listing always does.
+//! A slot that something else has deleted is a **hole**, which `continuity` tells from the end.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::try_join;
+use futures::future::{BoxFuture, Shared, ready, try_join3};
 use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::continuity::Continuity;
+use super::continuity::{Continuity, Holes};
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::sync::Mutex;
@@ -40,20 +39,6 @@ const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
 const BUSY_SLOT_INTERVAL: Duration = Duration::from_millis(50);
 const BUSY_FOR: Duration = Duration::from_secs(6);
 
-/// A listing costs as much as twelve probes.
-const LISTING_INTERVAL: Duration = Duration::from_secs(10);
-
-/// How a proof treats holes.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Holes {
-    /// Lists the log unless it did so lately. Until then, several slots that vanish together look like its end.
-    Watched,
-    /// Lists the log.
-    RuledOut,
-    /// Takes a hole for the end.
-    Ignored,
-}
-
 pub struct Partition {
     pub storage: Arc<Storage>,
     pub key: PartitionKey,
@@ -61,13 +46,21 @@ pub struct Partition {
     /// Told of each new slot.
     pub(super) extended: Notify,
     manifest_reads: Refresher<()>,
-    log_reads: Refresher<u64>,
+    log_reads: Refresher<End>,
     pub(super) continuity: Continuity,
     log_probed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
     /// How much to read of the next slot: for its index, and for its heads too.
     slot_prefix_bytes: [AtomicU32; 2],
+}
+
+/// The first slot that was missing.
+#[derive(Clone)]
+pub(super) struct End {
+    number: u64,
+    /// Ends when the slot after it has been probed too.
+    next_probe: Shared<BoxFuture<'static, ()>>,
 }
 
 struct State {
@@ -136,32 +129,13 @@ impl Partition {
         unless_closed(self.prove_even_if_closed(Holes::RuledOut, trace).await?)
     }
 
-    pub async fn prove_even_if_closed(self: &Arc<Self>, holes: Holes, trace: &Trace) -> Result<Arc<View>> {
-        let Continuity { furthest, listed, .. } = &self.continuity;
-        let is_due = listed.lock().is_none_or(|listed| listed.elapsed() > LISTING_INTERVAL);
-        let lists = holes == Holes::RuledOut || holes == Holes::Watched && is_due;
-        let (began, mut view) = (Instant::now(), self.find_end(lists, trace).await?);
-        let furthest = furthest.load(SeqCst);
-        if furthest > view.end() && holes != Holes::Ignored {
-            // The slots between may have been written since the end was found.
-            view = self.find_end(false, trace).await?;
-            if furthest > view.end() && !view.is_closed() {
-                *listed.lock() = None;
-                return Err(Fault::Missing(self.key.slot(view.end()).path().into()).into());
-            }
-        }
-        if lists {
-            *listed.lock() = Some(began);
-        }
-        Ok(view)
-    }
-
-    async fn find_end(self: &Arc<Self>, lists: bool, trace: &Trace) -> Result<Arc<View>> {
+    /// A proven view, but for holes. It also looks past the end: at the next slot, and if it `lists`, at all.
+    pub(super) async fn find_end(self: &Arc<Self>, lists: bool, trace: &Trace) -> Result<Arc<View>> {
         loop {
-            let end = self.follow_log(trace).await?;
+            let End { number: end, next_probe } = self.follow_log(trace).await?;
             let beside = trace.fork();
             let list = async { if lists { self.list_past_the_end(&beside).await } else { Ok(()) } };
-            try_join(self.reload_manifest(&trace.fork()), list).await?;
+            try_join3(self.reload_manifest(&trace.fork()), list, next_probe.map(Ok)).await?;
             let view = self.known();
             if view.manifest.floor <= end {
                 return Ok(view);
@@ -170,9 +144,7 @@ impl Partition {
     }
 
     /// Reads slots until one is missing. Proves nothing, but finds a recent node a round sooner.
-    ///
-    /// Returns the slot that was missing.
-    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<u64> {
+    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<End> {
         if self.manifest_age() > 3 * self.storage.settings.manifest_refresh {
             self.load_manifest(trace).await?;
         }
@@ -265,12 +237,12 @@ impl Partition {
         Ok(())
     }
 
-    async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<u64> {
+    async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<End> {
         let mut window = self.expected_slots().clamp(PROBE_WINDOW.start, PROBE_WINDOW.end);
         loop {
             let view = self.known();
             if view.manifest.closed {
-                return Ok(view.end());
+                return Ok(End { number: view.end(), next_probe: ready(()).boxed().shared() });
             }
             let numbers = view.end()..view.end() + window;
             let probe =
@@ -279,7 +251,10 @@ impl Partition {
             self.check_last_slot(&trace.fork()).await?;
             for number in numbers {
                 let Some(slot) = probes.next().await.expect("each slot has a probe")? else {
-                    return Ok(number);
+                    if probes.is_empty() {
+                        probes.push_back(probe(number + 1));
+                    }
+                    return Ok(End { number, next_probe: probes.into_future().map(drop).boxed().shared() });
                 };
                 self.install_slot(slot, false);
             }

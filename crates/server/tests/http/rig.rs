@@ -16,6 +16,8 @@ use tokio::net::{TcpSocket, TcpStream};
 
 pub const MEMORY: u64 = 4 << 30;
 pub const MIB: usize = 1 << 20;
+/// What a small append counts for in its pool.
+pub const LEAST_CHARGE: usize = 64 << 10;
 pub const APPENDS_HELD: &str = r#"rootline_admission_in_use{pool="appends"}"#;
 pub const QUERIES_HELD: &str = r#"rootline_admission_in_use{pool="queries"}"#;
 /// Only ever reached by a test that is about to fail.
@@ -27,7 +29,13 @@ pub fn config(role: Role) -> Config {
         listen: ([127, 0, 0, 1], 0).into(),
         advertise: None,
         memory: MEMORY,
-        limits: Limits { patience: GIVE_UP * 2, cpu_wait: GIVE_UP, ..Limits::for_memory(MEMORY) },
+        // Every connection is parked between requests. The end-to-end tests have the usual sort.
+        limits: Limits {
+            patience: GIVE_UP * 2,
+            cpu_wait: GIVE_UP,
+            unparked_connections: 0,
+            ..Limits::for_memory(MEMORY)
+        },
         tokens: Tokens::default(),
         tls: TlsArgs::default(),
         drain: Duration::ZERO,

@@ -47,7 +47,7 @@ async fn a_body_that_is_cut_saves_nothing_even_if_what_came_is_a_whole_batch() {
     let body = encode_batch(Format::Json, &chain(first_id, 1, b"x"));
     let mut sender = rig.announce("writer", body.len() + 1).await;
     sender.write_all(&body).await.unwrap();
-    rig.wait_for(APPENDS_HELD, body.len() + 1).await;
+    rig.wait_for(APPENDS_HELD, LEAST_CHARGE).await;
     drop(sender);
     rig.wait_for(APPENDS_HELD, 0).await;
     refused(rig.get(&path_to(first_id)), 404, "unknown_node").await;
@@ -68,4 +68,24 @@ async fn idle_connections_make_way_and_a_reply_in_flight_does_not() {
     }
     assert!(rig.metric("rootline_http_connections").await.unwrap() <= 32.0);
     assert!(read_until_closed(&mut reader).await.ends_with(b"\r\n0\r\n\r\n"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parked_connection_loses_no_byte_wherever_its_client_pauses() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let health = "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n";
+    // A body that is refused unread, and that would be a request if it were taken for one.
+    let head = format!("POST /v1/trees/UPPER/nodes HTTP/1.1\r\nHost: x\r\nContent-Length: {}", health.len());
+    let last = "GET /nowhere HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+    let sent = format!("{health}{head}\r\n\r\n{health}{health}{last}");
+    let converse = async |pause_at| {
+        let (before, after) = sent.split_at(pause_at);
+        let mut socket = rig.raw(before).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        socket.write_all(after.as_bytes()).await.unwrap();
+        let replies = String::from_utf8(read_until_closed(&mut socket).await).unwrap();
+        let statuses: Vec<_> = replies.split("HTTP/1.1 ").skip(1).map(|reply| &reply[..3]).collect();
+        assert_eq!(statuses, ["200", "400", "200", "404"], "with a pause after {before:?}");
+    };
+    futures::future::join_all((0..sent.len()).map(converse)).await;
 }

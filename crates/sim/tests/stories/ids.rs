@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootline_engine::Settings;
 use rootline_protocol::{Batch, Code, NodeId, limits};
+use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::{Tree, persist};
 
@@ -158,6 +159,24 @@ fn a_node_that_has_not_heard_of_a_bank_follows_a_path_through_it() {
         second.tip = first.tip;
         first.tip = Some(second.write(3).await);
         tree.path("query-1", first.write(3).await).await.unwrap();
+    });
+}
+
+#[test]
+fn verify_follows_links_into_a_bank_that_is_newer_than_its_descriptor() {
+    story(|world| async move {
+        let settings = Settings { bank_streams: 1, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut first = Pen::start(&tree, 3).await;
+        let manifest = hold(&world, "verify", |request| request.reads(Object::Manifest));
+        let verify = world.spawn(async move { cluster.verify("main").await });
+        manifest.sprung().await;
+
+        first.tip = Pen::start(&tree, 3).await.tip;
+        first.write(3).await;
+        manifest.release();
+        let found = verify.await.unwrap().unwrap();
+        assert_eq!((found.nodes, found.problems), (9, vec![]));
     });
 }
 
