@@ -118,9 +118,10 @@ impl Catalog {
     pub async fn read(&self, name: &str, trace: &Trace) -> Result<(Descriptor, Option<Arc<Tree>>)> {
         let (Storage { store, witness, .. }, path) = (&*self.storage, names::descriptor(name));
         let (began, seen) = (Instant::now(), self.open.lock().get(name).map_or(0, |opened| opened.version));
-        let (descriptor, ()): (Descriptor, _) =
-            try_join(store.load(&path, &trace.fork()), witness.confirm(WITNESSED_WITHIN, &trace.fork()))
-                .await?;
+        let (own, beside) = (trace.fork(), trace.fork());
+        // Boxed, or every request that may come here would hold room for it.
+        let reads = Box::pin(try_join(store.load(&path, &own), witness.confirm(WITNESSED_WITHIN, &beside)));
+        let (descriptor, ()): (Descriptor, _) = reads.await?;
         if descriptor.version < seen {
             return Err(store.has_lost(&path));
         }

@@ -24,7 +24,7 @@ pub fn work_bytes(batch: &Batch) -> usize {
     batch.payloads.byte_len() + 128 * batch.len()
 }
 
-/// About what a batch takes in memory, with the ancestries of its parents. Callers reserve twice this.
+/// About what a batch takes in memory, with the ancestries of its parents.
 pub fn memory_bytes(batch: &Batch) -> u64 {
     let is_outside = |parent: &&NodeId| !(batch.first_id..batch.end_id()).contains(parent);
     let ancestries = batch.parents.iter().flatten().filter(is_outside).dedup().count();

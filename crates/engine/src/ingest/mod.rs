@@ -13,6 +13,7 @@ mod owner;
 mod parents;
 #[cfg(test)]
 mod races;
+mod room;
 mod route;
 mod stream;
 
@@ -25,6 +26,7 @@ use growth::Growth;
 use owner::Owner;
 use parents::Parents;
 use parking_lot::Mutex;
+use room::Room;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::timeout;
 
@@ -52,8 +54,7 @@ pub struct Ingest {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     parents: Arc<Parents>,
-    /// The memory of the appends in flight.
-    budget: Budget,
+    room: Room,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
     next_partition: AtomicU16,
@@ -67,7 +68,7 @@ impl Ingest {
         budget: Budget,
     ) -> Arc<Self> {
         Arc::new(Ingest {
-            budget,
+            room: Room::new(budget),
             parents: Parents::new(membership.clone(), storage.settings.store_reads_in_flight),
             owners: Mutex::default(),
             takeovers: Flights::default(),
@@ -102,11 +103,11 @@ impl Ingest {
         let run = async {
             let owner = self.owner(tree, partition).await?;
             match command {
-                Command::Open { .. } => owner.open_stream(self.membership.digest()).await,
+                Command::Open { .. } => Box::pin(owner.open_stream(self.membership.digest())).await,
                 Command::Append(batch) => {
-                    owner.append(&batch, &self.parents, &self.budget).await.map(|()| batch.end_id())
+                    owner.append(&batch, &self.parents, &self.room).await.map(|()| batch.end_id())
                 }
-                Command::Seal { first_id } => owner.seal(first_id).await,
+                Command::Seal { first_id } => Box::pin(owner.seal(first_id)).await,
             }
         };
         timeout(COMMAND_DEADLINE, run)

@@ -12,15 +12,16 @@ use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::build::{build, memory_bytes, work_bytes};
+use super::build::{build, work_bytes};
 use super::growth::Growth;
 use super::log::{Entry, Log};
 use super::numbering::Numbering;
 use super::parents::{Parents, outside_parents};
+use super::room::Room;
 use super::stream::{Stream, Turn, Waited};
+use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id;
-use crate::base::{Budget, Trace};
 use crate::catalog::{Tree, fence, unknown_tree};
 use crate::format::file::{Item, SlotKind};
 use crate::jobs::Nudger;
@@ -42,10 +43,6 @@ pub struct Owner {
 
 pub fn unopened(id: NodeId) -> Error {
     Code::BadRequest.error(format!("id {id} is not in a stream that was opened in this tree"))
-}
-
-pub fn too_many_appends() -> Error {
-    Error::overloaded("this node has too many appends in flight")
 }
 
 impl Owner {
@@ -121,13 +118,12 @@ impl Owner {
         stream.finish(turn, commit, Vec::new()).await
     }
 
-    pub async fn append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, budget: &Budget) -> Result<()> {
-        let (storage, trace) = (&self.tree.storage, Trace::default());
-        let stream = self.stream(batch.first_id);
+    /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.
+    pub async fn append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
+        let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         self.check_stream_limit(batch).await?;
         self.check_backlog().await?;
-        let reserve = || budget.try_reserve(2 * memory_bytes(batch)).ok_or_else(too_many_appends);
-        let memory = reserve()?;
+        let memory = room.reserve(batch)?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (own, committed) = outside_parents(batch, stream.committed());
@@ -135,8 +131,8 @@ impl Owner {
 
         // Batches that came early must not keep out the one that they wait for.
         drop(memory);
-        let mut turn = self.wait_for_turn(&stream, batch.first_id).await?;
-        let memory = reserve()?;
+        let mut turn = self.wait_for_turn(&stream, batch.first_id, room).await?;
+        let memory = room.reserve(batch)?;
         let saved = batch.first_id..turn.next_id.clamp(batch.first_id, batch.end_id());
         if turn.sealed && saved.end < batch.end_id() {
             drop(turn);
@@ -147,10 +143,10 @@ impl Owner {
         }
         if saved.end == batch.end_id() {
             drop(turn);
-            return self.compare_with_saved(batch, saved, &trace).await;
+            return Box::pin(self.compare_with_saved(batch, saved)).await;
         }
         if !saved.is_empty() {
-            self.compare_with_saved(batch, saved.clone(), &trace).await?;
+            Box::pin(self.compare_with_saved(batch, saved.clone())).await?;
         }
 
         let pending = turn.pending_blocks();
@@ -192,7 +188,7 @@ impl Owner {
     async fn check_stream_limit(&self, batch: &Batch) -> Result<()> {
         let is_too_far_from = |id: NodeId| batch.first_id - id + batch.len() as u64 > limits::STREAM_IDS;
         if is_too_far_from(id::stream_start(batch.first_id))
-            && is_too_far_from(self.first_id_of(batch.first_id).await?)
+            && is_too_far_from(Box::pin(self.first_id_of(batch.first_id)).await?)
         {
             return Err(
                 Code::TooLarge.error(format!("a stream has {} ids; open another", limits::STREAM_IDS))
@@ -210,8 +206,8 @@ impl Owner {
         stream.clone()
     }
 
-    async fn wait_for_turn<'a>(&self, stream: &'a Stream, first_id: NodeId) -> Result<Turn<'a>> {
-        let refusal = match stream.turn_of(&self.numbering, first_id).await? {
+    async fn wait_for_turn<'a>(&self, stream: &'a Stream, first_id: NodeId, room: &Room) -> Result<Turn<'a>> {
+        let refusal = match stream.turn_of(&self.numbering, first_id, room).await? {
             Waited::Turn(turn) => return Ok(turn),
             Waited::Unopened => unopened(first_id),
             Waited::Gap { next_id } => {
@@ -223,9 +219,9 @@ impl Owner {
     }
 
     /// Succeeds if these `ids` of the batch, which are saved or queued, are saved with the same content.
-    async fn compare_with_saved(&self, batch: &Batch, ids: Range<NodeId>, trace: &Trace) -> Result<()> {
+    async fn compare_with_saved(&self, batch: &Batch, ids: Range<NodeId>) -> Result<()> {
         self.log.barrier().await?;
-        let mut id = ids.start;
+        let (mut id, trace) = (ids.start, &Trace::default());
         while id < ids.end {
             let Some(head) = self.partition.head(id, trace).await? else {
                 // Ids before a stream's first are not its own.

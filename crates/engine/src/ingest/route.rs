@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{COMMAND_DEADLINE, Ingest, Routed, build, owner, partition_of};
+use super::{COMMAND_DEADLINE, Ingest, Routed, build, partition_of};
 use crate::base::Backoff;
 use crate::catalog::Tree;
 use crate::cluster::{Command, Reply, Request};
@@ -56,14 +56,13 @@ impl Ingest {
         let value = if self.membership.is_me(Some(owner)) {
             self.execute(tree.clone(), command.clone()).await?
         } else {
-            self.forward(tree, &owner.url, command).await?
+            Box::pin(self.forward(tree, &owner.url, command)).await?
         };
         Ok(Routed { value, owner: owner.url.clone(), tree: tree.id })
     }
 
     async fn forward(&self, tree: &Tree, owner: &str, command: &Command) -> Result<NodeId> {
-        let bytes = if let Command::Append(batch) = command { 2 * build::memory_bytes(batch) } else { 0 };
-        let _copy = self.budget.try_reserve(bytes).ok_or_else(owner::too_many_appends)?;
+        let _copy = if let Command::Append(batch) = command { Some(self.room.reserve(batch)?) } else { None };
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
         match self.membership.messenger.ask(owner, &request, COMMAND_DEADLINE).await? {
             Reply::Id(id) => Ok(id),

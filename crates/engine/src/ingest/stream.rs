@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::log::Commit;
 use super::numbering::Numbering;
+use super::room::Room;
 use crate::base::Trace;
 use crate::base::id;
 use crate::skiptree::Topology;
@@ -45,6 +46,16 @@ pub enum Waited<'a> {
 }
 
 impl Progress {
+    async fn read(numbering: &Numbering, id: NodeId) -> Result<Option<Progress>> {
+        let (partition, last_id, trace) = (&numbering.partition, id::stream_end(id), Trace::default());
+        let read = || async { partition.entry_up_to(&*partition.view(&trace).await?, last_id, &trace).await };
+        let found = match partition.despite_compaction(&trace, read).await? {
+            Some(last) => Some((last.entry.ids().end, last.entry.is_seal())),
+            None => numbering.first_id(id).await?.map(|first_id| (first_id, false)),
+        };
+        Ok(found.map(|(next_id, sealed)| Progress { next_id, sealed, pending: Vec::new() }))
+    }
+
     /// In order.
     pub fn pending_blocks(&mut self) -> Vec<Arc<Topology>> {
         self.pending.retain(|(commit, _)| !commit.is_done());
@@ -73,20 +84,13 @@ impl Stream {
     pub async fn turn(&self, numbering: &Numbering, id: NodeId) -> Result<Option<Turn<'_>>> {
         let mut progress = self.progress.lock().await;
         if progress.is_none() {
-            let (partition, last_id, trace) = (&numbering.partition, id::stream_end(id), Trace::default());
-            let read =
-                || async { partition.entry_up_to(&*partition.view(&trace).await?, last_id, &trace).await };
-            let found = match partition.despite_compaction(&trace, read).await? {
-                Some(last) => Some((last.entry.ids().end, last.entry.is_seal())),
-                None => numbering.first_id(id).await?.map(|first_id| (first_id, false)),
-            };
-            *progress = found.map(|(next_id, sealed)| Progress { next_id, sealed, pending: Vec::new() });
+            *progress = Box::pin(Progress::read(numbering, id)).await?;
         }
         Ok(MutexGuard::try_map(progress, Option::as_mut).ok())
     }
 
     /// Waits briefly for the batches before `first_id`.
-    pub async fn turn_of(&self, numbering: &Numbering, first_id: NodeId) -> Result<Waited<'_>> {
+    pub async fn turn_of(&self, numbering: &Numbering, first_id: NodeId, room: &Room) -> Result<Waited<'_>> {
         let deadline = Instant::now() + numbering.partition.storage.settings.gap_wait;
         loop {
             let Some(turn) = self.turn(numbering, first_id).await? else { return Ok(Waited::Unopened) };
@@ -96,6 +100,7 @@ impl Stream {
             }
             let advanced = pin!(self.advanced.notified());
             drop(turn);
+            let _place = room.place_to_wait()?;
             if timeout_at(deadline, advanced).await.is_err() {
                 return Ok(Waited::Gap { next_id });
             }
