@@ -43,7 +43,7 @@ fn every_regular_shape_loads_and_gives_right_answers() {
 
 #[test]
 fn every_irregular_shape_loads_and_gives_right_answers() {
-    right_answers(&["rerun", "shuffle", "hubs", "sleepers", "trickle"]);
+    right_answers(&["rerun", "shuffle", "hubs", "sleepers", "trickle", "relay"]);
 }
 
 fn right_answers(shapes: &[&str]) {

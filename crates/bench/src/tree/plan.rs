@@ -60,6 +60,7 @@ impl Tree {
 pub fn live_grid(shape: Shape, writers: u64, batch_nodes: f64) -> Grid {
     let width = match shape {
         Shape::Scatter => BLOCK_NODES,
+        Shape::Relay => batch_nodes.ceil() as u64,
         Shape::Backtracking => BACKTRACK_WIDTH,
         // Two batches or more, which is the least time that another writer's parent has to be acknowledged.
         _ => ((2.0 * batch_nodes).ceil() as u64).next_multiple_of(ROLLOUT_PAIR),
@@ -87,7 +88,7 @@ fn history_grid(spec: Spec) -> Grid {
             let generations = (spec.nodes / (RERUN_LINEAGES * RERUN_STEPS)).max(RERUN_LEAST_GENERATIONS);
             (generations, BLOCK_NODES, spec.writer_changes)
         }
-        Shape::Scatter => (spec.depth + 1, BLOCK_NODES, spec.writer_changes),
+        Shape::Scatter | Shape::Relay => (spec.depth + 1, BLOCK_NODES, spec.writer_changes),
         Shape::Backtracking => (forks, BACKTRACK_WIDTH, spec.writer_changes.div_ceil(BACKTRACK_STAY)),
         Shape::OldForks | Shape::Wide => {
             let epochs = spec.writer_changes.min(spec.nodes.div_ceil(SHALLOW_TURN));
@@ -101,7 +102,8 @@ fn history_grid(spec: Spec) -> Grid {
         (each_generation.div_ceil(narrowest), narrowest)
     } else {
         let lanes = (each_generation / narrowest).max(1);
-        let unit = if matches!(spec.shape, Shape::Scatter | Shape::Wide) { 1 } else { ROLLOUT_PAIR };
+        let unit =
+            if matches!(spec.shape, Shape::Scatter | Shape::Relay | Shape::Wide) { 1 } else { ROLLOUT_PAIR };
         (lanes, each_generation.div_ceil(lanes).next_multiple_of(unit))
     };
     Grid { lanes, width, turn, generations, streams: 0 }

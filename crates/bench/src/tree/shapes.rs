@@ -23,6 +23,8 @@ pub enum Shape {
     Islands,
     /// Lineages interleaved node by node, so that every parent is in another block.
     Scatter,
+    /// As scatter, but a live writer hands all its lineages to another after every batch.
+    Relay,
     /// Below a trunk, rollouts fork from any earlier node.
     OldForks,
     /// Each writer backs up a few rollouts and goes on.
@@ -47,7 +49,7 @@ impl Shape {
     }
 
     pub(super) fn has_rollouts(self) -> bool {
-        !matches!(self, Shape::Scatter | Shape::Wide | Shape::Rerun | Shape::Shuffle)
+        !matches!(self, Shape::Scatter | Shape::Relay | Shape::Wide | Shape::Rerun | Shape::Shuffle)
     }
 }
 
@@ -96,7 +98,7 @@ impl Tree {
             Shape::Backtracking => self.recent_fork(node, random, false),
             Shape::Comb => self.spine_fork(node, random),
             Shape::Islands | Shape::Trickle => self.island_tip(node, random),
-            Shape::Scatter => self.interleaved_tip(node, random),
+            Shape::Scatter | Shape::Relay => self.interleaved_tip(node, random),
             Shape::OldForks => Some(self.old_fork(node, random)),
             Shape::Wide => Some(self.hub(node)),
             Shape::Rerun => Some(self.rerun_parent(node, random)),
@@ -210,8 +212,11 @@ impl Tree {
     }
 
     fn interleaved_tip(&self, node: Node, random: u64) -> Option<Node> {
-        let cell = self.earlier_cell(node, random, None)?;
+        let mut cell = self.earlier_cell(node, random, None)?;
         let is_first = cell.segment != node.segment;
+        if self.spec.shape == Shape::Relay && self.is_live(node) && !is_first {
+            cell.place.lane = (cell.place.lane + 1) % self.grid(cell.segment).lanes;
+        }
         Some(cell.at(if is_first { below(random, self.grid(cell.segment).width) } else { node.place.offset }))
     }
 

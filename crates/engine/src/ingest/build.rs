@@ -24,11 +24,11 @@ pub fn work_bytes(batch: &Batch) -> usize {
     batch.payloads.byte_len() + 128 * batch.len()
 }
 
-/// About what a batch takes in memory, with the ancestries of its parents.
+/// About what a batch takes in memory, with the ancestries of its parents. Their bases may take as much again.
 pub fn memory_bytes(batch: &Batch) -> u64 {
     let is_outside = |parent: &&NodeId| !(batch.first_id..batch.end_id()).contains(parent);
     let ancestries = batch.parents.iter().flatten().filter(is_outside).dedup().count();
-    (work_bytes(batch) + size_of::<Ancestry>() / 2 * ancestries) as u64
+    (work_bytes(batch) + size_of::<Ancestry>() * ancestries) as u64
 }
 
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.
@@ -52,8 +52,10 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
                 depths[(parent - first_id) as usize] + 1
             }
             Some(parent) => {
-                let known =
-                    ancestries.get(&parent).cloned().or_else(|| ancestry_in(&draft.blocks, parent, levels));
+                let known = ancestries
+                    .get(&parent)
+                    .map(|known| Ancestry::clone(known))
+                    .or_else(|| ancestry_in(&draft.blocks, parent, levels));
                 let mut ancestry = known.ok_or_else(|| unknown_parent(id, parent))?;
                 let marked = ancestry.cross(parent, levels, settings.anchor_spacing);
                 draft.entry.rows.extend(marked.map(mark));

@@ -34,7 +34,8 @@ const OWNER_PATIENCE: Duration = Duration::from_millis(700);
 /// Two calls to one owner are this far apart, since a call costs as much as a batch however little it asks.
 const CALL_INTERVAL: Duration = Duration::from_millis(2);
 
-pub type Ancestries = FxHashMap<NodeId, Ancestry>;
+/// Boxed, since a table has up to twice as many places as entries.
+pub type Ancestries = FxHashMap<NodeId, Box<Ancestry>>;
 
 pub struct Parents {
     membership: Arc<Membership>,
@@ -88,7 +89,7 @@ impl Parents {
         pending: &[Arc<Topology>],
     ) -> Result<Ancestries> {
         let mut found = self.look_up_as_held(tree, ids, pending).await?;
-        let bases = found.values().filter_map(Ancestry::base).collect_vec();
+        let bases = found.values().filter_map(|ancestry| ancestry.base()).collect_vec();
         if !bases.is_empty() {
             // A base is whole in its newest block. One that is cached from before a merge may be thin itself.
             let bases = Box::pin(self.look_up(tree, bases, &[])).await?;
@@ -116,14 +117,14 @@ impl Parents {
                 last = head.or_else(|| tree.storage.cached_head(tree.id, id));
                 last.as_ref()?.topology.ancestry(id, tree.levels())
             });
-            ancestry.map(|ancestry| found.insert(id, ancestry)).is_none()
+            ancestry.map(|ancestry| found.insert(id, ancestry.into())).is_none()
         });
         metrics.parents_cached.inc_by(found.len() as u64);
         if ids.is_empty() {
             return Ok(found);
         }
 
-        let answers = self.ask_owners(tree, &ids).await;
+        let answers = Box::pin(self.ask_owners(tree, &ids)).await;
         metrics.parents_from_owners.inc_by(answers.len() as u64);
         found.extend(answers);
         metrics.parents_from_store.inc_by((wanted - found.len()) as u64);
@@ -143,13 +144,14 @@ impl Parents {
         let mut reads = pin!(stream::iter(ids).then(admit).map(read).buffer_unordered(usize::MAX));
         while let Some((id, head)) = reads.next().await {
             if let Some(head) = head? {
-                found.insert(id, head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?);
+                let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
+                found.insert(id, ancestry.into());
             }
         }
         Ok(())
     }
 
-    async fn ask_owners(self: &Arc<Self>, tree: &Tree, ids: &[NodeId]) -> Vec<(NodeId, Ancestry)> {
+    async fn ask_owners(self: &Arc<Self>, tree: &Tree, ids: &[NodeId]) -> Vec<(NodeId, Box<Ancestry>)> {
         let roster = self.membership.roster();
         let mut by_owner = BTreeMap::<&str, Vec<NodeId>>::new();
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
@@ -165,7 +167,7 @@ impl Parents {
             let answers = self.enqueue(tree, owner, ids.clone()).await.unwrap_or_default();
             ids.into_iter()
                 .zip(answers)
-                .filter_map(|(id, bytes)| Some((id, Ancestry::decode(id, &bytes)?)))
+                .filter_map(|(id, bytes)| Some((id, Box::new(Ancestry::decode(id, &bytes)?))))
                 .collect_vec()
         };
         let mut asks = Vec::new();
