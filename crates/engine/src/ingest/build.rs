@@ -94,13 +94,13 @@ impl Draft {
 
     pub fn encode(self, tree: u64, batch: &Batch) -> Entry {
         let Draft { blocks, mut entry } = self;
-        for topology in blocks {
+        for topology in &blocks {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
             for (id, node) in ids.clone().zip(nodes.clone()) {
                 entry.rows.extend(batch.payloads.get(node).key().map(|key| Term::key(tree, key).row(id)));
             }
-            let block = Block::encode(&topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
+            let block = Block::encode(topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
                 entry.rows.push(Term::kind(tree, kind.name).row(ids.end - 1));
@@ -108,7 +108,7 @@ impl Draft {
             entry.rows.extend(block.head.contents.kinds().next().map(|_| Term::ANY_EVENT.row(ids.end - 1)));
             entry.items.push(Item::Block(block));
         }
-        entry
+        Entry { blocks, ..entry }
     }
 }
 

@@ -22,6 +22,7 @@ use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::jobs::Nudger;
 use crate::lsm::Partition;
+use crate::skiptree::Topology;
 
 /// After a silence this long, a restore may have spared this log and still have lost the parents of its next nodes.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -32,6 +33,8 @@ pub struct Entry {
     pub items: Vec<Item>,
     pub rows: Vec<Row>,
     pub tally: Tally,
+    /// Both are kept until the commit, for the stream's next batches and against the budget.
+    pub blocks: Vec<Arc<Topology>>,
     pub memory: Option<Reservation>,
 }
 
@@ -151,14 +154,14 @@ impl Log {
 
     async fn write(&self, entries: Vec<BoxFuture<'_, Entry>>, bytes: usize) -> Result<()> {
         let (storage, number) = (&self.partition.storage, self.state.lock().last.number + 1);
-        let (mut items, mut rows, mut tally, mut memory) =
+        let (mut items, mut rows, mut tally, mut held) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
         for entry in entries {
             let entry = entry.await;
             items.extend(entry.items);
             rows.extend(entry.rows);
             tally.add(&entry.tally);
-            memory.push(entry.memory);
+            held.push((entry.blocks, entry.memory));
         }
         let head = |item: &Item| if let Item::Block(block) = item { Some(block.head.clone()) } else { None };
         let (heads, nodes) = (items.iter().filter_map(head).collect::<Vec<_>>(), tally.nodes());

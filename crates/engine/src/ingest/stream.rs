@@ -1,9 +1,9 @@
 //! What an owner knows of one stream. Its batches take turns, in the order of their ids.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use rootline_protocol::{NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
@@ -30,8 +30,8 @@ pub struct Stream {
 pub struct Progress {
     pub next_id: NodeId,
     pub sealed: bool,
-    /// What may not be committed yet, and so is in no cache.
-    pending: Vec<(Commit, Vec<Arc<Topology>>)>,
+    /// What may not be committed yet, and so is in no cache. The log holds the blocks until then.
+    pending: Vec<(Commit, Vec<Weak<Topology>>)>,
 }
 
 pub type Turn<'a> = MappedMutexGuard<'a, Progress>;
@@ -59,7 +59,7 @@ impl Progress {
     /// In order.
     pub fn pending_blocks(&mut self) -> Vec<Arc<Topology>> {
         self.pending.retain(|(commit, _)| !commit.is_done());
-        self.pending.iter().flat_map(|(_, blocks)| blocks).cloned().collect()
+        self.pending.iter().flat_map(|(_, blocks)| blocks).filter_map(Weak::upgrade).collect()
     }
 }
 
@@ -116,7 +116,7 @@ impl Stream {
     ) -> Result<NodeId> {
         let next_id = blocks.last().map_or(turn.next_id, |block| block.ids().end);
         turn.next_id = next_id;
-        turn.pending.push((commit.clone(), blocks));
+        turn.pending.push((commit.clone(), blocks.into_iter().map(|block| Arc::downgrade(&block)).collect()));
         drop(turn);
         self.advanced.notify_waiters();
         commit.wait().await?;
