@@ -19,11 +19,12 @@ impl Tree {
 }
 
 /// Writes every node as a load would, and returns each one's depth. Panics if a parent is neither earlier in
-/// the same stream nor from an epoch (when live, two generations) before.
+/// the same stream nor from an epoch (when live, two generations, but for `relay`) before.
 fn grow(tree: &Tree) -> HashMap<NodeId, u64> {
     let (mut depths, mut written_in) = (HashMap::new(), HashMap::new());
     for (index, segment) in tree.segments.iter().enumerate() {
-        let (epochs, lag) = if segment.stage == Stage::Live { (9, 2) } else { (segment.grid.epochs(), 1) };
+        let live_lag = if tree.spec.shape == Shape::Relay { 1 } else { 2 };
+        let (epochs, lag) = if segment.stage == Stage::Live { (9, live_lag) } else { (segment.grid.epochs(), 1) };
         for (epoch, lane) in
             (0..epochs).flat_map(|epoch| (0..segment.grid.lanes).map(move |lane| (epoch, lane)))
         {
