@@ -24,7 +24,8 @@ fn grow(tree: &Tree) -> HashMap<NodeId, u64> {
     let (mut depths, mut written_in) = (HashMap::new(), HashMap::new());
     for (index, segment) in tree.segments.iter().enumerate() {
         let live_lag = if tree.spec.shape == Shape::Relay { 1 } else { 2 };
-        let (epochs, lag) = if segment.stage == Stage::Live { (9, live_lag) } else { (segment.grid.epochs(), 1) };
+        let (epochs, lag) =
+            if segment.stage == Stage::Live { (9, live_lag) } else { (segment.grid.epochs(), 1) };
         for (epoch, lane) in
             (0..epochs).flat_map(|epoch| (0..segment.grid.lanes).map(move |lane| (epoch, lane)))
         {
