@@ -77,7 +77,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has left paths unpacked for over two minutes. Give it more cores or memory."
+          summary: "{{ $labels.instance }} sees levels that are over two minutes behind. Add compact nodes."
 
       - alert: RootlineMergesBehind
         expr: rootline_merge_lag_milliseconds > 60000

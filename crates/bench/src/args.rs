@@ -69,7 +69,7 @@ pub struct Args {
     /// Cold queries of each sort in the phases cold, cold-live and features
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..), help_heading = TRAFFIC)]
     pub(crate) samples: u32,
-    /// The most seconds to wait for merging and packing to catch up, after the load and in the phase settle
+    /// The most seconds to wait for merging and the levels to catch up, after the load and in the phase settle
     #[arg(long, default_value_t = 600, help_heading = TRAFFIC)]
     pub(crate) settle: u32,
 

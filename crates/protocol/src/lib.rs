@@ -27,7 +27,9 @@ pub use pattern::Pattern;
 pub use payloads::{Event, Payload, Payloads, RawEvent};
 pub use query::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, Format, GroupBy, Leaves};
 pub use query::{OutcomesQuery, PathQuery, PathsQuery, SearchQuery, Selection};
-pub use reports::{ClusterStatus, CommonAncestor, MemberStatus, PartitionStatus, PathSummary, Role};
+pub use reports::{
+    ClusterStatus, CommonAncestor, LevelStatus, MemberStatus, PartitionStatus, PathSummary, Role,
+};
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
 pub use rules::{parse_id, validate_node, validate_tree_name};
 pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes};

@@ -54,12 +54,12 @@ pub struct TreeDescription {
     /// The tree has more kinds than are counted, so `events_by_kind` is partial.
     pub kinds_truncated: bool,
     pub partitions: u16,
-    /// Live files: runs, packs and the log that is not merged yet.
+    /// Live files: runs, levels and the log that is not merged yet.
     pub files: u64,
     pub bytes: u64,
     /// The age of the oldest append that is not merged.
     pub merge_lag_s: f64,
-    /// The age of the oldest append that the packer has not seen.
+    /// The age of the oldest append that the levels have not taken in.
     pub pack_lag_s: f64,
 }
 
@@ -85,9 +85,24 @@ pub struct MemberStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TreeStatus {
     pub partitions: Vec<PartitionStatus>,
-    /// The compact node that builds the tree's packs.
+    /// From the lowest up.
+    #[serde(default)]
+    pub levels: Vec<LevelStatus>,
+    /// The compact node that has the oldest job in the levels, or that would take one. All compact nodes build.
     pub packer: Option<String>,
     pub pack_lag_s: f64,
+}
+
+/// One stored level of the skiptree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LevelStatus {
+    pub level: u32,
+    /// One that was built twice may count twice.
+    pub spans: u64,
+    pub files: u64,
+    pub bytes: u64,
+    /// The compact node of each job that is running.
+    pub builders: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -21,7 +21,7 @@ const MIN_MEMORY: ByteSize = ByteSize::mib(64);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// Ingest nodes commit appends, query nodes serve reads, compact nodes merge and pack
+    /// Ingest nodes commit appends, query nodes serve reads, compact nodes merge and build levels
     #[arg(long, env = "ROOTLINE_ROLE", value_parser = roles())]
     role: Role,
 

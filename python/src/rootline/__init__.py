@@ -35,6 +35,7 @@ from rootline.errors import (
 from rootline.reports import (
     CommonAncestor,
     Diff,
+    LevelStatus,
     MemberStatus,
     PartitionStatus,
     PathSummary,
@@ -48,9 +49,9 @@ from rootline.writer import Writer
 
 __all__ = [
     "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Client", "CommonAncestor", "Conflict", "Corrupt", "Diff",
-    "Durable", "Event", "EventLike", "FinalError", "Forbidden", "IncompleteReply", "MemberStatus",
-    "Overloaded", "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage",
-    "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "Unauthorized",
-    "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent", "UnknownTree",
-    "Writer", "events", "summary",
+    "Durable", "Event", "EventLike", "FinalError", "Forbidden", "IncompleteReply", "LevelStatus",
+    "MemberStatus", "Overloaded", "PartitionStatus", "PathSummary", "RetryableError", "RootlineError",
+    "SearchPage", "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus",
+    "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent",
+    "UnknownTree", "Writer", "events", "summary",
 ]  # fmt: skip

@@ -53,8 +53,19 @@ class PartitionStatus:
 
 
 @dataclass(frozen=True)
+class LevelStatus:
+    level: int
+    spans: int
+    files: int
+    bytes: int
+    #: The compact node of each job that is running.
+    builders: list[str]
+
+
+@dataclass(frozen=True)
 class TreeStatus:
     partitions: list[PartitionStatus]
+    levels: list[LevelStatus]
     packer: str | None
     pack_lag_s: float
 

@@ -19,6 +19,7 @@ from rootline.path import PathQuery
 from rootline.reports import (
     CommonAncestor,
     Diff,
+    LevelStatus,
     PartitionStatus,
     SearchPage,
     TreeDescription,
@@ -207,10 +208,11 @@ class Tree:
         return from_json(TreeDescription, self._transport.json("GET", self._path))
 
     def status(self) -> TreeStatus:
-        """Who serves each partition, and how far merging and packing lag."""
+        """Who serves each partition, and how far merging and the levels lag."""
         status = self._transport.json("GET", f"{self._path}/status")
         partitions = [from_json(PartitionStatus, partition) for partition in status["partitions"]]
-        return from_json(TreeStatus, {**status, "partitions": partitions})
+        levels = [from_json(LevelStatus, level) for level in status["levels"]]
+        return from_json(TreeStatus, {**status, "partitions": partitions, "levels": levels})
 
     def _fetch(self, query: PathQuery) -> pa.Table:
         return self._transport.call(query.request(self._path), lambda reply: query.read(reply, self._decoder))

@@ -80,7 +80,7 @@ pub async fn settle(args: &Args, target: &Target) -> Result<PhaseReport> {
             break;
         }
         if start.elapsed().as_secs() >= args.settle.into() {
-            report.notes.push(format!("merging or packing had not caught up after {} s", args.settle));
+            report.notes.push(format!("merging or the levels had not caught up after {} s", args.settle));
             break;
         }
         sleep(Duration::from_millis(500)).await;

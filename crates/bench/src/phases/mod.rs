@@ -27,7 +27,7 @@ use crate::tree::{Kinds, Tree};
 pub enum Phase {
     /// Nothing but the load, which comes first in any case
     Load,
-    /// Wait for merging and packing to catch up
+    /// Wait for merging and the levels to catch up
     Settle,
     /// Writers alone, at --rate
     Ingest,

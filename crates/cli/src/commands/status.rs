@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use indicatif::HumanCount;
+use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
-use rootline_protocol::{Code, MemberStatus, PartitionStatus, TreeStatus};
+use rootline_protocol::{Code, LevelStatus, MemberStatus, PartitionStatus, TreeStatus};
 use serde_json::json;
 
 use crate::output::{ReportFormat, print, print_headed, print_json, seconds};
@@ -96,7 +96,20 @@ fn print_partitions(tree: &TreeStatus) -> Result<()> {
     let heading = ["partition", "owner", "compactor", "nodes", "runs", "log slots", "merge lag"];
     print_headed(heading, tree.partitions.iter().map(row))?;
     print("")?;
-    print_headed(["packer", "pack lag"], [[or_dash(tree.packer.as_ref()), seconds(tree.pack_lag_s)]])
+    let row = |level: &LevelStatus| {
+        let builders = Some(level.builders.join(" ")).filter(|builders| !builders.is_empty());
+        let [spans, files] = [level.spans, level.files].map(|count| HumanCount(count).to_string());
+        [
+            level.level.to_string(),
+            spans,
+            files,
+            HumanBytes(level.bytes).to_string(),
+            or_dash(builders.as_ref()),
+        ]
+    };
+    print_headed(["level", "spans", "files", "size", "builders"], tree.levels.iter().map(row))?;
+    print("")?;
+    print_headed(["pack lag"], [[seconds(tree.pack_lag_s)]])
 }
 
 fn or_dash(value: Option<&impl ToString>) -> String {

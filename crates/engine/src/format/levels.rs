@@ -31,11 +31,11 @@ impl LevelsManifest {
     }
 
     pub fn files(&self) -> u64 {
-        self.levels.iter().map(|level| level.table.file_count() + level.span_files).sum()
+        self.levels.iter().map(Level::files).sum()
     }
 
     pub fn bytes(&self) -> u64 {
-        self.levels.iter().map(|level| level.table.bytes() + level.span_bytes).sum()
+        self.levels.iter().map(Level::bytes).sum()
     }
 }
 
@@ -46,6 +46,16 @@ pub struct Level {
     pub waiting: Vec<Waiting>,
     pub span_files: u64,
     pub span_bytes: u64,
+}
+
+impl Level {
+    pub fn files(&self) -> u64 {
+        self.table.file_count() + self.span_files
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.table.bytes() + self.span_bytes
+    }
 }
 
 /// A [`NodeList`] in a file.
@@ -72,6 +82,20 @@ pub enum Work {
         level: usize,
         merge: Merge,
     },
+}
+
+impl Work {
+    pub fn level(&self) -> usize {
+        match self {
+            Work::Window(_) => 0,
+            Work::Lists { level, .. } | Work::Merge { level, .. } => *level,
+        }
+    }
+
+    /// `None` for a merge, which builds no span.
+    pub fn built_level(&self) -> Option<usize> {
+        (!matches!(self, Work::Merge { .. })).then(|| self.level())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::build::{Built, Job};
 use super::read::files;
-use super::schedule::{Schedule, built_level, free_slots};
+use super::schedule::{Schedule, free_slots};
 use super::{behind_since_ms, orphans};
 use crate::base::{Budget, Settings, Trace};
 use crate::catalog::Tree;
@@ -149,7 +149,7 @@ impl Builder {
         let (memory, buffers) = (self.memory.clone(), self.buffers.clone());
         async move {
             let (began, name) = (Instant::now(), tree.name.clone());
-            let level = built_level(&claim.work);
+            let level = claim.work.level();
             let built = match claim.work {
                 Work::Window(window) => Job::new(tree, writer, memory, buffers).take_window(&window).await?,
                 Work::Lists { level, files } => {

@@ -37,7 +37,7 @@ impl Schedule<'_> {
     pub fn next(&self, manifest: &LevelsManifest) -> Option<Work> {
         let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
         let (builds, merges): (Vec<_>, Vec<_>) =
-            mine.map(|claim| built_level(&claim.work)).partition(Option::is_some);
+            mine.map(|claim| claim.work.built_level()).partition(Option::is_some);
         // One in each level, so that windows grow while a member is busy. That makes them cheaper.
         let has_room = |level| !builds.contains(&Some(level));
         let lists = |level| {
@@ -79,7 +79,7 @@ impl Schedule<'_> {
         let Some(below) = level.checked_sub(1) else { return free.map(|list| vec![list]).collect() };
 
         // Earlier jobs below are waited for, only so that their spans need not be built twice.
-        let building = manifest.jobs.claims.iter().filter(|claim| built_level(&claim.work) == Some(below));
+        let building = manifest.jobs.claims.iter().filter(|claim| claim.work.built_level() == Some(below));
         let waiting = manifest.levels[below].waiting.iter().map(|list| job_of(list.file));
         let earliest = building.map(|claim| claim.job).chain(waiting).min();
         let (mut jobs, mut lists, mut gain) = (Vec::new(), Vec::new(), 0u32);
@@ -106,14 +106,15 @@ impl Schedule<'_> {
         let free = (0..self.runs.len()).map(|partition| self.free_runs(manifest, partition)).collect_vec();
         let bytes = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
         let total: u64 = free.iter().map(|(_, runs)| bytes(runs)).sum();
+        // Jobs that outlast several windows mostly read the same blocks, so more of them would gain little.
+        let running = manifest.jobs.claims.iter().filter(|claim| claim.work.built_level() == Some(0)).count();
+        let interval = self.settings.window_interval * running.max(1) as u32;
         let has_waited = |(slots, runs): &(Range<u64>, &[Run])| {
             let lasted =
                 runs.first().zip(runs.last()).map(|(first, last)| last.last_ms.abs_diff(first.first_ms));
             // Runs behind a later window are those of a job that was lost.
             lasted.is_some_and(|ms| {
-                self.is_quiet
-                    || slots.end < u64::MAX
-                    || Duration::from_millis(ms) >= self.settings.window_interval
+                self.is_quiet || slots.end < u64::MAX || Duration::from_millis(ms) >= interval
             })
         };
         if (0..STORED_LEVELS).any(is_behind) || total < self.window_bytes && !free.iter().any(has_waited) {
@@ -155,12 +156,4 @@ pub fn free_slots(manifest: &LevelsManifest, partition: usize) -> Range<u64> {
         _ => None,
     }));
     busy.gaps(&(0..u64::MAX)).next().unwrap_or_default()
-}
-
-pub fn built_level(work: &Work) -> Option<usize> {
-    match work {
-        Work::Window(_) => Some(0),
-        Work::Lists { level, .. } => Some(*level),
-        Work::Merge { .. } => None,
-    }
 }

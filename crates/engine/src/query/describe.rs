@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use rootline_protocol::{PartitionStatus, Result, Role, TreeDescription, TreeStatus};
+use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescription, TreeStatus};
 
 use super::{Queries, kinds};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
 use crate::cluster::Roster;
-use crate::format::levels::LevelsManifest;
+use crate::format::jobs::Claim;
+use crate::format::levels::{Level, LevelsManifest, Work};
 use crate::format::tally::Tally;
 use crate::levels;
 use crate::lsm::View;
@@ -48,9 +49,22 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
     };
     let (views, levels) = prove_with_levels(&tree, trace).await?;
     let partitions = views.iter().map(status).collect();
+    let holder = |claim: &Claim<Work>| roster.serving().iter().find(|member| member.id == claim.holder);
+    let level_status = |(index, level): (usize, &Level)| {
+        let claims = levels.jobs.claims.iter().filter(|claim| claim.work.level() == index);
+        LevelStatus {
+            level: tree.stored_levels().numbers[index],
+            spans: level.table.rows(),
+            files: level.files(),
+            bytes: level.bytes(),
+            builders: claims.filter_map(holder).map(|member| member.url.clone()).collect(),
+        }
+    };
+    let packer = levels.jobs.claims.iter().find_map(holder).or(tree.keeper(roster, Role::Compact, 0));
     Ok(TreeStatus {
         partitions,
-        packer: roster.tree_keeper(&tree.name).map(|keeper| keeper.url.clone()),
+        levels: levels.levels.iter().enumerate().map(level_status).collect(),
+        packer: packer.map(|member| member.url.clone()),
         pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
     })
 }
