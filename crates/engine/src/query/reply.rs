@@ -114,7 +114,7 @@ impl Sender {
 
     async fn send_part(&mut self, part: Part) -> Result<()> {
         let (length, mut sent) = (part.encoded.bytes.len(), 0);
-        if length > CHUNK_BYTES
+        if (CHUNK_BYTES..=self.question.queries.lent.bytes() as usize).contains(&length)
             && let Some(memory) = self.question.queries.lent.try_reserve(length as u64)
         {
             let lent = Bytes::from_owner(Lent(part.encoded.bytes.clone(), memory));

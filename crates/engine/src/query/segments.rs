@@ -21,6 +21,9 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::skiptree::Link;
 
+/// The shortest segments are an eighth of the shortest spans, which leaves a path about two blocks of its own.
+const LEVELS_BELOW_SPANS: u32 = 3;
+
 /// The last node of each segment. There are none where a reply is too large to be worth a second copy.
 pub async fn ends(
     tree: &Tree,
@@ -42,7 +45,8 @@ pub async fn ends(
         }
         ancestry.complete(&base, tree.levels());
     }
-    Ok(ancestry.tower.into_iter().filter(|link| tree.stored_levels().reaches(0, link.id)).collect())
+    let lowest = tree.stored_levels().numbers[0].saturating_sub(LEVELS_BELOW_SPANS);
+    Ok(ancestry.tower.into_iter().filter(|link| tree.levels().of(link.id) >= lowest).collect())
 }
 
 /// The cached segments from the root on, which leave at least one depth before `end`, and their last node.
