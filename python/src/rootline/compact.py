@@ -1,7 +1,7 @@
 """Expands the compact form of a path, which has one row for each run of consecutive ids and depths.
 
 A run starts `gap` depths and `jump` ids after the end of the row before, or after 0 at the start of a record
-batch. Only its last node has the row's key and events. Every step here is one call over the whole path.
+batch. Only its last node has the row's key and events. Every step here is one call over many batches.
 """
 
 from itertools import accumulate
@@ -15,15 +15,14 @@ from rootline.tables import EVENTS, NODE_SCHEMA
 MEDIA_TYPE = "application/vnd.rootline.compact-path"
 #: Batches are joined only up to this size, well within what Arrow's 32-bit offsets reach.
 JOINED_BYTES = 1 << 30
-
-
-def count(runs: pa.Table) -> int:
-    """The nodes that `expand` would give."""
-    return int(pc.sum(runs["nodes"]).as_py() or 0)
+#: A few bytes could otherwise expand without bound.
+PATH_NODES = 10_000_000
 
 
 def expand(runs: pa.Table) -> pa.Table:
     """As `NODE_SCHEMA`. Each chunk of `runs` must be one record batch of the reply."""
+    if (pc.sum(runs["nodes"]).as_py() or 0) > PATH_NODES:
+        raise pa.ArrowInvalid("the runs pass the longest path")
     batches = [batch for batch in runs.to_batches() if batch.num_rows]
     is_small = runs.get_total_buffer_size() <= JOINED_BYTES
     groups = [batches] if is_small and batches else [[batch] for batch in batches]

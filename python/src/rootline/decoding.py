@@ -15,11 +15,13 @@ from typing import Self
 
 import pyarrow as pa
 
-from rootline import tables
+from rootline import compact, tables
 from rootline.messages import Message, messages
 
 #: A batch is looked up by this many first bytes, which is its header and more. A shorter one is not kept.
 KEY_BYTES = 4096
+#: A few bytes of runs stand for many nodes, so every such batch is worth keeping. The end marker is shorter.
+LEAST_COMPACT_BYTES = 16
 #: How many batches are remembered as having come once.
 SEEN_BATCHES = 16_384
 #: Batches are decoded together up to about this size, since each call gives up Python's lock.
@@ -50,8 +52,9 @@ class Decoder:
     def __reduce__(self) -> tuple[type[Self], tuple[int]]:
         return type(self), (self._cache_bytes,)
 
-    def decode(self, chunks: Iterator[bytes]) -> pa.Table:
-        """An Arrow IPC stream of nodes, as `NODE_SCHEMA`, or of runs, with a chunk for each record batch."""
+    def decode(self, chunks: Iterator[bytes], *, is_compact: bool = False) -> pa.Table:
+        """An Arrow IPC stream of nodes or of runs, as `NODE_SCHEMA`."""
+        least = LEAST_COMPACT_BYTES if is_compact else KEY_BYTES
         stream = messages(chunks)
         schema = b"".join(next(stream, []))
         parts: list[pa.Table] = []
@@ -59,7 +62,7 @@ class Decoder:
         group_bytes = 0
         for message in stream:
             length = sum(map(len, message))
-            kept = self._look_up(schema, message, length) if KEY_BYTES <= length < self._cache_bytes else None
+            kept = self._look_up(schema, message, length) if least <= length < self._cache_bytes else None
             if group and (kept or group_bytes >= GROUP_BYTES):
                 parts.append(_decode(schema, group))
                 group, group_bytes = [], 0
@@ -116,7 +119,7 @@ def _begins(whole: bytes, slices: Message) -> bool:
 def _decode(schema: bytes, batches: Message) -> pa.Table:
     table = pa.ipc.open_stream(pa.py_buffer(b"".join([schema, *batches])), options=ONE_THREAD).read_all()
     if "jump" in table.schema.names:
-        return table
+        return compact.expand(table)
     return table.select(tables.NODE_SCHEMA.names).cast(tables.NODE_SCHEMA)
 
 

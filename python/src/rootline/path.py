@@ -48,11 +48,8 @@ class PathQuery:
         except (KeyError, ValueError) as cause:
             raise UnexpectedReply(f"{reply.url} sent a path without Rootline's headers ({cause})") from None
         try:
-            table = decoder.decode(reply.chunks())
-            if reply.headers.get("Content-Type") == compact.MEDIA_TYPE:
-                if (count := compact.count(table)) != rows:
-                    raise IncompleteReply(f"the path from {reply.url} has {count:,} of its {rows:,} rows")
-                table = compact.expand(table)
+            is_compact = reply.headers.get("Content-Type") == compact.MEDIA_TYPE
+            table = decoder.decode(reply.chunks(), is_compact=is_compact)
         except (pa.ArrowException, OSError, KeyError) as cause:
             raise IncompleteReply(f"the path from {reply.url} cannot be decoded: {cause}") from cause
         if flaw := self._flaw(table, rows, nodes):
