@@ -41,4 +41,4 @@ pub use ingest::Routed;
 pub use node::Node;
 pub use query::PathReply;
 pub use store::REWRITE_INTERVAL;
-pub use verify::{Verification, verify};
+pub use verify::{Verification, VerifyOptions, verify};

@@ -3,29 +3,58 @@
 use std::io::Write;
 
 use anyhow::ensure;
+use rootline_engine::{Verification, VerifyOptions};
 use rootline_protocol::validate_tree_name;
 
 use crate::StoreArgs;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct VerifyArgs {
-    /// The tree whose checksums, links and counts to check
+    /// The tree whose checksums, links, counts and levels to check
     pub tree: String,
+
+    /// Build the damaged parts of the levels again. Without this, nothing is written
+    #[arg(long)]
+    pub repair: bool,
+
+    /// Check only the levels, and take the appended data for sound
+    #[arg(long)]
+    pub levels_only: bool,
 
     #[command(flatten)]
     pub store: StoreArgs,
 }
 
-pub async fn run_verify(VerifyArgs { tree, store }: VerifyArgs) -> anyhow::Result<()> {
+pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyArgs) -> anyhow::Result<()> {
     validate_tree_name(&tree)?;
-    let found = rootline_engine::verify(store.environment().await?, &tree).await?;
-    let verdict = if found.problems.is_empty() { "sound" } else { "DAMAGED" };
-    let mut report = String::new();
-    report.extend(found.repairs.iter().map(|repair| format!("repair: {repair}\n")));
-    report.extend(found.problems.iter().map(|problem| format!("damaged: {problem}\n")));
-    report += &format!("{tree} is {verdict}: {} nodes in {} files\n", found.nodes, found.files);
+    let options = VerifyOptions { repair, levels_only, ..VerifyOptions::default() };
+    let found = rootline_engine::verify(store.environment().await?, &tree, options).await?;
     // A closed pipe must not hide the exit code.
-    let printed = std::io::stdout().write_all(report.as_bytes());
+    let printed = std::io::stdout().write_all(report(&tree, &found, levels_only).as_bytes());
     ensure!(found.problems.is_empty(), "{tree} is damaged; restore the objects named above from a backup");
+    let advice =
+        if repair { "the repair did not succeed; run it again" } else { "run this again with --repair" };
+    ensure!(
+        found.level_problems.is_empty(),
+        "the levels of {tree} are damaged, which slows queries but changes no answer; {advice}"
+    );
     Ok(printed?)
+}
+
+fn report(tree: &str, found: &Verification, levels_only: bool) -> String {
+    let Verification { nodes, files, problems, spans, level_problems, repairs, waits_for_cluster } = found;
+    let mut report = String::new();
+    report.extend(repairs.iter().map(|repair| format!("repair: {repair}\n")));
+    report.extend(level_problems.iter().map(|problem| format!("damaged level: {problem}\n")));
+    report.extend(problems.iter().map(|problem| format!("damaged: {problem}\n")));
+    if *waits_for_cluster {
+        report += "note: no compact node could be told; they finish the repair at the next append, or when a node starts\n";
+    }
+    let is_sound = problems.is_empty() && level_problems.is_empty();
+    let verdict = if is_sound { "sound" } else { "DAMAGED" };
+    report
+        + &match levels_only {
+            true => format!("the levels of {tree} are {verdict}: {spans} spans in {files} files\n"),
+            false => format!("{tree} is {verdict}: {nodes} nodes in {files} files, {spans} spans\n"),
+        }
 }

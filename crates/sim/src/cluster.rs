@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rootline_engine::{Host, Node, Settings, Verification};
+use rootline_engine::{Host, Node, Settings, Verification, VerifyOptions};
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -55,7 +55,7 @@ impl Cluster {
     /// Starts one more node, which says that it is at `url`.
     pub async fn add_advertising(&self, role: Role, url: &str) -> String {
         let name = self.next_name(role);
-        self.boot(&name, role, url).await;
+        self.boot(&name, role, url, 0).await;
         name
     }
 
@@ -115,9 +115,13 @@ impl Cluster {
 
     /// Kills a node if it lives, and starts it at the same address with nothing in its memory.
     pub async fn restart(&self, name: &str) {
+        self.restart_with_clock_error(name, 0).await;
+    }
+
+    pub async fn restart_with_clock_error(&self, name: &str, ms: i64) {
         self.kill(name);
         let role = self.members.lock()[name].0;
-        self.boot(name, role, name).await;
+        self.boot(name, role, name, ms).await;
     }
 
     pub async fn restart_all(&self) {
@@ -154,19 +158,38 @@ impl Cluster {
 
     /// Runs `rootline verify` as a process of its own.
     pub async fn verify(&self, tree: &str) -> Result<Verification> {
+        self.run_verify(tree, false).await
+    }
+
+    /// The same with `--repair`.
+    pub async fn repair(&self, tree: &str) -> Result<Verification> {
+        self.run_verify(tree, true).await
+    }
+
+    async fn run_verify(&self, tree: &str, repair: bool) -> Result<Verification> {
+        let Settings { stored_levels, largest_span_bytes, table, file_bytes, .. } = *self.settings.lock();
+        let settings = Settings {
+            stored_levels,
+            largest_span_bytes,
+            table,
+            file_bytes,
+            ..VerifyOptions::default().settings
+        };
+        let options = VerifyOptions { repair, levels_only: false, settings };
         let (process, tree) = (Process::new(&self.world, "verify"), tree.to_owned());
         let environment = process.environment();
         let verification =
-            process.call(async move { rootline_engine::verify(environment, &tree).await }).await;
+            process.call(async move { rootline_engine::verify(environment, &tree, options).await }).await;
         process.kill();
         verification
     }
 
     /// Tries again while the store is unreachable, as a service manager would.
-    async fn boot(&self, name: &str, role: Role, url: &str) {
+    async fn boot(&self, name: &str, role: Role, url: &str, clock_error_ms: i64) {
         loop {
             self.world.note(format_args!("== {name} starts"));
             let process = Process::new(&self.world, name);
+            process.set_clock_error(clock_error_ms);
             self.members.lock().insert(name.to_owned(), (role, process.clone()));
             let settings = self.settings.lock().clone();
             match process.call(Node::start(role, url.to_owned(), process.environment(), settings)).await {

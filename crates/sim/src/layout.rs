@@ -15,8 +15,9 @@ pub enum Object {
     Slot,
     /// A file of a run.
     Data,
-    /// A file of spans, of their rows, or of nodes that wait for spans.
-    Level,
+    Spans,
+    /// A file or list of a level's table, or a list of nodes that wait for spans.
+    Rows,
     LevelsManifest,
 }
 
@@ -29,7 +30,13 @@ impl Object {
             ["catalog", _] => Some(Object::Descriptor),
             ["trees", _, "streams", _] => Some(Object::StreamName),
             ["trees", _, "levels", "manifest"] => Some(Object::LevelsManifest),
-            ["trees", _, "levels", _, ..] => Some(Object::Level),
+            ["trees", _, "levels", "data", _, name] => {
+                Some(if u64::from_str_radix(name, 16).ok()? & 1 << 19 == 0 {
+                    Object::Rows
+                } else {
+                    Object::Spans
+                })
+            }
             ["trees", _, _, "manifest"] => Some(Object::Manifest),
             ["trees", _, _, "log", _] => Some(Object::Slot),
             ["trees", _, _, "data", ..] => Some(Object::Data),

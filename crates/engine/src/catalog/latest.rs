@@ -46,6 +46,11 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
         Ok(self.state.lock().record.clone())
     }
 
+    /// Whatever is at hand, without a read.
+    pub fn known(&self) -> Arc<T> {
+        self.state.lock().record.clone()
+    }
+
     /// Rereads it in the background if that is due.
     pub fn renew(self: &Arc<Self>, trace: &Trace) {
         let mut state = self.state.lock();
@@ -75,7 +80,15 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
     }
 
     async fn read(self: Arc<Self>, trace: Trace) -> Outcome<()> {
-        self.install(self.store.load(&self.path, &trace).await?);
+        let seen = self.state.lock().version;
+        let mut record: T = self.store.load(&self.path, &trace).await?;
+        let mut state = self.state.lock();
+        if *record.version() < seen && state.version == seen {
+            // It has been deleted, which derived data may be.
+            *state = State::default();
+        }
+        drop(state);
+        self.install(record);
         Ok(())
     }
 }

@@ -169,3 +169,9 @@ fn decode(url: &str, reply: &[u8]) -> Result<Reply> {
         None => Err(Error::unavailable(format!("{url} sent a reply that this version cannot read"))),
     }
 }
+
+/// One attempt by a program that is no member.
+pub async fn ask_from_outside(peers: &dyn Peers, url: &str, request: &Request) -> Result<Reply> {
+    let reply = timeout(RELAY_PATIENCE, peers.call(url, request.encode())).await;
+    decode(url, &reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??)
+}

@@ -29,4 +29,5 @@ mod timing;
 pub use membership::Membership;
 pub use messages::{Command, Nudge, Reply, Request};
 use messenger::Messenger;
+pub use messenger::ask_from_outside;
 pub use roster::Roster;

@@ -32,7 +32,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub(super) fn new(stored: &StoredRoster) -> Self {
+    pub fn new(stored: &StoredRoster) -> Self {
         let serving = stored.serving().sorted_by_key(|member| (member.role, &member.url));
         let last_seats = stored.seats.iter().rev().map(|seat| &seat.member);
         let last_resorts = last_seats

@@ -32,7 +32,7 @@ pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> 
         if log_merge.is_some() {
             log_merged = Instant::now();
         }
-        let held_from = levels::cursor(tree, number).await?;
+        let held_from = levels::cursor(tree, number).await;
         let next =
             |manifest: &Manifest| policy::next_work(manifest, &log_merge, held_from, &storage.settings);
         let start = |manifest: &Manifest, claim| {

@@ -15,6 +15,8 @@ use crate::skiptree::{Link, STORED_LEVELS, SpanKey};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LevelsManifest {
     pub version: u64,
+    /// 0 until [`Self::begin`]. Files of earlier jobs belonged to a manifest that was lost.
+    pub first_job: u64,
     pub levels: [Level; STORED_LEVELS],
     /// For each partition, the slots whose marks are in the lowest level or in one of its lists.
     pub taken: Vec<RangeSet<u64>>,
@@ -24,6 +26,20 @@ pub struct LevelsManifest {
 }
 
 impl LevelsManifest {
+    /// Caches are keyed by file name, so no number may come back when a lost manifest is begun again. Each
+    /// starts at the store's time in milliseconds, which runs faster than jobs and swaps are counted.
+    pub fn begin(&mut self, unix_ms: u64) {
+        if !self.has_begun() {
+            let first = unix_ms.max(1);
+            (self.version, self.first_job, self.jobs.next, self.jobs.collected) =
+                (first, first, first, first);
+        }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.first_job > 0
+    }
+
     /// The first slot of a partition whose marks are not taken.
     pub fn cursor(&self, partition: u16) -> u64 {
         let first = self.taken.get(usize::from(partition)).and_then(|slots| slots.get(&0));

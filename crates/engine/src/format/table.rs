@@ -103,13 +103,16 @@ pub enum Merge {
     Down { level: usize, sources: Vec<u64>, targets: Vec<u64> },
     /// Neighbours become one list, which keeps the root small. No row moves.
     Group { level: usize, segments: Vec<u64> },
+    /// The `damaged` files and lists leave a segment, or are that segment. Their rows are lost.
+    Prune { segment: u64, damaged: Vec<u64> },
 }
 
 impl Merge {
     pub fn inputs(&self) -> impl Iterator<Item = u64> {
         let (some, others) = match self {
-            Merge::Young { files: names } | Merge::Group { segments: names, .. } => (names, &[][..]),
-            Merge::Down { sources, targets, .. } => (sources, &targets[..]),
+            Merge::Young { files: names } | Merge::Group { segments: names, .. } => (&names[..], &[][..]),
+            Merge::Down { sources, targets, .. } => (&sources[..], &targets[..]),
+            Merge::Prune { segment, .. } => (std::slice::from_ref(segment), &[][..]),
         };
         some.iter().chain(others).copied()
     }

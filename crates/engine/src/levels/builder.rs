@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::build::{Built, Job};
 use super::read::files;
 use super::schedule::{Schedule, free_slots};
-use super::{behind_since_ms, orphans};
+use super::{behind_since_ms, orphans, repair};
 use crate::base::{Budget, Settings, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
@@ -49,6 +49,8 @@ struct Survey {
 pub enum Output {
     Built(Box<Built>),
     Merged(Merged<SpanRow>),
+    /// With the count and the bytes of the span files that turned out to be gone.
+    Repaired(Box<Built>, [u64; 2]),
 }
 
 impl Builder {
@@ -80,6 +82,14 @@ impl Builder {
                 Err(error) if error.is_retryable() && !worker.is_idle() => continue,
                 survey => survey?,
             };
+            if !manifest.has_begun() {
+                let begin = |manifest: &mut LevelsManifest| {
+                    manifest.begin(storage.runtime.unix_ms());
+                    Ok(())
+                };
+                storage.store.swap(&Folder::Levels(tree.id).manifest(), begin).await?;
+                continue;
+            }
             let now = views.iter().map(|view| view.manifest.floor).sum();
             if std::mem::replace(&mut floors, now) != now {
                 changed = Instant::now();
@@ -99,11 +109,16 @@ impl Builder {
             }
             let roster = self.membership.roster();
             let is_lost = |claim: &Claim<Work>, seen: Duration| {
+                if claim.holder == repair::HOLDER {
+                    return seen >= repair::LONGEST_JOB;
+                }
                 // A new member may be in the manifest before it is in the roster.
                 seen >= storage.settings.housekeeping_interval && !roster.serves(claim.holder)
             };
             // The others would revoke its claims.
-            let next = |manifest: &LevelsManifest| schedule.next(manifest).filter(|_| roster.serves(me));
+            let next = |manifest: &LevelsManifest| {
+                schedule.next(manifest).filter(|_| roster.serves(me) && manifest.has_begun())
+            };
             let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
             match worker.update(&manifest, is_lost, next, start).await {
                 Ok(swapped) => {
@@ -202,9 +217,14 @@ impl Root for LevelsManifest {
                 self.levels[*level].table.publish(merge, merged, &settings.table);
                 self.jobs.discard_files(merged.replaced.iter().copied());
             }
-            (Work::Merge { .. }, Output::Built(_)) => unreachable!("a merge builds no span"),
+            (Work::Merge { .. }, _) => unreachable!("a merge builds no span"),
         }
-        if let Output::Built(built) = output {
+        if let (Work::Lists { level, .. }, Output::Repaired(_, [files, bytes])) = (work, output) {
+            let level = &mut self.levels[*level];
+            level.span_files = level.span_files.saturating_sub(*files);
+            level.span_bytes = level.span_bytes.saturating_sub(*bytes);
+        }
+        if let Output::Built(built) | Output::Repaired(built, _) = output {
             for (level, added) in self.levels.iter_mut().zip(built.iter()) {
                 level.table.add_run(added.run.clone(), &settings.table);
                 level.waiting.extend(added.waiting.iter().cloned());

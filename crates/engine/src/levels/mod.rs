@@ -16,6 +16,7 @@
 //!
 //! `build` makes the spans of one level from the level below, and the lowest from blocks. `schedule` says
 //! what is due, `builder` claims and runs it on any compact node, and `read` finds rows and spans.
+//! `repair` replaces what `verify` has found damaged.
 //!
 //! What always holds:
 //! - A row and its span repeat committed nodes, so any copy is right, and building one twice does no harm.
@@ -28,10 +29,13 @@ mod builder;
 mod orphans;
 mod progress;
 mod read;
+mod repair;
 mod schedule;
 mod span;
 
+pub use build::by_period;
 pub use builder::Builder;
 pub use progress::{behind_since_ms, cursor};
-pub use read::{Placed, Spans};
+pub use read::{Placed, Reach, Spans, files, rows};
+pub use repair::Repairer;
 pub use span::{Span, SpanName, usable};

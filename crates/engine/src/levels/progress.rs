@@ -3,19 +3,23 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Result};
+use tokio::time::timeout;
 
-use super::usable;
 use crate::base::Trace;
-use crate::base::fault::Fault;
 use crate::catalog::Tree;
 use crate::format::levels::LevelsManifest;
 use crate::lsm::View;
 
 /// The slot from which a partition's runs wait for the levels. None waits for a manifest that is damaged.
-pub async fn cursor(tree: &Tree, partition: u16) -> Result<u64> {
-    let manifest = usable(tree, tree.levels_manifest.recent(&Trace::default()).await.map_err(Fault::from))?;
-    Ok(manifest.map_or(u64::MAX, |manifest| manifest.cursor(partition)))
+///
+/// Appends depend on the merges that ask, so a manifest that is slow to read is not waited for.
+pub async fn cursor(tree: &Tree, partition: u16) -> u64 {
+    let patience = tree.storage.settings.merge_interval / 4;
+    match timeout(patience, tree.levels_manifest.recent(&Trace::default())).await {
+        Ok(Err(error)) if error.code == Code::Corrupt => u64::MAX,
+        _ => tree.levels_manifest.known().cursor(partition),
+    }
 }
 
 /// When the oldest append was written that the lowest level has not taken in. If there is none but the other

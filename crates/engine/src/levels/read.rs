@@ -95,7 +95,8 @@ impl Spans {
                 None => {
                     let key = if level == highest { key } else { SpanKey { cell: key.node.id, ..key } };
                     let row = rows(tree, level, &[key], Reach::All, trace).await?.pop().flatten();
-                    row.map(|row| self.rows.insert(name, row))
+                    // A repair may fill a hole.
+                    row.filter(|row| row.place.is_some()).map(|row| self.rows.insert(name, row))
                 }
             };
             if let Some((place, row)) = row.and_then(|row| Some((row.place?, row))) {
@@ -115,6 +116,12 @@ impl Spans {
             spans[*at] = span;
         }
         Ok(spans)
+    }
+
+    /// For a span that is damaged, since a repair gives it another place.
+    pub fn forget(&self, span: SpanName) {
+        self.heads.remove(&span);
+        self.rows.remove(&(span.tree, span.level.into(), span.id));
     }
 
     /// With one request, or none if other queries are reading them all.
@@ -153,8 +160,7 @@ impl Spans {
             };
             let span = usable(tree, self.heads.get_or_load(row.name(tree), &trace.fork(), load).await)?;
             if span.is_none() {
-                // A repair gives it another place.
-                self.rows.remove(&(tree.id, row.level, row.row.key.node.id));
+                self.forget(row.name(tree));
             }
             Ok(span)
         };

@@ -123,7 +123,10 @@ impl Pipeline {
         let (Step { depths, source }, allowance) = (self.steps[position].clone(), Allowance::ADMITTED);
         let (path, trace) = (self.question.path(&allowance), &self.question.trace);
         let pieces = match source {
-            Source::Span(_) => path.resolve_without_spans(depths, trace.clone()).await?,
+            Source::Span(span) => {
+                self.question.queries.spans.forget(span.name);
+                path.resolve_without_spans(depths, trace.clone()).await?
+            }
             _ => Box::pin(path.resolve(depths, trace)).await?,
         };
         let mut later = self.steps.split_off(position);

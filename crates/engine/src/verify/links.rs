@@ -5,20 +5,24 @@ use rootline_protocol::NodeId;
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::catalog::Tree;
-use crate::skiptree::{Ancestry, Topology};
+use crate::skiptree::{Ancestry, Link, Topology};
 
 /// Whether the entry at `id` has the depth and the tower that follow from its parent's, and only true links.
 pub async fn is_right(tree: &Tree, topology: &Topology, id: NodeId) -> Outcome<bool> {
     let Some((entry, _)) = topology.climb(id) else { return Ok(false) };
     let Some(parent) = entry.parent() else { return Ok(entry == Ancestry::default()) };
-    if !names_only_ancestors(tree, &entry).await? {
+    if !are_on_path(tree, entry.tower.last().copied(), entry.links().collect()).await? {
         return Ok(false);
     }
-    let of_parent = completed(tree, stored(tree, parent).await?).await?;
+    let of_parent = whole_ancestry(tree, parent).await?;
     Ok(of_parent.zip(completed(tree, Some(entry)).await?).is_some_and(|(mut expected, entry)| {
         expected.descend(parent, tree.levels());
         (expected.depth, expected.tower) == (entry.depth, entry.tower)
     }))
+}
+
+pub async fn whole_ancestry(tree: &Tree, id: NodeId) -> Outcome<Option<Ancestry>> {
+    completed(tree, stored(tree, id).await?).await
 }
 
 async fn stored(tree: &Tree, id: NodeId) -> Outcome<Option<Ancestry>> {
@@ -38,10 +42,8 @@ async fn completed(tree: &Tree, mut ancestry: Option<Ancestry>) -> Outcome<Optio
 }
 
 /// Trails and anchors depend on how blocks were cut when the entry was appended, so they cannot be computed
-/// again. Instead this climbs from the parent until it has met each link, mostly in the first block.
-async fn names_only_ancestors(tree: &Tree, entry: &Ancestry) -> Outcome<bool> {
-    let mut unmet: Vec<_> = entry.links().collect();
-    let mut next = entry.tower.last().copied();
+/// again. Instead this climbs from `next` until it has met each link, mostly in the first block.
+pub async fn are_on_path(tree: &Tree, mut next: Option<Link>, mut unmet: Vec<Link>) -> Outcome<bool> {
     while let Some(link) = next {
         let head = tree.head(link.id, &Trace::default()).await?;
         let Some((above, ids)) = head.and_then(|head| head.topology.follow(link)) else { break };

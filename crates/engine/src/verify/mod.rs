@@ -1,5 +1,7 @@
-//! Checks a whole tree: every checksum, every link and the counts. It may run beside a live cluster.
+//! Checks a whole tree: every checksum, every link, the counts and the levels. It may run beside a live
+//! cluster, and writes nothing unless it is asked to repair.
 
+mod levels;
 mod links;
 mod tables;
 
@@ -16,9 +18,10 @@ use crate::catalog::{Catalog, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
 use crate::format::file::Item;
-use crate::format::names::FileName;
+use crate::format::names::{FileName, Folder};
 use crate::format::rows::sum_row;
 use crate::format::tally::Sum;
+use crate::levels::Repairer;
 use crate::lsm::Storage;
 use crate::lsm::scan;
 use crate::lsm::{Partition, Source, View};
@@ -35,14 +38,49 @@ pub struct Verification {
     pub files: u64,
     /// Damage to primary data, each naming its object.
     pub problems: Vec<String>,
-    /// Damage to derived data, which the cluster now rebuilds.
+    /// The spans that were checked. None is, if primary data is damaged.
+    pub spans: u64,
+    /// Damage to the levels that is still there. It costs queries time, and never an answer.
+    pub level_problems: Vec<String>,
+    /// Damage to the levels that has been repaired.
     pub repairs: Vec<String>,
+    /// Repairs have left work to the compact nodes, and those could not be told.
+    pub waits_for_cluster: bool,
 }
 
-pub async fn verify(environment: Environment, tree: &str) -> Result<Verification> {
-    let storage = Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
-    let tree = Catalog::new(storage.clone()).open(tree, &Trace::default()).await?;
-    let check = |number| storage.runtime.spawn_child(verify_partition(tree.clone(), tree.partition(number)));
+#[derive(Clone)]
+pub struct VerifyOptions {
+    pub repair: bool,
+    /// Takes the primary data for sound, which saves reading all that is not on a trunk.
+    pub levels_only: bool,
+    /// Those of the levels must be the cluster's.
+    pub settings: Settings,
+}
+
+impl Default for VerifyOptions {
+    fn default() -> Self {
+        VerifyOptions { repair: false, levels_only: false, settings: Settings::for_memory(MEMORY_BYTES) }
+    }
+}
+
+pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
+    let storage = Storage::new(&environment, options.settings, Role::Ingest);
+    let tree = Catalog::new(storage).open(tree, &Trace::default()).await?;
+    let mut found = if options.levels_only { Verification::default() } else { verify_primary(&tree).await? };
+    if found.problems.is_empty() {
+        let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
+        if let Err(error) = levels::verify(&tree, repairer, &mut found).await {
+            let problem = as_problem(error)?;
+            let is_derived = problem.contains(&Folder::Levels(tree.id).to_string());
+            if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
+        }
+    }
+    Ok(found)
+}
+
+async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
+    let check =
+        |number| tree.storage.runtime.spawn_child(verify_partition(tree.clone(), tree.partition(number)));
     let mut partitions = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     let mut total = Verification::default();
     while let Some(checked) = partitions.next().await {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use answers::check_answers;
 use cluster::Cluster;
 use model::{Model, SEALED_IN_A_RUN, SEALED_IN_THE_LOG, TREE, TRUNK};
-use rootline_engine::{inspect, verify};
+use rootline_engine::{VerifyOptions, inspect, verify};
 use rootline_protocol::{Code, Role};
 
 #[tokio::test(start_paused = true)]
@@ -22,9 +22,10 @@ async fn every_query_gives_the_answer_that_was_appended() {
 
 #[tokio::test(start_paused = true)]
 async fn verify_finds_nothing() {
-    let found = verify(Cluster::from_files().await.environment(), TREE).await.unwrap();
+    let found =
+        verify(Cluster::from_files().await.environment(), TREE, VerifyOptions::default()).await.unwrap();
     assert_eq!(
-        (found.nodes, found.problems, found.repairs),
+        (found.nodes, found.problems, found.level_problems),
         (Model::new().nodes.len() as u64, vec![], vec![])
     );
 }
@@ -93,5 +94,8 @@ async fn writing_and_compaction_go_on_where_they_stopped() {
     let description = node.describe_tree(TREE).await.unwrap();
     assert_eq!((description.merge_lag_s, description.pack_lag_s), (0.0, 0.0));
     check_answers(&cluster.start(Role::Query).await, &model).await;
-    assert_eq!(verify(cluster.environment(), TREE).await.unwrap().problems, [""; 0]);
+    assert_eq!(
+        verify(cluster.environment(), TREE, VerifyOptions::default()).await.unwrap().problems,
+        [""; 0]
+    );
 }

@@ -16,7 +16,7 @@ use answers::check_answers;
 use cluster::Cluster;
 use model::{Model, TREE, TRUNK, UNMERGED_BATCHES};
 use object_store::ObjectStoreExt;
-use rootline_engine::{Settings, inspect, verify};
+use rootline_engine::{Settings, VerifyOptions, inspect, verify};
 use rootline_protocol::{Format, NodeId, PathQuery, Role};
 use tokio::time::sleep;
 
@@ -60,8 +60,12 @@ async fn every_query_gives_the_answer_that_was_appended() {
 
 #[tokio::test(start_paused = true)]
 async fn verify_finds_nothing() {
-    let found = verify(Cluster::from_files().await.environment(), TREE).await.unwrap();
-    assert_eq!((found.nodes, found.problems, found.repairs), (model().nodes.len() as u64, vec![], vec![]));
+    let found =
+        verify(Cluster::from_files().await.environment(), TREE, VerifyOptions::default()).await.unwrap();
+    assert_eq!(
+        (found.nodes, found.problems, found.level_problems),
+        (model().nodes.len() as u64, vec![], vec![])
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,7 +96,10 @@ async fn a_node_with_nothing_cached_appends_under_thin_parents() {
     sleep(UNTIL_SETTLED).await;
 
     check_answers(&cluster.start_with(Role::Query, settings()).await, &model).await;
-    assert_eq!(verify(cluster.environment(), TREE).await.unwrap().problems, [""; 0]);
+    assert_eq!(
+        verify(cluster.environment(), TREE, VerifyOptions::default()).await.unwrap().problems,
+        [""; 0]
+    );
 }
 
 /// As a bug would leave it: the checksum fits, but a depth, parent, trail or anchor is wrong.
@@ -117,7 +124,7 @@ async fn verify_names_a_slot_with_any_wrong_byte_in_its_topology() {
         let fitting = crc32c::crc32c(&wrong[start..checksum]);
         wrong[checksum..checksum + 4].copy_from_slice(&fitting.to_le_bytes());
         cluster.environment().store.put(&key.as_str().into(), wrong.into()).await.unwrap();
-        let problems = verify(cluster.environment(), TREE).await.unwrap().problems;
+        let problems = verify(cluster.environment(), TREE, VerifyOptions::default()).await.unwrap().problems;
         assert!(problems.iter().any(|problem| problem.contains(&key)), "byte {position}: {problems:?}");
     }
 }

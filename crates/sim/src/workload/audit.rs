@@ -15,7 +15,7 @@ use crate::model::Model;
 use crate::world::World;
 use crate::{Cluster, Tree, persist};
 
-/// Merging, packing and collection catch up within this time.
+/// Merging, the levels and collection catch up within this time.
 const CATCHING_UP: Duration = Duration::from_secs(90);
 /// No request to a tree for this long means that all work on it has ended.
 const QUIET: Duration = Duration::from_secs(5);
@@ -47,7 +47,7 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
 /// `verify` finds no damage, and counts the saved nodes.
 pub async fn assert_verified(tree: &Tree) {
     let found = persist(|| tree.cluster.verify(tree.name)).await.expect("verifying");
-    assert_eq!((found.problems, found.repairs), (vec![], vec![]), "verify finds damage");
+    assert_eq!((found.problems, found.level_problems), (vec![], vec![]), "verify finds damage");
     assert_eq!(found.nodes, tree.model.lock().saved().len() as u64, "the nodes that verify counts");
 }
 
@@ -85,7 +85,7 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
 }
 
 fn files(world: &World) -> Vec<String> {
-    let others = [Object::Data, Object::Level].map(|object| world.stored(object));
+    let others = [Object::Data, Object::Spans, Object::Rows].map(|object| world.stored(object));
     [world.commits(), others.concat()].concat()
 }
 

@@ -38,7 +38,7 @@ pub enum Incident {
     ClockJump,
     StoreOutage,
     NewNode,
-    /// A pack file rots, or not, and an operator runs `verify`, which has damaged packs rebuilt.
+    /// A file of the levels rots or is lost, or none does, and an operator runs `verify`, perhaps to repair.
     Verify,
 }
 
@@ -168,18 +168,18 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
             world.store.faults.lock().outage = false;
         }
         Incident::Verify => {
-            let packs = world.stored(Object::Level);
-            if !packs.is_empty() && dice.chance(0.7) {
-                let rot = |bytes: &mut Vec<u8>| {
-                    let at = dice.roll(0..bytes.len());
-                    bytes[at] = bytes[at].wrapping_add(1);
-                };
-                world.store.bucket.lock().damage(&dice.pick(&packs), rot);
-                *stage.has_damaged_packs.lock() = true;
+            if dice.chance(0.6) {
+                damage_levels(stage);
             }
             over.await;
-            match cluster.verify("main").await {
-                Ok(found) => assert_eq!(found.problems, [""; 0], "verify finds damage to primary data"),
+            // Only damage to the levels is repaired, so a repair that is cut short is made up for at the end.
+            let repairs = *stage.has_damaged_levels.lock() && dice.chance(0.5);
+            match if repairs { cluster.repair("main").await } else { cluster.verify("main").await } {
+                Ok(found) => {
+                    assert_eq!(found.problems, [""; 0], "verify finds damage to primary data");
+                    let is_excused = *stage.has_damaged_levels.lock();
+                    assert!(is_excused || found.level_problems.is_empty(), "{:?}", found.level_problems);
+                }
                 Err(error) => assert!(error.is_retryable(), "verify fails with {:?}: {error}", error.code),
             }
         }
@@ -189,4 +189,26 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
             }
         }
     }
+}
+
+fn damage_levels(stage: &Stage) {
+    let (world, dice) = (&stage.cluster.world, &stage.cluster.world.dice);
+    let sort = dice.pick(&[Object::Spans, Object::Spans, Object::Rows, Object::Rows, Object::LevelsManifest]);
+    let stored = world.stored(sort);
+    if stored.is_empty() {
+        return;
+    }
+    let key = dice.pick(&stored);
+    // The audit counts files, and nothing tells of a lost one whose spans all have later copies.
+    if sort != Object::Spans && dice.chance(0.4) {
+        world.note(format_args!("== {key} is lost"));
+        world.store.bucket.lock().delete(&key);
+    } else {
+        world.note(format_args!("== {key} rots"));
+        world.store.bucket.lock().damage(&key, |bytes| {
+            let at = dice.roll(0..bytes.len());
+            bytes[at] = bytes[at].wrapping_add(1);
+        });
+    }
+    *stage.has_damaged_levels.lock() = true;
 }

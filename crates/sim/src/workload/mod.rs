@@ -30,9 +30,10 @@ pub struct Tally {
     pub answered_reads: u64,
     pub incidents: u64,
     pub store_requests: u64,
-    pub pack_files: u64,
+    pub span_files: u64,
     /// By nodes that answer queries.
-    pub pack_reads: u64,
+    pub span_reads: u64,
+    pub repairs: u64,
 }
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
@@ -46,7 +47,7 @@ struct Stage {
     /// Every tree so far, dropped ones included.
     trees: Mutex<Vec<Arc<Tree>>>,
     curtain: Instant,
-    has_damaged_packs: Mutex<bool>,
+    has_damaged_levels: Mutex<bool>,
 }
 
 impl Stage {
@@ -63,7 +64,7 @@ impl Stage {
             plan: Plan { think_ms: 500, ..self.plan.clone() },
             trees: Mutex::new(self.trees.lock().clone()),
             curtain,
-            has_damaged_packs: Mutex::default(),
+            has_damaged_levels: Mutex::default(),
         });
         let world = &self.cluster.world;
         let writers = join_all((0..4).map(|_| world.spawn(writer::write(crowd.clone()))));
@@ -87,7 +88,7 @@ async fn story(world: Arc<World>) -> Tally {
         curtain: Instant::now() + plan.length,
         plan,
         trees,
-        has_damaged_packs: Mutex::default(),
+        has_damaged_levels: Mutex::default(),
     });
 
     let writers = join_all((0..stage.plan.writers).map(|_| world.spawn(writer::write(stage.clone()))));
@@ -97,10 +98,16 @@ async fn story(world: Arc<World>) -> Tally {
     let (_, reads, _) = tokio::join!(biased; writers, readers, operator);
 
     let trees = stage.trees.lock().clone();
-    if *stage.has_damaged_packs.lock() {
-        fall_silent(&cluster).await;
-        for tree in stage.live_trees() {
-            persist(|| cluster.verify(tree.name)).await.expect("verifying");
+    let mut repairs = 0;
+    if *stage.has_damaged_levels.lock() {
+        // Builders never rest while their manifest is damaged, and may spread other damage until they do.
+        for _ in 0..2 {
+            world.store.all_writes_landed().await;
+            for tree in stage.live_trees() {
+                repairs +=
+                    persist(|| cluster.repair(tree.name)).await.expect("repairing").repairs.len() as u64;
+            }
+            fall_silent(&cluster).await;
         }
     }
     audit::audit(&cluster, &trees).await;
@@ -110,11 +117,12 @@ async fn story(world: Arc<World>) -> Tally {
         answered_reads: reads.into_iter().flatten().sum(),
         incidents,
         store_requests: history.len() as u64,
-        pack_reads: history
+        repairs,
+        span_reads: history
             .iter()
-            .filter(|request| request.reads(Object::Level) && cluster.takes_requests(&request.caller))
+            .filter(|request| request.reads(Object::Spans) && cluster.takes_requests(&request.caller))
             .count() as u64,
-        pack_files: history.iter().filter(|request| request.writes(Object::Level)).count() as u64,
+        span_files: history.iter().filter(|request| request.writes(Object::Spans)).count() as u64,
     }
 }
 
@@ -149,7 +157,8 @@ impl std::ops::AddAssign for Tally {
         self.answered_reads += other.answered_reads;
         self.incidents += other.incidents;
         self.store_requests += other.store_requests;
-        self.pack_files += other.pack_files;
-        self.pack_reads += other.pack_reads;
+        self.span_files += other.span_files;
+        self.span_reads += other.span_reads;
+        self.repairs += other.repairs;
     }
 }

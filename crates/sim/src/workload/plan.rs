@@ -81,6 +81,10 @@ pub fn random_settings(dice: &Dice) -> Settings {
         manifest_refresh: ms(&[300, 1000, 60_000]),
         housekeeping_interval: ms(&[500, 1000, 1000]),
         anchor_spacing: dice.pick(&[1, 4, 4, 16]),
+        stored_levels: dice.pick(&[[0, 1, 2, 3], [1, 2, 3, 4], [1, 3, 4, 6], [2, 4, 6, 7], [8, 10, 14, 17]]),
+        window_interval: ms(&[50, 500, 3500]),
+        largest_span_bytes: dice.pick(&[400, 2000, 16 << 10, 16 << 10]),
+        table: dice.pick(&[Settings::tiny().table, Settings::tiny().table, Settings::for_memory(0).table]),
         lookups_in_flight: dice.pick(&[2, 256, 256]),
         store_deadline: ms(&[1000, 7000]),
         ..Settings::tiny()

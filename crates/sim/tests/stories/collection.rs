@@ -197,7 +197,7 @@ fn sweeping_an_idle_tree_takes_few_reads_and_listing_it_again_none() {
 
         cluster.add(Role::Query).await;
         let sweep = reads(world.store.requests_during(wait(60.0)).await);
-        assert!((1..30).contains(&sweep), "{sweep} reads for a partition and the pack index");
+        assert!((1..30).contains(&sweep), "{sweep} reads for a partition and the levels");
 
         let list = async || assert_eq!(tree.list_trees("query-0").await.unwrap(), ["main"]);
         assert_eq!(reads(world.store.requests_during(list()).await), 1);

@@ -180,3 +180,35 @@ pub async fn pen_in(tree: &Arc<Tree>, partition: u64) -> Pen {
     }
     panic!("no stream went to partition {partition}");
 }
+
+/// The store requests of a path on a node just started.
+pub async fn cold_path(tree: &Tree, leaf: NodeId) -> Vec<Request> {
+    tree.cluster.restart("query-0").await;
+    let ask = async { assert!(tree.path("query-0", leaf).await.unwrap().rows > 0) };
+    let mut requests = tree.world().store.requests_during(ask).await;
+    requests.retain(|request| request.is_from("query-0"));
+    requests
+}
+
+pub fn reads_of(requests: &[Request], sort: Object) -> usize {
+    requests.iter().filter(|request| request.reads(sort)).count()
+}
+
+/// A path of 600 nodes, 75 blocks, that is merged and in the levels.
+pub async fn built_trunk(world: &Arc<World>, settings: Settings) -> (Arc<Tree>, Pen) {
+    let (cluster, tree) = scene_with(world, [1, 1, 1], settings).await;
+    let mut pen = Pen::start(&tree, 200).await;
+    for _ in 0..2 {
+        fall_silent(&cluster).await;
+        pen.write(200).await;
+    }
+    fall_silent(&cluster).await;
+    (tree, pen)
+}
+
+/// A cold path reads spans, and blocks only below its marked anchor: a head, a body and an index for each of 17.
+pub async fn assert_served_by_levels(tree: &Tree, leaf: NodeId) {
+    let requests = cold_path(tree, leaf).await;
+    let (spans, blocks) = (reads_of(&requests, Object::Spans), reads_of(&requests, Object::Data));
+    assert!(spans > 0 && blocks <= 64, "{spans} reads of spans and {blocks} of runs");
+}

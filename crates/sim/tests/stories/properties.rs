@@ -134,7 +134,7 @@ fn ids_may_fall_as_depth_rises() {
 }
 
 /// A walk along parents would take a round for each node, since no two of a path share a block.
-/// Anchors are too far apart for packs, and no cap on lookups in flight adds rounds of its own.
+/// Anchors are too far apart for spans, and no cap on lookups in flight adds rounds of its own.
 /// Levels are random, so the bound is for the median of nine trees, and twice as much for the worst.
 #[test]
 fn lookups_take_a_logarithmic_number_of_rounds() {

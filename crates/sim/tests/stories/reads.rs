@@ -23,7 +23,7 @@ async fn cold_trunk(tree: &Arc<Tree>) -> NodeId {
 }
 
 fn reads_a_file(request: &Request) -> bool {
-    request.reads(Object::Data) || request.reads(Object::Level)
+    [Object::Data, Object::Spans, Object::Rows].into_iter().any(|sort| request.reads(sort))
 }
 
 #[test]

@@ -184,7 +184,9 @@ fn a_part_that_cannot_be_made_again_as_it_was_breaks_the_reply() {
         let ask = move |node: Node| async move { node.path("main", leaf, query, Format::Json).await };
         let body = cluster.call("query-0", ask).await.unwrap().body;
         wait(2.0).await;
-        let _lost = world.store.trap_all(Mishap::CorruptRead, |request| request.reads(Object::Level));
+        let _lost = world.store.trap_all(Mishap::CorruptRead, |request| {
+            request.reads(Object::Spans) || request.reads(Object::Rows)
+        });
         match body.try_collect::<Vec<_>>().await {
             Ok(chunks) => assert!(reply::decode_chunks(Format::Json, chunks).unwrap() == expected),
             Err(error) if error.is_retryable() && error.message.contains("changed") => {

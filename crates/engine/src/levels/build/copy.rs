@@ -20,7 +20,8 @@ pub struct Draft<S> {
 }
 
 impl Job {
-    /// A span that `nodes` cannot give, or that is too large after all, becomes a hole.
+    /// A span that is too large after all becomes a hole. So does one that `nodes` cannot give, except in the
+    /// lowest level: there it gets no row, by which `verify` tells it from a large one.
     pub(super) async fn copy<S: Send + 'static>(
         &self,
         level: usize,
@@ -35,8 +36,7 @@ impl Job {
 
         let write = async |drafts: Vec<Draft<S>>| {
             let (nodes, work) = (nodes.clone(), drafts.iter().map(|draft| draft.weight as usize).sum());
-            let encode_span = move |Draft { row, source, .. }: &Draft<S>| {
-                let (ids, payloads) = nodes(source).filter(|(ids, _)| ids.len() == row.depths().len())?;
+            let encode_span = move |row: &SpanRow, (ids, payloads): (Vec<NodeId>, Payloads)| {
                 let weight = Some(payloads.byte_len() + Rows::ROW_BYTES * ids.len())
                     .filter(|&weight| weight <= largest)?;
                 let rows = Rows { depths: row.depths().collect(), ids, payloads, ..Rows::default() };
@@ -48,7 +48,12 @@ impl Job {
             let encode_file = move |file| {
                 let (mut rows, mut frames, mut placed) = (Vec::new(), Vec::new(), Vec::new());
                 for draft in drafts {
-                    if let Some((span, weight)) = encode_span(&draft) {
+                    let nodes = nodes(&draft.source).filter(|(ids, _)| ids.len() == draft.row.depths().len());
+                    if level == 0 && nodes.is_none() {
+                        continue;
+                    } else if let Some((span, weight)) =
+                        nodes.and_then(|nodes| encode_span(&draft.row, nodes))
+                    {
                         frames.push(span);
                         placed.push((rows.len(), weight));
                     }

@@ -74,7 +74,7 @@ impl Job {
 
 /// Orders anchors so that neighbours need the same blocks: by the part of their stream that they are in,
 /// which stands for a period of time, and then by id.
-fn by_period(mut anchors: Vec<Link>, periods: usize) -> Vec<Link> {
+pub fn by_period(mut anchors: Vec<Link>, periods: usize) -> Vec<Link> {
     anchors.sort_unstable_by_key(|anchor| anchor.id);
     anchors.dedup();
     let streams = anchors.chunk_by(|a, b| id::same_stream(a.id, b.id)).collect_vec();

@@ -18,7 +18,7 @@ use futures::future::{BoxFuture, try_join_all};
 use itertools::{Itertools, izip};
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::read::{self, Reach};
 use super::usable;
@@ -32,6 +32,7 @@ use crate::lsm::table::Writer;
 use crate::lsm::{Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
+pub use marks::by_period;
 
 const BUCKETS_IN_MEMORY: u64 = 16;
 
@@ -55,12 +56,23 @@ pub struct Job {
     /// The rows of the spans that it has written.
     rows: [Mutex<FxHashMap<NodeId, SpanRow>>; STORED_LEVELS],
     built: Mutex<Built>,
+    /// By level and node, the stored rows that count as missing.
+    damaged: FxHashSet<(usize, NodeId)>,
 }
 
 impl Job {
     pub fn new(tree: Arc<Tree>, writer: Writer, memory: Arc<Budget>, buffers: Arc<Budget>) -> Self {
         let stored = tree.stored_levels();
-        Job { tree, stored, writer, memory, buffers, rows: Default::default(), built: Mutex::default() }
+        Job {
+            tree,
+            stored,
+            writer,
+            memory,
+            buffers,
+            rows: Default::default(),
+            built: Mutex::default(),
+            damaged: FxHashSet::default(),
+        }
     }
 
     pub async fn take_lists(self, level: usize, lists: Vec<Waiting>) -> Result<Built> {
@@ -73,6 +85,13 @@ impl Job {
             Result::<_>::Ok(usable(tree, read)?.map_or(Vec::new(), |list| list.0))
         };
         self.build(level, try_join_all(lists.iter().map(read).collect_vec()).await?.concat()).await?;
+        self.finish().await
+    }
+
+    /// Builds the spans of these nodes, whether they have rows or not.
+    pub async fn rebuild(mut self, level: usize, nodes: Vec<Link>) -> Result<Built> {
+        self.damaged = nodes.iter().map(|node| (level, node.id)).collect();
+        self.build(level, nodes).await?;
         self.finish().await
     }
 
@@ -98,6 +117,7 @@ impl Job {
             let found = read::rows(&self.tree, level, &keys, reach, &Trace::default()).await?;
             let own = self.rows[level].lock();
             for (row, found, key) in izip!(rows, found, keys) {
+                let found = found.filter(|_| !self.damaged.contains(&(level, key.node.id)));
                 *row = own.get(&key.node.id).cloned().or(found);
             }
         }

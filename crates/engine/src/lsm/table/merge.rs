@@ -45,6 +45,9 @@ impl<R: Row> Table<R> {
             Merge::Down { sources, targets, .. } => {
                 job.move_down::<R>(named(sources), &named(targets)).await?
             }
+            Merge::Prune { segment, damaged } => {
+                (Vec::new(), job.prune::<R>(named(&[*segment]), damaged).await?)
+            }
         };
         Ok(Merged { left, output, replaced: job.replaced.into_inner() })
     }
@@ -62,6 +65,12 @@ impl<R: Row> Table<R> {
                 replace(&mut self.levels[*level], targets, &merged.output);
                 let above = level.checked_sub(1).map_or(&mut self.ripe, |above| &mut self.levels[above]);
                 replace(above, sources, &merged.left);
+            }
+            Merge::Prune { segment, .. } => {
+                let runs = self.young.iter_mut().chain([&mut self.ripe]).chain(&mut self.levels);
+                let holding = runs.filter(|run| run.iter().any(|held| held.name == *segment));
+                holding.for_each(|run| replace(run, &[*segment], &merged.output));
+                self.young.retain(|run| !run.is_empty());
             }
         }
     }
@@ -123,6 +132,33 @@ impl Job<'_> {
             if fit && segment.is_list() { self.take_list::<R>(&segment).await } else { Ok(vec![segment]) }
         };
         Ok(self.writer.lists(try_join_all(segments.into_iter().map(open)).await?.concat()).await?)
+    }
+
+    /// Rewrites only the lists above the `damaged`.
+    fn prune<'a, R: Row>(
+        &'a self,
+        run: Segments<R>,
+        damaged: &'a [u64],
+    ) -> BoxFuture<'a, Outcome<Segments<R>>> {
+        async move {
+            let mut kept = Vec::new();
+            for segment in run {
+                if damaged.contains(&segment.name) {
+                    self.replaced.lock().push(segment.name);
+                    continue;
+                }
+                let entries = if segment.is_list() { self.entries::<R>(&segment).await? } else { Vec::new() };
+                let pruned = self.prune::<R>(entries.clone(), damaged).await?;
+                if pruned == entries {
+                    kept.push(segment);
+                } else {
+                    self.replaced.lock().push(segment.name);
+                    kept.extend(self.writer.lists(pruned).await?);
+                }
+            }
+            Ok(kept)
+        }
+        .boxed()
     }
 
     /// What is left of the sources, and what the targets become.

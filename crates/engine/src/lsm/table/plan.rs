@@ -54,7 +54,7 @@ impl<R: Row> Table<R> {
             Merge::Down { .. } => {
                 2 * ripe_rows(settings) + (2 * REWRITES_IN_FLIGHT * settings.file_rows) as u64
             }
-            Merge::Group { .. } => (GROUPED * settings.list_entries) as u64,
+            Merge::Group { .. } | Merge::Prune { .. } => (GROUPED * settings.list_entries) as u64,
         };
         rows * size_of::<R>() as u64
     }

@@ -107,16 +107,22 @@ impl<R: Row> Table<R> {
     /// Whether the file or list with this name and [`Files::label`] is part of the table.
     pub async fn holds(&self, files: &Files, name: u64, label: &[u8]) -> Outcome<bool> {
         let Ok(key) = postcard::from_bytes::<R::Key>(label) else { return Ok(false) };
-        let around = |run: &[Segment<R::Key>]| run.get(owner(run, &key)).cloned();
-        let mut segments = self.runs().filter_map(around).collect_vec();
-        while let Some(segment) = segments.pop() {
+        Ok(self.top_of(files, name, &key).await?.is_some())
+    }
+
+    /// The segment in the root that is or lists the object with this name and first key.
+    pub async fn top_of(&self, files: &Files, name: u64, key: &R::Key) -> Outcome<Option<u64>> {
+        let around = |run: &[Segment<R::Key>]| run.get(owner(run, key)).cloned();
+        let mut segments = self.runs().filter_map(around).map(|top| (top.name, top)).collect_vec();
+        while let Some((top, segment)) = segments.pop() {
             if segment.name == name {
-                return Ok(true);
-            } else if segment.is_list() && segment.first <= key && key <= segment.last {
-                segments.extend(around(&files.list(&segment, &Trace::default()).await?.0));
+                return Ok(Some(top));
+            } else if segment.is_list() && segment.first <= *key && *key <= segment.last {
+                let list = files.forgive(files.list(&segment, &Trace::default()).await.map(Some))?;
+                segments.extend(list.and_then(|list| around(&list.0)).map(|entry| (top, entry)));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Every file and list. It reads all the lists, so it is for checks and rare sweeps.
@@ -141,7 +147,7 @@ struct Scan<'a, K> {
     rest: Option<K>,
 }
 
-pub(super) struct List<K>(pub Vec<Segment<K>>);
+pub struct List<K>(pub Vec<Segment<K>>);
 
 struct Page<R>(Vec<R>);
 
@@ -207,7 +213,7 @@ impl Files {
         decoded.ok_or_else(|| Fault::Damaged(key.path().into()))
     }
 
-    pub(super) async fn list<K>(&self, list: &Segment<K>, trace: &Trace) -> Outcome<Arc<List<K>>>
+    pub async fn list<K>(&self, list: &Segment<K>, trace: &Trace) -> Outcome<Arc<List<K>>>
     where
         K: DeserializeOwned + Send + Sync + 'static,
     {

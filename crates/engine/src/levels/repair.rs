@@ -1,0 +1,122 @@
+//! Replaces damaged parts of the levels from outside the cluster, by claimed jobs like any builder's.
+//!
+//! A job may fail or lose its claim, so the caller checks afterwards what has been mended.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rootline_protocol::{Result, Role};
+
+use super::build::Job;
+use super::builder::Output;
+use super::read::files;
+use crate::base::{Budget, Peers, Trace};
+use crate::catalog::Tree;
+use crate::cluster::{Nudge, Reply, Request, Roster, ask_from_outside};
+use crate::format::jobs::Claim;
+use crate::format::levels::{LevelsManifest, Work};
+use crate::format::names::Folder;
+use crate::format::table::Merge;
+use crate::jobs::Worker;
+use crate::lsm::table::{Files, Writer};
+use crate::skiptree::Link;
+
+/// Of every repairer's claims. No roster says whether one is alive, so builders revoke them by their age.
+pub const HOLDER: u64 = 0;
+pub const LONGEST_JOB: Duration = Duration::from_secs(60);
+const TURN: Duration = Duration::from_secs(1);
+
+pub struct Repairer {
+    tree: Arc<Tree>,
+    peers: Arc<dyn Peers>,
+    worker: Worker<LevelsManifest>,
+}
+
+impl Repairer {
+    pub fn new(tree: Arc<Tree>, peers: Arc<dyn Peers>) -> Self {
+        Repairer { worker: Worker::new(tree.storage.clone(), Folder::Levels(tree.id), HOLDER), tree, peers }
+    }
+
+    /// Builds these nodes' spans afresh. `lost` is the count and the bytes of the files that are gone.
+    pub async fn rebuild(&mut self, level: usize, nodes: &[Link], lost: [u64; 2]) -> Result<()> {
+        let tree = self.tree.clone();
+        let start = |_: &LevelsManifest, writer| {
+            let bytes = tree.storage.settings.shares(Role::Compact).levels;
+            let [memory, buffers] = [bytes / 2, bytes / 16].map(|bytes| Arc::new(Budget::new(bytes)));
+            let built = Job::new(tree.clone(), writer, memory, buffers).rebuild(level, nodes.to_vec());
+            async move { Ok(Output::Repaired(Box::new(built.await?), lost)) }
+        };
+        self.run(Work::Lists { level, files: Vec::new() }, |_| true, start).await
+    }
+
+    /// Takes a damaged file or list out of the root's `segment`, unless a merge has claimed that.
+    pub async fn prune(&mut self, level: usize, segment: u64, damaged: u64) -> Result<()> {
+        let merge = Merge::Prune { segment, damaged: vec![damaged] };
+        let is_claim = |claim: &Claim<Work>| matches!(&claim.work, Work::Merge { merge, .. } if merge.inputs().contains(&segment));
+        let is_free = |manifest: &LevelsManifest| {
+            manifest.levels[level].table.segments().any(|held| held.name == segment)
+                && !manifest.jobs.claims.iter().any(is_claim)
+        };
+        let start = |manifest: &LevelsManifest, writer| {
+            let (table, merge) = (manifest.levels[level].table.clone(), merge.clone());
+            async move { Ok(Output::Merged(table.merge(&merge, &writer).await?)) }
+        };
+        self.run(Work::Merge { level, merge: merge.clone() }, is_free, start).await
+    }
+
+    /// Gives up a damaged list. Its nodes then show as spans that are missing.
+    pub async fn drop_list(&mut self, level: usize, file: u64) -> Result<()> {
+        let waits =
+            |manifest: &LevelsManifest| manifest.levels[level].waiting.iter().any(|list| list.file == file);
+        let start = |_: &LevelsManifest, _| async { Ok(Output::Built(Box::default())) };
+        self.run(Work::Lists { level, files: vec![file] }, waits, start).await
+    }
+
+    /// The builders then begin another, and build everything afresh.
+    pub async fn delete_manifest(&self) -> Result<()> {
+        self.tree.storage.store.delete(&[Folder::Levels(self.tree.id).manifest()]).await
+    }
+
+    /// Has the compact nodes take up what repairs leave: lists, merges and garbage. Says whether they will.
+    pub async fn wake_builders(&self) -> Result<bool> {
+        let (tree, roster) = (&self.tree, Roster::new(&self.tree.storage.store.load_roster().await?));
+        let nudge = |number| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(number) };
+        let request = Request::Nudges((0..tree.partition_count()).map(nudge).collect());
+        // Any compact node passes them on to the partitions' keepers.
+        for member in roster.serving().iter().filter(|member| member.role == Role::Compact) {
+            let reply = ask_from_outside(&*self.peers, &member.url, &request).await;
+            if matches!(reply, Ok(Reply::Accepted(each)) if !each.contains(&false)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn run<F: Future<Output = Result<Output>> + Send + 'static>(
+        &mut self,
+        work: Work,
+        may_claim: impl Fn(&LevelsManifest) -> bool,
+        start: impl Fn(&LevelsManifest, Writer) -> F,
+    ) -> Result<()> {
+        let (tree, mut work) = (&self.tree, Some(work));
+        let start = |manifest: &LevelsManifest, claim: Claim<Work>| {
+            tree.levels_manifest.install(manifest.clone());
+            start(manifest, Writer::new(Files { is_lossy: true, ..files(tree) }, claim.job))
+        };
+        while work.is_some() || !self.worker.is_idle() {
+            let (known, work) = (tree.levels_manifest.reload(&Trace::default()).await?, work.take());
+            let next = |manifest: &LevelsManifest| {
+                let has_claimed = manifest.jobs.claims.iter().any(|claim| claim.holder == HOLDER);
+                work.clone().filter(|_| manifest.has_begun() && !has_claimed && may_claim(manifest))
+            };
+            if let Some(manifest) = self.worker.update(&known, |_, _| false, next, start).await? {
+                tree.levels_manifest.install(manifest);
+            }
+            if !self.worker.is_idle() {
+                self.worker.wait(TURN).await;
+            }
+        }
+        Ok(())
+    }
+}

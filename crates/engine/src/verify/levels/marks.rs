@@ -1,0 +1,113 @@
+//! Reads the partitions' marks, a run at a time.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rootline_protocol::{Error, Result};
+
+use crate::base::Trace;
+use crate::catalog::Tree;
+use crate::format::levels::LevelsManifest;
+use crate::format::rows::{MARKS, marked_anchor};
+use crate::levels::by_period;
+use crate::skiptree::Link;
+
+/// Runs of about this many bytes are put in order together.
+const ROUND_BYTES: u64 = 2 << 30;
+const ROUND_MARKS: usize = 1 << 22;
+/// Their rows, and those of the spans between them, take about 100 MB.
+const BATCH_MARKS: usize = 1 << 15;
+
+/// The marks that the levels have taken, in batches that each need the blocks of one period.
+pub struct Taken {
+    tree: Arc<Tree>,
+    /// Of each partition that has more.
+    cursors: Vec<Cursor>,
+    batches: Vec<Vec<Link>>,
+}
+
+struct Cursor {
+    partition: u16,
+    slot: u64,
+    end: u64,
+    /// When the slot before was written.
+    unix_ms: u64,
+}
+
+/// Of a run, or of a slot that is in none.
+struct Marks {
+    anchors: Vec<Link>,
+    end: u64,
+    last_ms: u64,
+    bytes: u64,
+}
+
+impl Taken {
+    pub fn new(tree: Arc<Tree>, manifest: &LevelsManifest) -> Self {
+        let cursor = |partition| Cursor { partition, slot: 0, end: manifest.cursor(partition), unix_ms: 0 };
+        Taken { tree, cursors: (0..manifest.taken.len() as u16).map(cursor).collect(), batches: Vec::new() }
+    }
+
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<Link>>> {
+        self.cursors.retain(|cursor| cursor.slot < cursor.end);
+        while self.batches.is_empty() && !self.cursors.is_empty() {
+            let (mut anchors, mut bytes) = (Vec::new(), 0);
+            while bytes < ROUND_BYTES
+                && anchors.len() < ROUND_MARKS
+                && let Some(oldest) = self.cursors.iter_mut().min_by_key(|cursor| cursor.unix_ms)
+            {
+                let marks = marks_at(&self.tree, oldest.partition, oldest.slot).await?;
+                (oldest.slot, oldest.unix_ms) = (marks.end, marks.last_ms);
+                bytes += marks.bytes;
+                anchors.extend(marks.anchors);
+                self.cursors.retain(|cursor| cursor.slot < cursor.end);
+            }
+            let periods = anchors.len().div_ceil(BATCH_MARKS);
+            self.batches = by_period(anchors, periods).rchunks(BATCH_MARKS).map(<[_]>::to_vec).collect_vec();
+        }
+        Ok(self.batches.pop())
+    }
+}
+
+/// Visits every mark that is committed by now and that the `manifest` has not taken, and perhaps some more.
+pub async fn visit_untaken(
+    tree: &Tree,
+    manifest: &LevelsManifest,
+    mut visit: impl FnMut(Link),
+) -> Result<()> {
+    tree.is_still_live().await?;
+    for view in tree.prove_all(&Trace::default()).await? {
+        let mut slot = manifest.cursor(view.key.number);
+        while slot < view.end() {
+            let marks = marks_at(tree, view.key.number, slot).await?;
+            marks.anchors.into_iter().for_each(&mut visit);
+            slot = marks.end;
+        }
+    }
+    Ok(())
+}
+
+/// The slot must be committed.
+async fn marks_at(tree: &Tree, partition: u16, slot: u64) -> Result<Marks> {
+    let (partition, trace) = (tree.partition(partition), &Trace::default());
+    if partition.known().end() <= slot {
+        partition.prove(trace).await?;
+    }
+    let absent = || Error::unavailable(format!("{} has no slot {slot}", partition.key.folder()));
+    let read = || async {
+        let view = partition.view(trace).await?;
+        let (sources, end, last_ms, bytes) = match slot.checked_sub(view.manifest.floor) {
+            Some(position) => {
+                let unmerged = view.tail.get(position as usize).ok_or_else(absent)?;
+                (vec![view.slot_source(unmerged)], slot + 1, unmerged.header.written_ms, unmerged.bytes)
+            }
+            None => {
+                let run = partition.runs_from(slot, 1, trace).await?.pop().ok_or_else(absent)?;
+                (view.run_sources_with_rows(&run, &MARKS), run.slots.end, run.last_ms, run.bytes())
+            }
+        };
+        let rows = partition.scan(sources, &MARKS, usize::MAX, trace.clone()).await?;
+        Ok(Marks { anchors: rows.iter().map(marked_anchor).collect(), end, last_ms, bytes })
+    };
+    partition.despite_compaction(trace, read).await
+}

@@ -1,0 +1,403 @@
+//! Building the levels: on any node, in any shape, however late, and never in the way of appends.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rootline_engine::Settings;
+use rootline_protocol::NodeId;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{assert_no_garbage, fall_silent};
+use rootline_sim::world::{Mishap, Request, World};
+use rootline_sim::{Cluster, Tree};
+
+use crate::kit::*;
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn stored_bytes(world: &World, sort: Object) -> usize {
+    world.stored(sort).iter().map(|key| world.store.bucket.lock().get(key).unwrap().1.len()).sum()
+}
+
+async fn lag(tree: &Tree) -> f64 {
+    tree.describe("query-0").await.unwrap().pack_lag_s
+}
+
+/// A tree with a partition for each compact node, and a pen in each.
+async fn spread(world: &Arc<World>, settings: Settings, builders: usize) -> (Arc<Tree>, Vec<Pen>) {
+    let cluster = Cluster::start(world, settings, [1, 1, builders]).await;
+    wait(2.0).await;
+    let (tree, mut pens) = (Tree::create(&cluster, "main", builders as u16).await, Vec::new());
+    for partition in 0..builders {
+        pens.push(pen_in(&tree, partition as u64).await);
+    }
+    (tree, pens)
+}
+
+/// Lengthens a path that changes partition with every batch, by 80 nodes a second. Returns the worst lag.
+async fn zigzag(tree: &Tree, pens: &mut [Pen], seconds: usize) -> f64 {
+    let mut worst = 0.0f64;
+    for _ in 0..5 * seconds {
+        let (tip, pause) = (pens[0].tip, tokio::time::sleep(std::time::Duration::from_millis(200)));
+        pens.rotate_left(1);
+        pens[0].tip = tip;
+        pens[0].write(16).await;
+        worst = worst.max(lag(tree).await);
+        pause.await;
+    }
+    worst
+}
+
+#[test]
+fn a_deep_path_reads_few_spans_and_few_blocks() {
+    stories(0..2, |world| async move {
+        let settings =
+            Settings { stored_levels: [3, 6, 9, 12], largest_span_bytes: 1 << 20, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        for _ in 0..30 {
+            pen.write_alike(200, None, b"step").await;
+            wait(0.5).await;
+        }
+        fall_silent(&cluster).await;
+        // The path has 750 blocks, and as many spans in the lowest level. About 12 + 8 + 8 spans make it up.
+        let requests = cold_path(&tree, pen.leaf()).await;
+        let [spans, rows, blocks] =
+            [Object::Spans, Object::Rows, Object::Data].map(|sort| reads_of(&requests, sort));
+        assert!(
+            (3..100).contains(&spans) && (1..150).contains(&rows) && blocks <= 64,
+            "{spans} {rows} {blocks}"
+        );
+    });
+}
+
+#[test]
+fn a_query_does_not_wait_for_the_levels_and_their_lag_shows() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
+        let leaf = Pen::start(&tree, 400).await.leaf();
+        stuck.sprung().await;
+        wait(20.0).await;
+        assert_eq!(reads_of(&cold_path(&tree, leaf).await, Object::Spans), 0);
+        assert!(lag(&tree).await > 20.0);
+
+        stuck.release();
+        fall_silent(&cluster).await;
+        assert_served_by_levels(&tree, leaf).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn clocks_that_are_hours_apart_change_neither_the_building_nor_its_lag() {
+    for sign in [-1, 1] {
+        stories(0..2, |world| async move {
+            let (tree, mut pens) = spread(&world, Settings::tiny(), 2).await;
+            let cluster = &tree.cluster;
+            for (name, hours) in [("ingest-0", 3), ("query-0", -5), ("compact-0", 9), ("compact-1", -2)] {
+                cluster.restart_with_clock_error(name, sign * hours * HOUR_MS).await;
+            }
+            assert!(zigzag(&tree, &mut pens, 10).await < 8.0);
+            fall_silent(cluster).await;
+            assert_served_by_levels(&tree, pens[0].leaf()).await;
+
+            let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
+            pens[0].write(200).await;
+            // A clock that jumps later counts no more than one that was wrong from the start.
+            cluster.process("query-0").set_clock_error(sign * 20 * HOUR_MS);
+            wait(20.0).await;
+            assert!((18.0..23.0).contains(&lag(&tree).await));
+            stuck.release();
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_dead_builders_files_are_collected_and_its_work_is_done_again() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 2]).await;
+        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
+        let leaf = Pen::start(&tree, 400).await.leaf();
+        let orphan = upload.sprung().await;
+        cluster.kill(&orphan.caller);
+
+        wait_until_presumed_dead().await;
+        fall_silent(&cluster).await;
+        assert!(!exists(&world, &orphan.key));
+        assert_no_garbage(&cluster, &[&tree]).await;
+        assert_served_by_levels(&tree, leaf).await;
+    });
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Dies,
+    Freezes,
+    Restarts,
+}
+
+#[test]
+fn a_builder_that_dies_freezes_or_restarts_delays_only_its_share_and_briefly() {
+    for fate in [Fate::Dies, Fate::Freezes, Fate::Restarts] {
+        stories(0..2, |world| async move {
+            let (tree, mut pens) = spread(&world, Settings::tiny(), 3).await;
+            let cluster = &tree.cluster;
+            let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
+            let strike = async {
+                let victim = upload.sprung().await.caller;
+                match fate {
+                    Fate::Dies => cluster.kill(&victim),
+                    Fate::Freezes => cluster.pause(&victim),
+                    Fate::Restarts => cluster.restart(&victim).await,
+                }
+                upload.release();
+                let requests = world.store.requests_during(wait(3.0)).await;
+                assert!(
+                    requests.iter().any(|request| request.writes(Object::Spans) && request.caller != victim)
+                );
+                victim
+            };
+            let (worst, victim) = futures::join!(zigzag(&tree, &mut pens, 20), strike);
+            assert!(worst < 10.0, "{fate:?}: the levels lagged {worst} s");
+            cluster.resume(&victim);
+            fall_silent(cluster).await;
+            assert_no_garbage(cluster, &[&tree]).await;
+            assert_served_by_levels(&tree, pens[0].leaf()).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn every_compact_node_builds_and_none_needs_to_reach_another() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = spread(&world, Settings::tiny(), 3).await;
+        let builders = ["compact-0", "compact-1", "compact-2"];
+        for (from, to) in builders.iter().flat_map(|from| builders.map(|to| (*from, to))) {
+            if from != to {
+                world.network.cut(from, to);
+            }
+        }
+        let write = async { assert!(zigzag(&tree, &mut pens, 20).await < 10.0) };
+        let requests = world.store.requests_during(write).await;
+        let writers =
+            requests.iter().filter(|request| request.writes(Object::Spans)).map(|request| &*request.caller);
+        assert_eq!(writers.collect::<BTreeSet<_>>(), builders.into());
+        fall_silent(&tree.cluster).await;
+        assert_served_by_levels(&tree, pens[0].leaf()).await;
+    });
+}
+
+#[test]
+fn appends_go_on_however_long_building_is_stuck() {
+    let ways: [fn(&Request) -> bool; 3] = [
+        |request| request.writes(Object::Spans),
+        |request| request.writes(Object::LevelsManifest),
+        |request| request.reads(Object::LevelsManifest),
+    ];
+    for is_stuck in ways {
+        stories(0..2, |world| async move {
+            let settings = Settings { backlog_runs: 24, backlog_slots: 24, ..Settings::tiny() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            let stuck = world.store.trap_all(Mishap::Error, is_stuck);
+            let mut pen = Pen::start(&tree, 200).await;
+            stuck.sprung().await;
+            for _ in 0..100 {
+                pen.attempt("ingest-0", 10).await.unwrap().expect("no append is refused");
+                wait(0.5).await;
+            }
+
+            stuck.release();
+            fall_silent(&cluster).await;
+            assert_served_by_levels(&tree, pen.leaf()).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_backlog_of_archived_runs_drains_while_appends_go_on() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = spread(&world, Settings { backlog_runs: 24, ..Settings::tiny() }, 2).await;
+        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
+        assert!(zigzag(&tree, &mut pens, 40).await > 35.0);
+        let is_archiving = |key: &String| !world.inspect(key).contains("end: 0,");
+        assert!(world.stored(Object::Manifest).iter().all(is_archiving));
+        cold_path(&tree, pens[0].leaf()).await;
+
+        stuck.release();
+
+        let early = async {
+            for _ in 0..10 {
+                let leaf = tree.model.lock().deepest_saved().unwrap();
+                tree.path("query-0", leaf).await.unwrap();
+                wait(1.0).await;
+            }
+        };
+        futures::join!(zigzag(&tree, &mut pens, 20), early);
+        let worst = zigzag(&tree, &mut pens, 3).await;
+        assert!(worst < 8.0, "the levels still lag {worst} s");
+        fall_silent(&tree.cluster).await;
+        assert_served_by_levels(&tree, pens[0].leaf()).await;
+        assert_intact(&tree).await;
+    });
+}
+
+/// So little memory that a window becomes a hundred lists, whose jobs fill the manifest at every level.
+#[test]
+fn a_builder_with_little_memory_gets_through_a_large_backlog() {
+    stories(0..2, |world| async move {
+        let settings = Settings { stored_levels: [1, 2, 3, 5], block_nodes: 2, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+        let mut pen = Pen::open(&tree, "query-0").await;
+        for _ in 0..3 {
+            pen.write_alike(1500, None, b"").await;
+            wait(3.0).await;
+        }
+        cluster.kill("compact-0");
+        stuck.release();
+        cluster.settings.lock().memory_bytes = 20 << 10;
+        cluster.restart("compact-0").await;
+        *cluster.settings.lock() = Settings { stored_levels: [1, 2, 3, 5], ..Settings::tiny() };
+        while lag(&tree).await > 0.0 {
+            assert!(world.now().as_secs() < 900, "the levels never catch up");
+            wait(10.0).await;
+        }
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn thin_branches_do_not_each_copy_the_trunk_above_their_forks() {
+    stories(0..2, |world| async move {
+        let (stored_levels, largest_span_bytes) = ([3, 20, 21, 22], 1 << 20);
+        let (block_nodes, block_bytes) = (100, 1 << 20);
+        let settings =
+            Settings { block_nodes, block_bytes, stored_levels, largest_span_bytes, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let tip = Pen::start(&tree, 1600).await.leaf();
+        for fork in tip - 40..tip {
+            let mut pen = Pen::open(&tree, "query-0").await;
+            pen.tip = Some(fork);
+            for _ in 0..18 {
+                pen.write(1).await;
+            }
+        }
+        fall_silent(&cluster).await;
+
+        let (spans, runs) = (stored_bytes(&world, Object::Spans), stored_bytes(&world, Object::Data));
+        assert!(spans > runs / 4 && spans < 2 * runs, "{spans} bytes of spans for {runs} of runs");
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn lineages_from_one_hot_snapshot_share_its_trunk() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = spread(&world, Settings::tiny(), 2).await;
+        let snapshot = pens[0].write(1000).await;
+        fall_silent(&tree.cluster).await;
+        let (trunk, mut leaves) = (stored_bytes(&world, Object::Spans), Vec::<NodeId>::new());
+
+        // Each batch holds a step of every lineage, and goes to the other partition.
+        for _campaign in 0..3 {
+            let mut tips = [snapshot; 10];
+            for step in 0..30 {
+                let pen = &mut pens[step % 2];
+                for tip in &mut tips {
+                    pen.tip = Some(*tip);
+                    *tip = pen.number(1).start;
+                }
+                pen.send(tips[0]..tips[9] + 1).await;
+            }
+            leaves.extend(tips);
+            wait(1.0).await;
+        }
+        fall_silent(&tree.cluster).await;
+        // They have added as many nodes as the trunk has. A copy of it for each would be 30 times as much.
+        let added = stored_bytes(&world, Object::Spans) - trunk;
+        assert!(added > 0 && added < 3 * trunk, "{added} bytes of spans were added to {trunk}");
+        for leaf in leaves.into_iter().step_by(7) {
+            assert_served_by_levels(&tree, leaf).await;
+        }
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn huge_events_are_not_copied_and_the_rest_of_their_path_is() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let huge: Vec<u8> = (0..100_000).map(|_| world.dice.roll(0..=255)).collect();
+        let mut pen = Pen::start(&tree, 300).await;
+        pen.write_alike(1, None, &huge).await;
+        pen.write(300).await;
+        fall_silent(&cluster).await;
+        assert!(stored_bytes(&world, Object::Spans) < huge.len());
+        let requests = cold_path(&tree, pen.leaf()).await;
+        assert!(reads_of(&requests, Object::Spans) > 0 && reads_of(&requests, Object::Data) < 100);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_path_is_copied_through_a_log_whose_merge_is_not_published() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::tiny(), [1, 1, 1]).await;
+        wait(2.0).await;
+        let tree = Tree::create(&cluster, "main", 2).await;
+        let (mut first, mut second) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        fall_silent(&cluster).await;
+        cluster.kill("compact-0");
+        for _ in 0..12 {
+            first.write(1).await;
+        }
+        second.tip = first.tip;
+        second.write(200).await;
+
+        // The first log's merge joins its blocks, and then cannot be published.
+        let has_merged = AtomicBool::new(false);
+        let held = hold(&world, "compact-0", move |request| {
+            let is_first = request.key.as_ref().contains("/0/");
+            has_merged.fetch_or(is_first && request.writes(Object::Data), Relaxed)
+                && is_first
+                && request.writes(Object::Manifest)
+        });
+        cluster.restart("compact-0").await;
+        held.sprung().await;
+        wait(5.0).await;
+        assert!(!world.stored(Object::Spans).is_empty());
+
+        held.release();
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_dropped_tree_leaves_no_level_even_if_a_builder_was_at_work() {
+    let moments: [fn(&Request) -> bool; 2] =
+        [|request| request.writes(Object::Spans), |request| request.writes(Object::LevelsManifest)];
+    for is_moment in moments {
+        story(|world| async move {
+            let (tree, mut pens) = spread(&world, Settings::tiny(), 2).await;
+            zigzag(&tree, &mut pens, 4).await;
+            let write = world.store.trap_next(Mishap::SlowRequest, is_moment);
+            pens[0].write(200).await;
+            let builder = write.sprung().await.caller;
+            tree.cluster.pause(&builder);
+            tree.drop_tree().await;
+            wait(20.0).await;
+            write.release();
+            tree.cluster.resume(&builder);
+            wait(20.0).await;
+            fall_silent(&tree.cluster).await;
+            for sort in [Object::Spans, Object::Rows, Object::LevelsManifest] {
+                assert_eq!(world.stored(sort), [""; 0]);
+            }
+        });
+    }
+}
