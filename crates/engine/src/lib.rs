@@ -40,5 +40,6 @@ pub use format::inspect::inspect;
 pub use ingest::Routed;
 pub use node::Node;
 pub use query::PathReply;
+pub use query::across::Chunks;
 pub use store::REWRITE_INTERVAL;
 pub use verify::{Verification, VerifyOptions, verify};

@@ -8,6 +8,9 @@ use prometheus_client::registry::Registry;
 use rootline_protocol::{
     Batch, ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
 };
+use rootline_protocol::{
+    ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
+};
 use rootline_protocol::{SearchPage, SearchQuery, TreeDescription, TreeStatus, limits, validate_tree_name};
 use tokio::time::{sleep, timeout};
 
@@ -23,7 +26,8 @@ use crate::ingest::{Ingest, ancestries_at_hand};
 use crate::jobs::Outbox;
 use crate::lsm::Storage;
 use crate::query::PathReply;
-use crate::query::{Queries, ancestor, describe, keys, kinds, path, search};
+use crate::query::across::Chunks;
+use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
 
 /// A cheap handle. Every call is safe to cancel, and ends by itself.
 #[derive(Clone)]
@@ -216,8 +220,39 @@ impl Node {
 
     pub async fn search(&self, tree: &str, query: SearchQuery) -> Result<SearchPage> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| search::search(&self.0.queries, tree, &query, &trace))
+        self.query(tree, Freshness::All, &trace, |tree| across::search(&self.0.queries, tree, &query, &trace))
             .await
+    }
+
+    pub async fn children(&self, tree: &str, parent: NodeId, query: ChildrenQuery) -> Result<SearchPage> {
+        let ask = |tree| across::children(&self.0.queries, tree, parent, &query);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
+    pub async fn counts(&self, tree: &str, query: CountsQuery) -> Result<Counts> {
+        let ask = |tree| across::counts(&self.0.queries, tree, &query);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
+    pub async fn outcomes(&self, tree: &str, leaf: NodeId, query: OutcomesQuery) -> Result<Outcomes> {
+        let ask = |tree| across::outcomes(&self.0.queries, tree, leaf, &query);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
+    /// The union of paths, as the chunks of a reply in JSON or Arrow.
+    pub async fn paths(&self, tree: &str, query: PathsQuery, format: Format) -> Result<Chunks> {
+        let ask = |tree| across::union(&self.0.queries, tree, &query, format);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
+    pub async fn export_plan(&self, tree: &str, under: Option<NodeId>) -> Result<ExportPlan> {
+        let ask = |tree| across::export_plan(tree, under);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
+    pub async fn export(&self, tree: &str, query: ExportQuery, format: Format) -> Result<Chunks> {
+        let ask = |tree| across::export(&self.0.queries, tree, &query, format);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
     /// Each of `kinds` that the tree has never seen, with the nearest ones that it has.

@@ -22,6 +22,9 @@ pub const REGEX_BYTES: usize = 4096;
 pub const COMPILED_REGEX_BYTES: usize = 1 << 20;
 /// The ids or keys of a union of paths, and the nodes that the keys name.
 pub const UNION_PATHS: usize = 10_000;
+pub const UNION_REQUEST_BYTES: usize = 4 << 20;
+/// The events, of the kinds that it names, that one call for counts or outcomes goes through.
+pub const COUNTED_EVENTS: u64 = 500_000_000;
 /// The kinds whose outcomes one call counts.
 pub const OUTCOME_KINDS: usize = 64;
 /// Nodes that one key lookup may return.

@@ -13,5 +13,5 @@ pub mod model;
 pub mod workload;
 pub mod world;
 
-pub use client::{Tree, persist};
+pub use client::{Follower, Tree, persist};
 pub use cluster::Cluster;

@@ -29,6 +29,9 @@ pub struct Settings {
     pub page_rows: usize,
     /// A file is written by one request, and one object serves only so many reads a second.
     pub file_bytes: usize,
+    /// A run's file has excerpts of its rarest kinds, up to one event for this many nodes. An event with its
+    /// ancestry takes about two nodes' bytes.
+    pub rare_kinds_share: usize,
     pub table: TableSettings,
 
     /// The least time between two log slots, which bounds their number on a fast store.
@@ -111,6 +114,7 @@ pub(crate) struct Shares {
     pub spans: u64,
     pub parts: u64,
     pub replies: u64,
+    pub surveys: u64,
     pub appends: u64,
     pub merges: u64,
     pub levels: u64,
@@ -131,6 +135,7 @@ impl Settings {
             block_topology_bytes: 8 << 10,
             page_rows: 1024,
             file_bytes: 16 << 20,
+            rare_kinds_share: 64,
             table: TableSettings {
                 page_rows: 256,
                 file_rows: 1 << 17,
@@ -179,6 +184,7 @@ impl Settings {
             block_topology_bytes: 256,
             page_rows: 8,
             file_bytes: 2048,
+            rare_kinds_share: 2,
             table: TableSettings { page_rows: 4, file_rows: 16, list_entries: 8, root_segments: 4 },
             slot_bytes: 2048,
             idle_after: Duration::from_secs(10),
@@ -196,15 +202,15 @@ impl Settings {
     }
 
     pub(crate) fn shares(&self, role: Role) -> Shares {
-        let percents: [u64; 9] = match role {
-            Role::Ingest => [28, 5, 2, 1, 4, 15, 23, 0, 0],
-            Role::Query => [15, 6, 5, 6, 26, 24, 5, 0, 0],
-            Role::Compact => [2, 8, 1, 1, 1, 3, 1, 24, 48],
+        let percents: [u64; 10] = match role {
+            Role::Ingest => [28, 5, 2, 1, 4, 15, 4, 23, 0, 0],
+            Role::Query => [15, 6, 5, 6, 24, 24, 10, 5, 0, 0],
+            Role::Compact => [2, 8, 1, 1, 1, 3, 0, 1, 24, 48],
         };
-        let [heads, indexes, bodies, spans, parts, replies, appends, merges, levels] =
+        let [heads, indexes, bodies, spans, parts, replies, surveys, appends, merges, levels] =
             percents.map(|p| self.memory_bytes / 100 * p);
         let [heads, indexes, bodies, spans, parts] =
             [heads, indexes, bodies, spans, parts].map(|bytes| bytes.min(self.most_cache_bytes));
-        Shares { heads, indexes, bodies, spans, parts, replies, appends, merges, levels }
+        Shares { heads, indexes, bodies, spans, parts, replies, surveys, appends, merges, levels }
     }
 }

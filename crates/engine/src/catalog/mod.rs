@@ -1,13 +1,15 @@
 //! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and a `fence`
-//! ends the writing of a partition's log by whoever wrote it before.
+//! ends the writing of a partition's log by whoever wrote it before. A `snapshot` is a whole tree at one moment.
 
 mod bulk;
 mod directory;
 mod fence;
 mod latest;
 pub mod lifecycle;
+mod snapshot;
 mod tree;
 
 pub use directory::{Catalog, Freshness, unknown_tree};
 pub use fence::{Written, fence};
+pub use snapshot::{Cut, Snapshot};
 pub use tree::Tree;

@@ -1,5 +1,5 @@
 //! Merges log slots or runs into one run, streaming. Small neighbouring blocks are joined, and full ones
-//! are copied without being decompressed.
+//! are copied without being decompressed. On the way blocks get their stamps, and the log's get rows for children.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, Result};
 
 use super::summary::LogSummary;
@@ -17,6 +17,8 @@ use crate::base::{Budget, Settings};
 use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::manifest::{Manifest, Run};
+use crate::format::rows::{Children, Row, sum_row};
+use crate::format::stamps::Stamp;
 use crate::format::tally::Sum;
 use crate::lsm::Storage;
 use crate::lsm::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
@@ -86,9 +88,9 @@ pub async fn merge(
     let _memory = if runs.is_empty() {
         let bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
-        // Every slot is read whole, and its heads are also held decoded.
+        // Every slot is read whole, and its heads are also held decoded and stamped.
         let held =
-            bytes / 4 * 5 + blocks * u64::from(BLOCK_OVERHEAD_BYTES) + LogSummary::memory_bytes(&slots);
+            bytes / 2 * 3 + blocks * u64::from(BLOCK_OVERHEAD_BYTES) + LogSummary::memory_bytes(&slots);
         budgets.logs.reserve(needs(bytes, held)).await
     } else {
         let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
@@ -96,14 +98,21 @@ pub async fn merge(
     };
 
     let mut writer = RunWriter::new(storage.clone(), view.key, job);
-    merge_items(&storage, &inputs, &mut writer).await?;
-    let mut rows =
-        Sorted::new(inputs.iter().map(|files| scan::rows(&storage, files.clone())), |row| *row).await?;
+    let stamps = runs.iter().map(|run| run.stamp()).chain(slots.iter().map(|slot| slot.header.stamp()));
+    let items = inputs.iter().zip(stamps).map(|(files, stamp)| stamped_items(&storage, files, stamp));
+    let mut children = merge_items(&storage, items.collect(), runs.is_empty(), &mut writer).await?;
+    let sort = storage.runtime.compute(size_of_val(&children[..]), move || {
+        children.sort_unstable();
+        (children.iter().map(sum_row).sum(), children)
+    });
+    let (of_children, children) = sort.await;
+    let rows = inputs.iter().map(|files| scan::rows(&storage, files.clone()));
+    let mut rows = Sorted::new(rows.chain([stream::iter([Ok(children)]).boxed()]), |row| *row).await?;
     while let Some(row) = rows.next().await? {
         writer.push_row(row).await?;
     }
     let (written, sum) = writer.finish().await?;
-    if sum != sums.into_iter().sum() {
+    if sum != sums.into_iter().chain([of_children]).sum() {
         return Err(Code::Corrupt.error(format!(
             "the merge of slots {:?} in {} does not balance",
             claimed,
@@ -118,9 +127,22 @@ pub async fn merge(
     Ok(Merged { run: Run { slots: claimed, first_ms, last_ms, sum, files: written }, log })
 }
 
-async fn merge_items(storage: &Arc<Storage>, inputs: &[Vec<Source>], writer: &mut RunWriter) -> Result<()> {
-    let mut items =
-        Sorted::new(inputs.iter().map(|files| scan::items(storage, files.clone())), Item::first_id).await?;
+fn stamped_items(storage: &Arc<Storage>, files: &[Source], stamp: Stamp) -> Scan<Item> {
+    let stamped = move |item| match item {
+        Item::Block(block) => Item::Block(block.stamped(stamp)),
+        seal => seal,
+    };
+    scan::items(storage, files.to_vec()).map_ok(move |items| items.into_iter().map(stamped).collect()).boxed()
+}
+
+/// Returns the rows for children, if the inputs are the log.
+async fn merge_items(
+    storage: &Arc<Storage>,
+    inputs: Vec<Scan<Item>>,
+    is_log: bool,
+    writer: &mut RunWriter,
+) -> Result<Vec<Row>> {
+    let (mut items, mut children) = (Sorted::new(inputs.into_iter(), Item::first_id).await?, Vec::new());
     let mut units = FuturesOrdered::new();
     let (mut unit, mut unit_bytes) = (Vec::<Group>::new(), 0);
     loop {
@@ -136,7 +158,11 @@ async fn merge_items(storage: &Arc<Storage>, inputs: &[Vec<Source>], writer: &mu
         if ended || (group.is_some() && unit_bytes >= UNIT_BYTES) {
             let (runtime, groups) = (storage.runtime.clone(), std::mem::take(&mut unit));
             let to_decode = groups.iter().map(Group::bytes_to_decode).sum();
-            let join = move || groups.into_iter().map(Group::join).collect::<Result<Vec<_>>>();
+            let join = move || {
+                let items: Vec<_> = groups.into_iter().map(Group::join).collect::<Result<_>>()?;
+                let rows = if is_log { rows_for_children(&items)? } else { Vec::new() };
+                Result::<_>::Ok((items, rows))
+            };
             units.push_back(
                 storage.runtime.spawn_child(async move { runtime.compute(to_decode, join).await }),
             );
@@ -144,14 +170,26 @@ async fn merge_items(storage: &Arc<Storage>, inputs: &[Vec<Source>], writer: &mu
         }
         unit.extend(group);
         while units.len() > if ended { 0 } else { UNITS_IN_FLIGHT } {
-            for item in units.next().await.expect("there are units")? {
+            let (items, rows) = units.next().await.expect("there are units")?;
+            children.extend(rows);
+            for item in items {
                 writer.push_item(item).await?;
             }
         }
         if ended {
-            return Ok(());
+            return Ok(children);
         }
     }
+}
+
+fn rows_for_children(items: &[Item]) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for item in items {
+        if let Item::Block(Block { head, .. }) = item {
+            rows.extend(Children::rows(&head.topology).ok_or_else(|| broken_links(item.first_id()))?);
+        }
+    }
+    Ok(rows)
 }
 
 /// What becomes one item of the output.

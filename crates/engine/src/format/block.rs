@@ -4,20 +4,23 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::{Contents, decode_body, encode_body};
+use super::stamps::{Stamp, Stamps};
 use super::tally::Sum;
 use crate::base::id::mix;
 use crate::base::wire::{Reader, frame, unframe};
 use crate::skiptree::Topology;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Head {
     pub topology: Topology,
     pub contents: Contents,
     pub sum: Sum,
+    pub stamps: Stamps,
 }
 
 impl Head {
@@ -25,7 +28,7 @@ impl Head {
         let (sum, rest) = unframe(bytes)?.split_first_chunk()?;
         let mut reader = Reader(rest);
         let (topology, contents) = (Topology::decode(&mut reader)?, Contents::decode(&mut reader)?);
-        Some(Head { topology, contents, sum: Sum(u64::from_le_bytes(*sum)) })
+        Some(Head { topology, contents, sum: Sum(u64::from_le_bytes(*sum)), stamps: Stamps(reader.0.into()) })
     }
 
     pub fn ids(&self) -> Range<NodeId> {
@@ -33,7 +36,7 @@ impl Head {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Head>() + self.topology.memory_bytes() + self.contents.byte_len()
+        size_of::<Head>() + self.topology.memory_bytes() + self.contents.byte_len() + self.stamps.0.len()
     }
 }
 
@@ -71,7 +74,7 @@ impl Block {
         stored.encode(&mut head);
         contents.encode(&mut head);
         Block {
-            head: Arc::new(Head { topology: topology.clone(), contents, sum }),
+            head: Arc::new(Head { topology: topology.clone(), contents, sum, stamps: Stamps::default() }),
             head_frame: frame(head).into(),
             body_frame: encode_body(payloads, nodes).into(),
         }
@@ -83,7 +86,23 @@ impl Block {
         Some(Block { head: Arc::new(Head::decode(&head_frame)?), head_frame, body_frame })
     }
 
-    /// Joins blocks of consecutive ids into one. Its sum is computed afresh from the nodes.
+    /// Gives all its nodes this stamp, unless they have theirs.
+    pub fn stamped(self, stamp: Stamp) -> Block {
+        let nodes = self.head.topology.len();
+        if self.head.stamps.0.is_empty() { self.with_stamps(Stamps::new([(nodes, stamp)])) } else { self }
+    }
+
+    fn with_stamps(mut self, stamps: Stamps) -> Block {
+        let unframed = &self.head_frame[..self.head_frame.len() - size_of::<u32>()];
+        let mut head = Vec::with_capacity(self.head_frame.len() + stamps.0.len());
+        head.extend_from_slice(unframed);
+        head.extend_from_slice(&stamps.0);
+        self.head_frame = frame(head).into();
+        Arc::make_mut(&mut self.head).stamps = stamps;
+        self
+    }
+
+    /// Joins stamped blocks of consecutive ids into one. Its sum is computed afresh from the nodes.
     pub fn join(blocks: &[Block]) -> Option<Block> {
         let mut topology = Topology::starting_at(blocks.first()?.head.ids().start);
         let bytes = blocks.iter().map(|block| block.head.contents.bytes).sum();
@@ -94,7 +113,13 @@ impl Block {
             payloads.extend_from(&more, 0..more.len());
         }
         let parents = topology.parents().filter(|parents| parents.len() == payloads.len())?;
-        Some(Block::encode_as(&topology, &topology, &parents, &payloads, 0..parents.len()))
+        let heads = blocks.iter().map(|block| &block.head);
+        let stamps = heads.flat_map(|head| head.stamps.iter(head.topology.len(), Stamp::default()));
+        let stamps = stamps
+            .map(|(nodes, stamp)| (nodes.len(), stamp))
+            .coalesce(|a, b| if a.1 == b.1 { Ok((a.0 + b.0, a.1)) } else { Err((a, b)) });
+        let joined = Block::encode_as(&topology, &topology, &parents, &payloads, 0..parents.len());
+        Some(joined.with_stamps(Stamps::new(stamps)))
     }
 
     pub fn byte_len(&self) -> usize {

@@ -134,7 +134,7 @@ pub fn decode_some(
 }
 
 /// Compresses the payloads, then each one's length, then the payloads' total length.
-fn pack(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
+pub(super) fn pack(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
     let bytes = payloads.bytes_of(nodes.clone());
     let mut plain = Vec::with_capacity(bytes.len() + 2 * nodes.len() + 4);
     plain.extend_from_slice(bytes);
@@ -143,7 +143,7 @@ fn pack(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
     compress(&plain)
 }
 
-fn unpack(packed: &[u8]) -> Option<Payloads> {
+pub(super) fn unpack(packed: &[u8]) -> Option<Payloads> {
     let (ends, bytes) = expand(packed)?;
     Payloads::from_encoded(ends, bytes)
 }

@@ -1,7 +1,7 @@
 //! The one file format, for log slots and runs alike.
 //!
 //! ```text
-//! prelude | index | heads | bodies | row pages
+//! prelude | index | heads | bodies | row pages | excerpts
 //! ```
 //!
 //! The index comes first and the heads next, so one read of a log slot's start gives all its topology.
@@ -13,11 +13,14 @@ use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
+use super::excerpt::{Excerpt, Excerpts, extend_excerpts, rare_kinds};
 use super::rows::{Row, encode_page, sum_row};
+use super::stamps::Stamp;
 use super::tally::{Sum, Tally};
 use super::{LATEST, after_header};
 use crate::base::id::{self, mix};
 use crate::base::wire::{frame, unframe};
+use crate::skiptree::Levels;
 
 pub const MAGIC: [u8; 4] = *b"RLDF";
 pub const PRELUDE_BYTES: u32 = 22;
@@ -113,6 +116,12 @@ pub struct SlotHeader {
     pub tally: Tally,
 }
 
+impl SlotHeader {
+    pub fn stamp(&self) -> Stamp {
+        Stamp { slot: self.number, ms: self.written_ms }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SlotKind {
     Commit,
@@ -130,14 +139,20 @@ pub struct Index {
     pub sum: Sum,
     pub blocks: Vec<BlockEntry>,
     pub pages: Vec<PageEntry>,
+    /// Stored after the rest, if there is anything to say.
+    #[serde(skip)]
+    pub excerpts: Excerpts,
 }
 
 impl Index {
     /// From the start of a file. Stored extents count from the end of the index; these count from zero.
     pub fn decode(file: &[u8]) -> Option<Index> {
         let end = Prelude::decode(file)?.index_end;
-        let mut index: Index =
-            postcard::from_bytes(unframe(file.get(PRELUDE_BYTES as usize..end as usize)?)?).ok()?;
+        let encoded = unframe(file.get(PRELUDE_BYTES as usize..end as usize)?)?;
+        let (mut index, rest): (Index, _) = postcard::take_from_bytes(encoded).ok()?;
+        if !rest.is_empty() {
+            index.excerpts = postcard::from_bytes(rest).ok()?;
+        }
         index.shift(end, end, end);
         Some(index)
     }
@@ -150,7 +165,10 @@ impl Index {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Index>() + size_of_val(&self.blocks[..]) + size_of_val(&self.pages[..])
+        size_of::<Index>()
+            + size_of_val(&self.blocks[..])
+            + size_of_val(&self.pages[..])
+            + self.excerpts.memory_bytes()
     }
 
     fn shift(&mut self, heads: u32, bodies: u32, pages: u32) {
@@ -158,7 +176,10 @@ impl Index {
             block.head.start = block.head.start.saturating_add(heads);
             block.body.start = block.body.start.saturating_add(bodies);
         }
-        self.pages.iter_mut().for_each(|page| page.extent.start = page.extent.start.saturating_add(pages));
+        let excerpts = self.excerpts.extents.iter_mut().map(|(_, extent)| extent);
+        for extent in self.pages.iter_mut().map(|page| &mut page.extent).chain(excerpts) {
+            extent.start = extent.start.saturating_add(pages);
+        }
     }
 }
 
@@ -254,12 +275,25 @@ impl FileWriter {
         self.index.pages.push(PageEntry { first, last, extent });
     }
 
+    /// Last of all, given the blocks that were pushed. `share` is [`crate::Settings::rare_kinds_share`].
+    pub fn push_excerpts(&mut self, blocks: &[Block], share: usize, levels: Levels) {
+        let (kinds, other_kinds) = rare_kinds(blocks, share);
+        let empty = kinds.iter().map(|_| Excerpt::default()).collect();
+        let Some(excerpts) = extend_excerpts(empty, blocks, &kinds, levels) else { return };
+        let extents = excerpts.iter().map(|excerpt| self.pages.push(excerpt.encode().into()));
+        self.index.excerpts = Excerpts { extents: kinds.into_iter().zip(extents).collect(), other_kinds };
+    }
+
     pub fn finish(self, slot: Option<SlotHeader>, nonce: u64) -> File {
         let data_bytes = self.byte_len();
         let FileWriter { mut index, heads, bodies, pages } = self;
         index.slot = slot;
         index.shift(0, heads.len, heads.len + bodies.len);
-        let encoded = frame(postcard::to_stdvec(&index).expect("an index is plain data"));
+        let encoded = match index.excerpts == Excerpts::default() {
+            true => postcard::to_stdvec(&index),
+            false => postcard::to_stdvec(&(&index, &index.excerpts)),
+        };
+        let encoded = frame(encoded.expect("an index is plain data"));
         let prelude = Prelude { nonce, index_end: PRELUDE_BYTES + encoded.len() as u32 };
         index.shift(prelude.index_end, prelude.index_end, prelude.index_end);
 

@@ -6,6 +6,7 @@ use rootline_protocol::{Code, Result};
 
 use super::block::Block;
 use super::descriptor::Descriptor;
+use super::excerpt::Excerpt;
 use super::file::{BlockEntry, Index, Prelude};
 use super::levels::{LevelsManifest, NodeList};
 use super::manifest::{Manifest, Run};
@@ -47,6 +48,11 @@ fn describe_file(file: &Bytes) -> Option<String> {
         let rows = page.extent.within(file, 0).and_then(|bytes| decode_page(&bytes));
         let description = rows.map_or("DAMAGED".to_owned(), |rows| format!("{} rows", rows.len()));
         lines.push(format!("page {:x?} to {:x?}: {description}", page.first, page.last));
+    }
+    for (kind, extent) in &index.excerpts.extents {
+        let excerpt = extent.within(file, 0).and_then(|bytes| Excerpt::decode(&bytes));
+        let description = excerpt.map_or("DAMAGED".to_owned(), |found| format!("{} nodes", found.ids.len()));
+        lines.push(format!("excerpt of {kind:?}, {} bytes: {description}", extent.len));
     }
     Some(lines.join("\n") + "\n")
 }

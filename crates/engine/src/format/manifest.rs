@@ -10,6 +10,7 @@ use super::file::File;
 use super::jobs::Jobs;
 use super::record::{Record, Versioned};
 use super::rows::Row;
+use super::stamps::Stamp;
 use super::table::{self, Merge, Table};
 use super::tally::{KindCount, Sum, Tally};
 use super::{after_header, upgrade};
@@ -37,6 +38,8 @@ pub struct Manifest {
     pub searched_to: String,
     /// Runs below this slot came from an earlier format, or waited for those. They hold up no append.
     pub inherited_below: u64,
+    /// Runs below this slot were merged by an earlier format, which made no rows for children.
+    pub unindexed_below: u64,
     /// It came from an earlier format, whose packs are still to be deleted.
     pub may_have_packs: bool,
 }
@@ -122,6 +125,11 @@ pub struct Run {
 impl Run {
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| u64::from(file.bytes)).sum()
+    }
+
+    /// For its blocks that have none, since an earlier format merged them.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { slot: self.slots.start, ms: self.last_ms }
     }
 
     /// Whether it is merged no more, and is to be archived.

@@ -9,6 +9,8 @@
 //! | "stream" | the first id of a stream that was opened |
 //! | "mark", and a depth | an anchor at that depth that is on a trunk |
 //!
+//! A [`Children`] row is the one exception.
+//!
 //! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text.
 
 use std::ops::RangeInclusive;
@@ -19,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use super::tally::Sum;
 use crate::base::id::mix;
 use crate::base::wire::{compress, decompress, frame, unframe};
-use crate::skiptree::Link;
+use crate::skiptree::{Link, Topology};
 
 pub type Row = [u64; 3];
 
@@ -45,7 +47,7 @@ impl Term {
     }
 
     pub fn of(row: &Row) -> Term {
-        Term([row[0], row[1]])
+        Term([row[0], if Children::of(row).is_some() { 0 } else { row[1] }])
     }
 
     /// For a filter.
@@ -76,6 +78,50 @@ pub fn is_mark(row: &Row) -> bool {
 
 pub fn marked_anchor(&[_, depth, id]: &Row) -> Link {
     Link { depth: depth as u32, id }
+}
+
+/// Says that a block has children of some of 64 consecutive ids. Lineages that move on together so share a row.
+///
+/// A merge of the log makes these, for the nodes whose parent is neither in their block nor the id before theirs.
+pub struct Children {
+    /// The first of the 64, and a bit for each that is a parent.
+    first_parent: NodeId,
+    parents: u64,
+    /// The block's last node.
+    pub block: NodeId,
+}
+
+const CHILDREN: u64 = 1 << 61;
+
+impl Children {
+    /// `None` if the block is malformed.
+    pub fn rows(topology: &Topology) -> Option<Vec<Row>> {
+        let mut parents = Vec::new();
+        for entry in topology.entry_parents() {
+            let (id, parent) = entry?;
+            parents.extend(parent.filter(|parent| parent + 1 != id));
+        }
+        parents.sort_unstable();
+        let row = |parents: &[NodeId]| {
+            let bits = parents.iter().fold(0, |bits, parent| bits | 1 << (parent % 64));
+            [CHILDREN | (parents[0] / 64), topology.ids().end - 1, bits]
+        };
+        Some(parents.chunk_by(|a, b| a / 64 == b / 64).map(row).collect())
+    }
+
+    pub fn of(&[term, block, parents]: &Row) -> Option<Self> {
+        (term >> 61 == 1).then(|| Children { first_parent: (term - CHILDREN) * 64, parents, block })
+    }
+
+    /// The rows that may name `parent`, for the blocks that end at these ids.
+    pub fn range(parent: NodeId, blocks: RangeInclusive<NodeId>) -> RangeInclusive<Row> {
+        let term = CHILDREN | (parent / 64);
+        [term, *blocks.start(), 0]..=[term, *blocks.end(), u64::MAX]
+    }
+
+    pub fn parents(&self) -> impl Iterator<Item = NodeId> {
+        (0..64).filter(|bit| self.parents >> bit & 1 == 1).map(|bit| self.first_parent + bit)
+    }
 }
 
 pub fn sum_row(row: &Row) -> Sum {

@@ -1,9 +1,10 @@
 //! A span's nodes: a copy of a range of one path, in path order, as a head and a body that are read separately.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use rootline_protocol::{Format, NodeId, Rows, reply};
+use itertools::Itertools;
+use rootline_protocol::{EventFilter, Format, NodeId, Payload, Rows, reply};
 
 use super::contents::{Contents, decode_body, encode_body};
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
@@ -18,6 +19,8 @@ pub struct SpanHead {
     last_id: NodeId,
     /// The body is an Arrow message, so a reply with all events sends it as it is stored.
     pub is_arrow: bool,
+    /// The least and the greatest time of its events.
+    times: Option<(i64, i64)>,
     ids: Box<[u8]>,
     pub contents: Contents,
 }
@@ -30,7 +33,9 @@ pub fn encode(parent: Option<NodeId>, rows: &Rows, is_arrow: bool) -> [Vec<u8>; 
         ids.number(run.len());
         previous_end = run[0] + run.len() as u64;
     }
-    let fields = (rows.depths[0], parent, rows.len() as u32, rows.ids[rows.len() - 1], is_arrow);
+    let events = rows.payloads.iter().flat_map(Payload::raw_events);
+    let times = events.filter_map(|event| event.time).minmax().into_option();
+    let fields = (rows.depths[0], parent, rows.len() as u32, rows.ids[rows.len() - 1], is_arrow, times);
     let mut head = postcard::to_stdvec(&fields).expect("numbers are plain data");
     head.field(&compress(&ids));
     Contents::of(&rows.payloads, 0..rows.len()).encode(&mut head);
@@ -43,15 +48,36 @@ pub fn encode(parent: Option<NodeId>, rows: &Rows, is_arrow: bool) -> [Vec<u8>; 
 
 impl SpanHead {
     pub fn decode(head: &[u8]) -> Option<Self> {
-        let ((depth, parent, nodes, last_id, is_arrow), rest) =
+        let ((depth, parent, nodes, last_id, is_arrow, times), rest) =
             postcard::take_from_bytes(unframe(head)?).ok()?;
         let mut reader = Reader(rest);
         let (ids, contents) = (reader.field()?.into(), Contents::decode(&mut reader)?);
-        Some(SpanHead { depth, parent, nodes, last_id, is_arrow, ids, contents })
+        Some(SpanHead { depth, parent, nodes, last_id, is_arrow, times, ids, contents })
     }
 
     pub fn depths(&self) -> Range<u32> {
         self.depth..self.depth.saturating_add(self.nodes)
+    }
+
+    /// False if its kinds or its times rule out every event.
+    pub fn may_match(&self, filter: &EventFilter) -> bool {
+        let is_wanted = |kind: &str| filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(kind));
+        let overlaps = |wanted: RangeInclusive<i64>| {
+            self.times.is_some_and(|(first, last)| first <= *wanted.end() && *wanted.start() <= last)
+        };
+        filter.times().is_none_or(overlaps) && self.contents.kinds().any(|kind| is_wanted(kind.name))
+    }
+
+    /// Whether the digest may lack an event that the filter keeps.
+    pub fn needs_body(&self, filter: &EventFilter) -> bool {
+        self.may_match(filter) && !self.contents.digest_has(filter.kinds.as_ref())
+    }
+
+    /// About the memory of the rows that are decoded for this filter.
+    pub fn decoded_bytes(&self, filter: &EventFilter) -> usize {
+        let events =
+            if self.needs_body(filter) { self.contents.bytes } else { self.contents.most_digest_bytes() };
+        events + Rows::ROW_BYTES * self.nodes as usize
     }
 
     /// Also knows the parent of the first node.

@@ -36,6 +36,7 @@ pub fn manifest(fields: &[u8]) -> Option<Manifest> {
         tally,
         jobs: Jobs { next: next_job, garbage, ..Jobs::default() },
         inherited_below: floor,
+        unindexed_below: floor,
         may_have_packs: !closed,
         ..Manifest::default()
     })

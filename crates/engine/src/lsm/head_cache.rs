@@ -103,7 +103,7 @@ mod tests {
         let mut topology = Topology::starting_at(first_id);
         topology.push_entry(&Default::default());
         let contents = Contents::of(&Payloads::default(), 0..0);
-        Arc::new(Head { topology, contents, sum: Default::default() })
+        Arc::new(Head { topology, contents, sum: Default::default(), stamps: Default::default() })
     }
 
     #[test]

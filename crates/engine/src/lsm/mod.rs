@@ -7,11 +7,13 @@ mod archive;
 mod blocks;
 mod bulk;
 mod continuity;
+mod file_blocks;
 mod head_cache;
 pub mod kinds;
 mod partition;
 #[cfg(test)]
 mod races;
+mod region;
 mod rows;
 pub mod run_writer;
 pub mod scan;
@@ -21,6 +23,8 @@ mod view;
 
 pub use bulk::{Visit, Visitor};
 pub use continuity::Holes;
+pub use file_blocks::{FileBlocks, StampedHead};
 pub use partition::Partition;
+pub use region::{Region, RegionFile};
 pub use storage::Storage;
 pub use view::{Slot, Source, View};

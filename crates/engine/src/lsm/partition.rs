@@ -151,6 +151,10 @@ impl Partition {
         self.log_reads.fresh(&self.storage.runtime, trace, |trace| self.clone().read_to_end(trace)).await
     }
 
+    pub fn was_followed_within(&self, time: Duration) -> bool {
+        self.log_probed.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
     /// Reads the manifest as of now.
     pub async fn reload_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         self.manifest_reads

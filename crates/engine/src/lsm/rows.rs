@@ -4,13 +4,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
+use itertools::Itertools;
 use rootline_protocol::Result;
 
-use super::{Partition, Source, View};
+use super::{Partition, Source};
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::format::rows::{Row, decode_page};
 use crate::store::Fetched;
+
+/// With so many, the archive's table is cheaper to ask than the runs' own files.
+const MOST_ARCHIVED_RUNS: usize = 32;
 
 impl Partition {
     /// The first `limit` rows in `range`, from the view at hand or a later one. The archive has no marks.
@@ -20,14 +24,39 @@ impl Partition {
         limit: usize,
         trace: &Trace,
     ) -> Result<Vec<Row>> {
+        self.rows_since(0, range, limit, trace).await
+    }
+
+    /// The same, but it may leave out the rows that were committed before slot `from`, so that they cost nothing.
+    pub async fn rows_since(
+        self: &Arc<Self>,
+        from: u64,
+        range: &RangeInclusive<Row>,
+        limit: usize,
+        trace: &Trace,
+    ) -> Result<Vec<Row>> {
         let read = || async {
             let view = self.view(trace).await?;
-            let scans = sorted_sources(&view, range)
-                .into_iter()
-                .map(|files| self.scan(files, range, limit, trace.fork()));
-            let (recent, mut rows) =
-                try_join(try_join_all(scans), self.archived_rows(&view, range, limit, trace.fork())).await?;
-            rows.extend(recent.into_iter().flatten());
+            let archived = match from {
+                0 => Vec::new(),
+                _ => self.archived_runs(&view, from, MOST_ARCHIVED_RUNS, trace).await?,
+            };
+            let asks_table = from == 0 || archived.len() == MOST_ARCHIVED_RUNS;
+            let runs = archived.iter().filter(|_| !asks_table).chain(&view.manifest.runs);
+            let runs =
+                runs.filter(|run| run.slots.end > from).map(|run| view.run_sources_with_rows(run, range));
+            let slots = view.tail.iter().filter(|slot| slot.header.number >= from);
+            let sorted = runs.chain(slots.map(|slot| vec![view.slot_source(slot)]));
+            let scans = sorted.map(|files| self.scan(files, range, limit, trace.fork())).collect_vec();
+            let from_table = async {
+                if asks_table {
+                    self.archived_rows(&view, range, limit, trace.fork()).await
+                } else {
+                    Ok(Vec::new())
+                }
+            };
+            let (of_files, mut rows) = try_join(try_join_all(scans), from_table).await?;
+            rows.extend(of_files.into_iter().flatten());
             rows.sort_unstable();
             rows.truncate(limit);
             Ok(rows)
@@ -60,10 +89,4 @@ impl Partition {
         }
         Ok(found)
     }
-}
-
-/// The files that may hold rows in `range`, in lists that are each sorted as one.
-fn sorted_sources(view: &View, range: &RangeInclusive<Row>) -> Vec<Vec<Source>> {
-    let runs = view.manifest.runs.iter().map(|run| view.run_sources_with_rows(run, range));
-    runs.chain(view.tail.iter().map(|slot| vec![view.slot_source(slot)])).collect()
 }

@@ -7,12 +7,14 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use rootline_protocol::Result;
 
+use crate::format::block::Block;
 use crate::format::file::{FileWriter, Item};
 use crate::format::manifest::RunFile;
 use crate::format::names::{self, PartitionKey};
 use crate::format::rows::Row;
 use crate::format::tally::Sum;
 use crate::lsm::Storage;
+use crate::skiptree::Levels;
 
 pub const UPLOADS_IN_FLIGHT: usize = 2;
 /// Keeps a file's index one small read when its blocks are tiny.
@@ -23,6 +25,8 @@ pub struct RunWriter {
     partition: PartitionKey,
     job: u64,
     file: FileWriter,
+    /// Those of `file`.
+    blocks: Vec<Block>,
     page: Vec<Row>,
     files: Vec<RunFile>,
     sum: Sum,
@@ -31,11 +35,12 @@ pub struct RunWriter {
 
 impl RunWriter {
     pub fn new(storage: Arc<Storage>, partition: PartitionKey, job: u64) -> Self {
-        let (file, page, files, sum, uploads) = Default::default();
-        RunWriter { storage, partition, job, file, page, files, sum, uploads }
+        let (file, blocks, page, files, sum, uploads) = Default::default();
+        RunWriter { storage, partition, job, file, blocks, page, files, sum, uploads }
     }
 
     pub async fn push_item(&mut self, item: Item) -> Result<()> {
+        self.blocks.extend(item.clone().into_block());
         self.file.push_item(item);
         self.end_file_if_full().await
     }
@@ -72,8 +77,14 @@ impl RunWriter {
     }
 
     async fn end_file(&mut self) {
-        let (storage, writer) = (self.storage.clone(), std::mem::take(&mut self.file));
-        let file = storage.runtime.compute(writer.byte_len() / 16, || writer.finish(None, 0)).await;
+        let (storage, mut writer) = (self.storage.clone(), std::mem::take(&mut self.file));
+        let (blocks, levels) = (std::mem::take(&mut self.blocks), Levels { salt: self.partition.tree });
+        let (work, share) = (writer.byte_len() / 8, storage.settings.rare_kinds_share);
+        let finish = move || {
+            writer.push_excerpts(&blocks, share, levels);
+            writer.finish(None, 0)
+        };
+        let file = storage.runtime.compute(work, finish).await;
         let name = names::data_file(self.job, self.files.len());
         self.files.push(RunFile::of(name, &file));
         self.sum += file.index.sum;

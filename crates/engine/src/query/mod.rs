@@ -5,8 +5,11 @@
 //! `part`, while `reply` sends the earlier ones. No size of path is too large for either half. What
 //! `segments` has cached of earlier replies skips both.
 //!
+//! The questions `across` a tree scan a snapshot of it.
+//!
 //! Heavy queries of every sort pass `admission`, and take the memory for their reads through `read_ahead`.
 
+pub mod across;
 mod admission;
 mod allowance;
 pub mod ancestor;
@@ -23,7 +26,6 @@ mod plan;
 mod read_ahead;
 mod reply;
 mod resolve;
-pub mod search;
 mod segments;
 mod select;
 mod step;
@@ -60,6 +62,7 @@ pub struct Queries {
     lent: Budget,
     /// How much of one reply may be in segments, which it holds outside the budgets.
     segment_bytes: usize,
+    surveys: across::Surveys,
 }
 
 impl Queries {
@@ -75,6 +78,7 @@ impl Queries {
             encoding: Budget::new(percent(20)),
             lent: Budget::new(percent(15)),
             segment_bytes: shares.replies as usize / 256,
+            surveys: across::Surveys::new(shares.surveys),
         })
     }
 }

@@ -130,8 +130,7 @@ impl SpanPart {
     }
 
     pub fn needs_body(&self) -> bool {
-        self.is_sent_as_stored()
-            || !self.span.head.contents.digest_has(self.question.selector.filter.kinds.as_ref())
+        self.is_sent_as_stored() || self.span.head.needs_body(&self.question.selector.filter)
     }
 
     pub fn cached(&self) -> Option<Encoded> {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use memchr::memmem::Finder;
-use rootline_protocol::{EventFilter, NodeId, Payload, RawEvent, Rows};
+use rootline_protocol::{EventFilter, NodeId, Payload, Payloads, RawEvent, Rows};
 use rustc_hash::FxHashSet;
 
 pub struct Selector {
@@ -41,10 +41,15 @@ impl Selector {
         }
         rows.depths.push(depth);
         rows.ids.push(id);
+        self.push_events(&mut rows.payloads, payload);
+    }
+
+    /// Adds the node's key and its matching events.
+    pub fn push_events(&self, payloads: &mut Payloads, payload: Payload) {
         if payload.as_bytes().is_empty() || self.keeps_all_events() {
-            rows.payloads.push_payload(payload);
+            payloads.push_payload(payload);
         } else {
-            rows.payloads.push_filtered(payload, |event| self.matches(event));
+            payloads.push_filtered(payload, |event| self.matches(event));
         }
     }
 

@@ -119,6 +119,22 @@ impl Ancestry {
         Some(ancestry)
     }
 
+    /// Only the depth and the parent, which is the nearest link of the tower or of the trail.
+    pub fn decode_place(near: NodeId, bytes: &[u8]) -> Option<(u32, Option<NodeId>)> {
+        let mut reader = Reader(bytes);
+        let node = Link { depth: reader.number()?, id: near };
+        for _tower_then_trail in 0..2 {
+            let mut below = node;
+            for _ in 0..reader.count()? {
+                below = decode_link(below, &mut reader)?;
+                if below.depth + 1 == node.depth {
+                    return Some((node.depth, Some(below.id)));
+                }
+            }
+        }
+        (node.depth == 0).then_some((0, None))
+    }
+
     /// In place, since moving an ancestry costs about as much as decoding it.
     pub fn decode_over(&mut self, near: NodeId, bytes: &[u8]) -> Option<()> {
         let mut reader = Reader(bytes);
@@ -266,6 +282,7 @@ mod tests {
                 thin.thin();
                 thin.encode(*node, &mut bytes);
                 assert_eq!(Ancestry::decode(*node, &bytes).as_ref(), Some(&thin));
+                assert_eq!(Ancestry::decode_place(*node, &bytes), Some((whole.depth, whole.parent())));
                 assert_eq!((thin.parent(), thin.marked_anchor()), (whole.parent(), whole.marked_anchor()));
 
                 if thin.is_thin {

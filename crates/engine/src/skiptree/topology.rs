@@ -149,6 +149,41 @@ impl Topology {
         Some(parents)
     }
 
+    /// The first node of each entry, and its parent.
+    pub fn entry_parents(&self) -> impl Iterator<Item = Option<(NodeId, Option<NodeId>)>> {
+        let entries = self.chains.iter().filter_map(|chain| match &chain.origin {
+            Origin::Entry(bytes) => Some((self.first_of(chain), self.entry(bytes))),
+            Origin::Fork { .. } => None,
+        });
+        entries.map(|(id, entry)| Some((id, Ancestry::decode_place(self.ids.start, entry)?.1)))
+    }
+
+    /// Its nodes that have this parent, in order.
+    pub fn children(&self, parent: NodeId) -> Option<Vec<NodeId>> {
+        if self.ids.contains(&parent) {
+            let nodes = self.ids().zip(self.places()?);
+            return Some(nodes.filter(|(_, place)| place.1 == Some(parent)).map(|(id, _)| id).collect());
+        }
+        let entries = self.entry_parents().filter(|entry| entry.is_none_or(|entry| entry.1 == Some(parent)));
+        entries.map(|entry| Some(entry?.0)).collect()
+    }
+
+    /// Every node's depth, and its parent.
+    pub fn places(&self) -> Option<Vec<(u32, Option<NodeId>)>> {
+        let mut places = Vec::<(u32, _)>::with_capacity(self.len());
+        for (index, chain) in self.chains.iter().enumerate() {
+            let (depth, parent) = match &chain.origin {
+                Origin::Fork { parent } => {
+                    (places[*parent as usize].0 + 1, Some(self.ids.start + u64::from(*parent)))
+                }
+                Origin::Entry(bytes) => Ancestry::decode_place(self.ids.start, self.entry(bytes))?,
+            };
+            places.push((depth, parent));
+            places.extend((depth + 1..).zip((self.first_of(chain)..self.chain_end(index) - 1).map(Some)));
+        }
+        Some(places)
+    }
+
     /// The path's stay in this block: the ancestry of its entry, and the ids from there down to `id`.
     pub fn climb(&self, id: NodeId) -> Option<(Ancestry, IdRuns)> {
         let (entry, runs) = self.stay(id)?;

@@ -2,6 +2,7 @@
 //! cluster, and writes nothing unless it is asked to repair.
 
 mod levels;
+mod excerpts;
 mod links;
 mod tables;
 
@@ -205,16 +206,19 @@ fn recorded_totals(view: &View) -> (u64, Sum) {
 async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
     let (storage, path) = (&tree.storage, &source.file.path());
     let (mut nodes, mut sum) = (0, Sum::default());
+    let mut excerpts = excerpts::Check::read(tree, &source).await?;
     let mut items = scan::items(storage, vec![source.clone()]);
     while let Some(window) = items.try_next().await? {
         sum += window.iter().map(Item::sum).sum();
         let blocks: Vec<_> = window.into_iter().filter_map(Item::into_block).collect();
         nodes += blocks.iter().map(|block| block.head.topology.len() as u64).sum::<u64>();
+        excerpts.expect(&blocks);
         let check = |block| async move {
             is_sound(tree, block).await?.then_some(()).ok_or_else(|| Fault::Damaged(path.to_string()))
         };
         stream::iter(blocks).map(check).buffer_unordered(BLOCKS_IN_FLIGHT).try_collect::<()>().await?;
     }
+    excerpts.are_right().then_some(()).ok_or_else(|| Fault::Damaged(path.to_string()))?;
     let mut rows = scan::rows(storage, vec![source]);
     while let Some(window) = rows.try_next().await? {
         sum += window.iter().map(sum_row).sum();

@@ -24,7 +24,7 @@ pub struct Model {
 
 pub struct Appended {
     pub depth: u32,
-    parent: Option<NodeId>,
+    pub parent: Option<NodeId>,
     key: Option<&'static str>,
     events: Vec<(&'static str, Option<i64>, Vec<u8>)>,
 }
@@ -95,6 +95,10 @@ impl Model {
         let mut payloads = Payloads::default();
         ids.iter().for_each(|id| self.nodes[id].push_to(&mut payloads, kind));
         Rows { depths: ids.iter().map(|id| self.nodes[id].depth).collect(), ids, payloads, ..Rows::default() }
+    }
+
+    pub fn forest(&self, ids: Vec<NodeId>, kind: Option<&str>) -> Rows {
+        Rows { parents: ids.iter().map(|id| self.nodes[id].parent).collect(), ..self.rows(ids, kind) }
     }
 
     fn ids_where(&self, keep: impl Fn(&Appended) -> bool) -> Vec<NodeId> {

@@ -25,6 +25,8 @@ const DECODING_BYTES: usize = 2 * limits::BATCH_BYTES;
 const BYTES_PER_NODE: usize = 20;
 /// However small its body, an append holds this much with its connection's buffers and its own state.
 const LEAST_CHARGE: usize = 64 << 10;
+/// The most that JSON grows by when it is parsed into values.
+const PARSED_GROWTH: usize = 16;
 /// With less than this in flight, it is not appends that keep the CPU behind, and none is refused for it.
 const HARMLESS_BYTES: u64 = 8 << 20;
 
@@ -50,7 +52,8 @@ impl Bodies {
         }
         let mut permit = self.pool.empty_permit(caller);
         let charge = |permit: &mut Permit, size| permit.resize(LEAST_CHARGE.max(size) as u64);
-        let bytes = receive(body, limits::REQUEST_BYTES, |size| charge(&mut permit, size)).await?;
+        let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
+        let bytes = receive(body, limits::REQUEST_BYTES, cure, |size| charge(&mut permit, size)).await?;
         let size = decoded_size(format, &bytes)?.max(bytes.len());
         charge(&mut permit, size)?;
         let decode = move || {
@@ -72,25 +75,34 @@ impl Bodies {
         decoded.await.map_err(|_| Error::unavailable("decoding the batch failed inside the node"))?
     }
 
+    /// The body of a query.
+    pub async fn receive_question(&self, caller: Caller, body: Body) -> Result<(Bytes, Permit)> {
+        let mut permit = self.pool.empty_permit(caller);
+        let charge = |size| permit.resize((PARSED_GROWTH * size) as u64);
+        Ok((receive(body, limits::UNION_REQUEST_BYTES, "ask for fewer paths", charge).await?, permit))
+    }
+
     /// Small calls, such as lookups of parents, are never refused.
     pub async fn receive_peer_call(&self, body: Body) -> Result<(Bytes, Permit)> {
         let mut permit = self.pool.empty_permit(Caller::Peers);
         let charge = |size| if size > SMALL_BYTES { permit.resize(size as u64) } else { Ok(()) };
-        Ok((receive(body, PEER_CALL_BYTES, charge).await?, permit))
+        Ok((receive(body, PEER_CALL_BYTES, "send smaller batches", charge).await?, permit))
     }
 }
 
 /// Collects a body. `charge` is asked before it takes memory: once if its length is declared, and
 /// otherwise as it grows.
-async fn receive(mut body: Body, most: usize, mut charge: impl FnMut(usize) -> Result<()>) -> Result<Bytes> {
+async fn receive(
+    mut body: Body,
+    most: usize,
+    cure: &str,
+    mut charge: impl FnMut(usize) -> Result<()>,
+) -> Result<Bytes> {
     let mut admit = |size: usize| {
         if size <= most {
             return charge(size);
         }
-        let decoded = limits::BATCH_BYTES;
-        Err(Code::TooLarge.error(format!(
-            "a request's body may have at most {most} bytes, and a batch {decoded} once decoded: send smaller batches"
-        )))
+        Err(Code::TooLarge.error(format!("a request's body may have at most {most} bytes; {cure}")))
     };
     let declared = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
     admit(declared)?;

@@ -7,7 +7,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
 use rootline_engine::Node;
-use rootline_protocol::{Code, Error, NodeId, Result, headers, parse_id, validate_tree_name};
+use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, parse_id, validate_tree_name};
 
 use super::Refusal;
 use crate::admission::{Caller, Permit};
@@ -18,7 +18,7 @@ use crate::transport::connections::ClientAddress;
 pub struct Call {
     pub app: Arc<App>,
     pub headers: HeaderMap,
-    pub version: Version,
+    version: Version,
     uri: Uri,
     /// `None` if a part of the path is not UTF-8.
     path: Option<RawPathParams>,
@@ -75,6 +75,15 @@ impl Call {
             permit.report_overload();
         }
         Ok((outcome?, permit))
+    }
+
+    /// For a reply that may fail after its 200.
+    pub fn streamed_format(&self) -> Result<Format> {
+        if self.version < Version::HTTP_11 {
+            let message = "ask with HTTP/1.1: in HTTP/1.0 a broken transfer looks like a whole one";
+            return Err(Code::BadRequest.error(message));
+        }
+        Ok(Format::from_accept(&self.headers))
     }
 
     pub fn query(&self) -> &str {

@@ -1,5 +1,6 @@
 //! The HTTP API. Each handler parses, calls the engine and renders; its annotation is its OpenAPI entry.
 
+mod across;
 mod appends;
 mod call;
 mod node;
@@ -48,7 +49,13 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(queries::path))
         .routes(routes!(outline::outline))
         .routes(routes!(queries::find_key))
-        .routes(routes!(queries::search))
+        .routes(routes!(across::search))
+        .routes(routes!(across::children))
+        .routes(routes!(across::counts))
+        .routes(routes!(across::outcomes))
+        .routes(routes!(across::paths))
+        .routes(routes!(across::export_plan))
+        .routes(routes!(across::export))
         .routes(routes!(queries::common_ancestor))
         .routes(routes!(queries::unknown_kinds))
         .layer(middleware::map_response(forbid_caching))

@@ -75,6 +75,31 @@ pub struct EventFilter {
 
 #[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Keeps events in this node's subtree, the node included.
+    under: Option<String>,
+    /// Keeps an event if one of these kinds, separated by commas, comes earlier on its path.
+    preceded_by: Option<String>,
+    /// Keeps an event if none of these kinds does.
+    not_preceded_by: Option<String>,
+    /// Only earlier events whose body holds these exact bytes count.
+    preceded_by_contains: Option<String>,
+    /// Only earlier events at most this many depths above count.
+    within: Option<u32>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The most nodes in a page; 100 by default.
+    #[param(minimum = 1)]
+    limit: Option<u32>,
+    /// From the page before.
+    cursor: Option<String>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
 pub struct Narrowing {
     /// `matching` leaves out the nodes with no matching event.
     #[param(pattern = "^(all|matching)$")]
@@ -88,7 +113,7 @@ pub struct Narrowing {
 
 /// An Arrow IPC stream with one row a node. An append has the columns `id uint64`, `parent uint64?`,
 /// `key utf8?` (optional) and `events list<struct<kind utf8, time int64?, body binary>>`. A path has
-/// `depth uint32` in place of `parent`.
+/// `depth uint32` in place of `parent`, and other replies have both.
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
 pub struct ArrowStream(Vec<u8>);

@@ -2,7 +2,6 @@
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::Version;
 use axum::http::header::{CONTENT_TYPE, TRAILER, VARY};
 use axum::response::IntoResponse;
 use bytes::Bytes;
@@ -11,8 +10,8 @@ use futures::{StreamExt, TryStreamExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use rootline_engine::PathReply;
-use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, SearchBody, UnknownKinds};
-use rootline_protocol::{Code, Error, Format, PathQuery, Result, SearchQuery, StoreCost, query_string};
+use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds};
+use rootline_protocol::{Error, Format, PathQuery, Result, StoreCost, query_string};
 
 use super::call::Call;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
@@ -23,9 +22,8 @@ use crate::transport::download::in_turns;
 
 /// A rendered reply is outside the engine's budget, so it takes one more place for each of these.
 const REPLY_BYTES_PER_PLACE: usize = 512 << 10;
-/// The most that an id takes as a number and in JSON, and about what a search's rows grow by.
+/// The most that an id takes as a number and in JSON.
 const ID_BYTES: usize = 32;
-const JSON_GROWTH: usize = 3;
 
 /// The whole path from the root to a node, in order
 ///
@@ -48,11 +46,7 @@ const JSON_GROWTH: usize = 3;
 )]
 pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let (query, format) = (PathQuery::parse(call.query())?, Format::from_accept(&call.headers));
-    if call.version < Version::HTTP_11 {
-        let message = "ask for a path with HTTP/1.1: in HTTP/1.0 a broken transfer looks like a whole one";
-        return Err(Code::BadRequest.error(message).into());
-    }
+    let (query, format) = (PathQuery::parse(call.query())?, call.streamed_format()?);
     let (reply, permit) = call.admit(node.path(tree, leaf, query, format)).await?;
     Ok(stream(reply, format, permit))
 }
@@ -84,25 +78,6 @@ pub async fn find_key(call: Call) -> Reply<impl IntoResponse> {
     Ok(render(permit, bytes, move || write().expect("ids are text")).await?)
 }
 
-/// Searches the whole tree's events
-///
-/// Nodes come in id order, with their matching events only. A page may be short, even empty, and still
-/// have a cursor; only a null cursor ends the search.
-#[utoipa::path(
-    get, path = "/v1/trees/{tree}/events", tag = "reading",
-    params(
-        TreeName, EventFilter,
-        ("limit" = Option<u32>, Query, minimum = 1, description = "The most nodes in a page; 100 by default"),
-        ("cursor" = Option<String>, Query, description = "From the page before")
-    ),
-    responses((status = 200, body = SearchBody))
-)]
-pub async fn search(call: Call) -> Reply<impl IntoResponse> {
-    let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    let (page, permit) = call.admit(node.search(tree, SearchQuery::parse(call.query())?)).await?;
-    Ok(render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_json()).await?)
-}
-
 /// The deepest node that is an ancestor of all these
 ///
 /// A node counts as its own ancestor.
@@ -132,7 +107,7 @@ pub async fn unknown_kinds(call: Call) -> Reply<Json<UnknownKinds>> {
 }
 
 /// Writes JSON that takes about `bytes` off the I/O threads, and keeps the permit for as long as it lives.
-async fn render(
+pub(super) async fn render(
     mut permit: Permit,
     bytes: usize,
     write: impl FnOnce() -> Vec<u8> + Send + 'static,
@@ -163,7 +138,7 @@ mod tests {
     use axum::{Router, middleware};
     use futures::stream::once;
     use prometheus_client::registry::Registry;
-    use rootline_protocol::{PathSummary, reply};
+    use rootline_protocol::{Code, PathSummary, reply};
     use tokio::sync::Notify;
     use tokio_util::sync::CancellationToken;
 

@@ -3,6 +3,7 @@
 //! Each method makes one request to the node `via`. An error that it returns is one that the contract
 //! allows at that moment.
 
+mod across;
 mod reads;
 mod writes;
 
@@ -14,6 +15,8 @@ use parking_lot::Mutex;
 use rootline_engine::Node;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep};
+
+pub use across::Follower;
 
 use crate::cluster::{Cluster, PATIENCE};
 use crate::model::{Model, Moment};

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
-use rootline_protocol::{Code, EventFilter, Format, NodeId, PathQuery, PathSummary, Result, Rows};
-use rootline_protocol::{SearchQuery, TreeDescription, reply};
+use rootline_protocol::{Code, Format, NodeId, PathQuery, PathSummary, Result, Rows};
+use rootline_protocol::{TreeDescription, reply};
 use tokio::time::sleep;
 
-use super::{Began, Tree, persist};
-use crate::model::{Model, Node, matches};
+use super::{Began, Tree};
+use crate::model::Model;
 
 impl Tree {
     /// The whole path with all its events.
@@ -24,9 +24,7 @@ impl Tree {
         format: Format,
     ) -> Result<PathSummary> {
         let (name, what, sent) = (self.name, ("path", leaf, query, format), query.clone());
-        // A client that is slow to read the body lets the files behind it be collected.
-        let stall_rate = self.world().network.faults.lock().stall_rate;
-        let dawdle = self.dice().maybe(stall_rate, || self.dice().delay(10_000)).unwrap_or_default();
+        let dawdle = self.dawdle();
         let request = |node: rootline_engine::Node| async move {
             let reply = node.path(name, leaf, sent, format).await?;
             sleep(dawdle).await;
@@ -54,50 +52,10 @@ impl Tree {
         let mut ids = reply.map_err(|error| self.excuse(error, false, what))?;
         if self.is_certain_to_answer(began) {
             ids.sort_unstable();
-            let has_key = |node: &Node| node.payload.get(0).key() == Some(key);
+            let has_key = |model: &Model, id| model[id].payload.get(0).key() == Some(key);
             assert_found_all(&mut self.model.lock(), began, &ids, has_key, what);
         }
         Ok(())
-    }
-
-    /// Reads every page, each through any node, and persists.
-    pub async fn search(&self, filter: &EventFilter, limit: usize) -> Result<()> {
-        let (name, what) = (self.name, ("search", filter, limit));
-        let (mut first_began, mut found, mut cursor) = (None, Vec::new(), None);
-        loop {
-            let (began, page) = persist(|| async {
-                let query = SearchQuery {
-                    filter: filter.clone(),
-                    limit,
-                    cursor: cursor.clone(),
-                    ..SearchQuery::default()
-                };
-                let request = |node: rootline_engine::Node| async move { node.search(name, query).await };
-                let (began, reply) = self.request(&self.cluster.any(), (what, &cursor), request).await;
-                Ok((began, reply.map_err(|error| self.excuse(error, false, what))?))
-            })
-            .await?;
-            if !self.is_certain_to_answer(began) {
-                return Ok(());
-            }
-            let began = *first_began.get_or_insert(began);
-            let mut model = self.model.lock();
-            assert!(page.rows.len() <= limit, "a page of {what:?} has {} nodes", page.rows.len());
-            assert_same_rows(&page.rows, &model.rows(&page.rows.ids, filter), what);
-            assert_truly_unknown(&model, began, page.unknown_kinds.keys());
-            found.extend(page.rows.ids);
-            cursor = page.cursor;
-            if cursor.is_none() {
-                assert_found_all(
-                    &mut model,
-                    began,
-                    &found,
-                    |node| matches(node, filter).next().is_some(),
-                    what,
-                );
-                return Ok(());
-            }
-        }
     }
 
     pub async fn common_ancestor(&self, via: &str, ids: &[NodeId]) -> Result<()> {
@@ -164,9 +122,15 @@ impl Tree {
         Ok(names)
     }
 
+    /// A client that is slow to read a body lets the files behind it be collected.
+    pub(super) fn dawdle(&self) -> std::time::Duration {
+        let stall_rate = self.world().network.faults.lock().stall_rate;
+        self.dice().maybe(stall_rate, || self.dice().delay(10_000)).unwrap_or_default()
+    }
+
     /// Whether a request by name alone was for this tree, and not for one before or after it. For 10 s
     /// a dropped tree may answer in place of its successor, as long as that has nothing saved.
-    fn is_certain_to_answer(&self, began: Began) -> bool {
+    pub(super) fn is_certain_to_answer(&self, began: Began) -> bool {
         let predecessor_gone =
             self.predecessor.as_ref().is_none_or(|tree| began.long_after_drop_of(*tree.life.lock()));
         self.is_live() && (predecessor_gone || began.moment.0 > 0)
@@ -174,12 +138,18 @@ impl Tree {
 }
 
 /// Names the first difference, since a whole path is too long to read.
-fn assert_same_rows(found: &Rows, expected: &Rows, what: impl std::fmt::Debug) {
+pub(super) fn assert_same_rows(found: &Rows, expected: &Rows, what: impl std::fmt::Debug) {
     let row = |rows: &Rows, at: usize| {
         let payload = (at < rows.len()).then(|| rows.payloads.get(at))?;
         Some(format!(
             "{:?}",
-            (rows.depths[at], rows.ids[at], payload.key(), Vec::from_iter(payload.events()))
+            (
+                rows.depths[at],
+                rows.ids[at],
+                rows.parents.get(at),
+                payload.key(),
+                Vec::from_iter(payload.events())
+            )
         ))
     };
     if found != expected {
@@ -189,24 +159,24 @@ fn assert_same_rows(found: &Rows, expected: &Rows, what: impl std::fmt::Debug) {
 }
 
 /// `found` holds every wanted node that was saved before the request, once, and no unwanted node.
-fn assert_found_all(
+pub(super) fn assert_found_all(
     model: &mut Model,
     began: Began,
     found: &[NodeId],
-    wanted: impl Fn(&Node) -> bool,
+    wanted: impl Fn(&Model, NodeId) -> bool,
     what: impl std::fmt::Debug,
 ) {
     assert!(found.is_sorted_by(|a, b| a < b), "{what:?} repeats a node or is out of order: {found:?}");
     for &id in found {
-        assert!(wanted(&model[id]), "{what:?} found node {id}, which does not match");
+        assert!(wanted(model, id), "{what:?} found node {id}, which does not match");
         model.learn_saved(id);
     }
     for &id in &model.saved()[..began.moment.0] {
-        assert!(!wanted(&model[id]) || found.binary_search(&id).is_ok(), "{what:?} missed saved node {id}");
+        assert!(found.binary_search(&id).is_ok() || !wanted(model, id), "{what:?} missed saved node {id}");
     }
 }
 
-fn assert_truly_unknown<'a>(model: &Model, began: Began, kinds: impl Iterator<Item = &'a String>) {
+pub(super) fn assert_truly_unknown<'a>(model: &Model, began: Began, kinds: impl Iterator<Item = &'a String>) {
     for kind in kinds {
         let mut events =
             model.saved()[..began.moment.0].iter().flat_map(|&id| model[id].payload.get(0).events());

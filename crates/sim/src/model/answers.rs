@@ -6,11 +6,16 @@ use super::{Model, Node};
 
 /// The node's events that pass the filter.
 pub fn matches<'a>(node: &'a Node, filter: &'a EventFilter) -> impl Iterator<Item = Event<'a>> {
-    node.payload.get(0).events().filter(|event| {
-        let holds = |text: &Vec<u8>| (0..=event.body.len()).any(|at| event.body[at..].starts_with(text));
-        filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
-            && filter.contains.as_ref().is_none_or(holds)
-    })
+    node.payload.get(0).events().filter(|event| passes(event, filter))
+}
+
+pub fn passes(event: &Event, filter: &EventFilter) -> bool {
+    let holds = |text: &Vec<u8>| (0..=event.body.len()).any(|at| event.body[at..].starts_with(text));
+    filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
+        && filter.contains.as_ref().is_none_or(holds)
+        && filter.regex.as_ref().is_none_or(|regex| regex.is_match(event.body))
+        && filter.from_time.is_none_or(|from| event.time.is_some_and(|time| from <= time))
+        && filter.to_time.is_none_or(|to| event.time.is_some_and(|time| time <= to))
 }
 
 impl Model {

@@ -3,6 +3,7 @@
 //! A node is *saved* once an acknowledgement or any query's reply says so, and from then on every
 //! query must see it. Until then it is in doubt: a reply may hold it or not, but only as it was sent.
 
+mod across;
 mod answers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,6 +79,10 @@ impl Model {
     /// The stream that numbered `id`, or would.
     pub fn stream_of(&mut self, id: NodeId) -> &mut Stream {
         self.streams.range_mut(..=id).next_back().expect("an id of an open stream").1
+    }
+
+    pub fn sealed_at(&self, stream: NodeId) -> Option<NodeId> {
+        self.streams[&stream].sealed_at
     }
 
     pub fn next_id(&self, stream: NodeId) -> NodeId {

@@ -105,6 +105,7 @@ pub async fn read_back(tree: &Tree) {
         try_join_all(paths.iter().map(read)).await.expect("a path");
     }
     tree.search(&EventFilter::default(), 1000).await.expect("a search");
+    super::ask_every_question(tree).await;
     let key = inputs::key(dice);
     persist(|| async { tree.find_key(&cluster.any(), &key).await }).await.expect("a key");
     let found = describe(tree).await;

@@ -1,6 +1,6 @@
 //! Random nodes and queries, from vocabularies small enough that filters and keys often match.
 
-use rootline_protocol::{Event, EventFilter, Format, PathQuery, Payloads};
+use rootline_protocol::{Event, EventFilter, Format, NodeId, PathQuery, Payloads, Selection};
 
 use crate::world::Dice;
 
@@ -34,7 +34,24 @@ pub fn filter(dice: &Dice) -> EventFilter {
     EventFilter {
         kinds: dice.maybe(0.6, || (0..dice.pick(&[0, 1, 1, 1, 2, 3])).map(kind).collect()),
         contains: dice.maybe(0.25, || dice.pick(&[&b"disk"[..], b"k t", b"\xff", b"absent"]).to_vec()),
-        ..EventFilter::default()
+        regex: dice
+            .maybe(0.1, || dice.pick(&["^(disk|ok)", "(?-u)\\xff.$", "ö|^$"]).parse().expect("a regex")),
+        from_time: dice.maybe(0.1, || dice.pick(&[i64::MIN, -1, 0])),
+        to_time: dice.maybe(0.1, || dice.pick(&[0, 1_000_000, i64::MAX])),
+    }
+}
+
+/// `node` picks the top of a subtree.
+pub fn selection(dice: &Dice, node: impl FnOnce() -> NodeId) -> Selection {
+    let kinds = || (0..dice.pick(&[1, 1, 2])).map(|_| dice.pick(&KINDS[3..]).to_owned()).collect();
+    let (preceded_by, not_preceded_by) = (dice.maybe(0.35, kinds), dice.maybe(0.25, kinds));
+    let rate = if preceded_by.is_some() || not_preceded_by.is_some() { 0.6 } else { 0.0 };
+    Selection {
+        under: dice.maybe(0.3, node),
+        preceded_by,
+        not_preceded_by,
+        preceded_by_contains: dice.maybe(rate, || dice.pick(&[&b"disk"[..], b"k t", b"ok\nok\n"]).to_vec()),
+        within: dice.maybe(rate, || dice.skewed(100) as u32),
     }
 }
 

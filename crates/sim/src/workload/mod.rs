@@ -6,6 +6,7 @@ mod faults;
 pub mod inputs;
 mod plan;
 mod reader;
+mod surveyor;
 mod writer;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use audit::{assert_no_garbage, assert_verified, fall_silent, read_back};
 pub use plan::random_settings;
+pub use surveyor::ask_every_question;
 pub use writer::bare_batch;
 
 use crate::layout::Object;
@@ -93,9 +95,10 @@ async fn story(world: Arc<World>) -> Tally {
 
     let writers = join_all((0..stage.plan.writers).map(|_| world.spawn(writer::write(stage.clone()))));
     let readers = join_all((0..stage.plan.readers).map(|_| world.spawn(reader::read(stage.clone()))));
+    let surveyor = world.spawn(surveyor::survey(stage.clone()));
     let operator = world.spawn(operate(stage.clone()));
     let incidents = faults::strike(&stage).await;
-    let (_, reads, _) = tokio::join!(biased; writers, readers, operator);
+    let (_, reads, _, _) = tokio::join!(biased; writers, readers, surveyor, operator);
 
     let trees = stage.trees.lock().clone();
     let mut repairs = 0;

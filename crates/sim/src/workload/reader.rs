@@ -41,7 +41,7 @@ async fn read_once(tree: &Tree) -> Result<()> {
     }
 }
 
-fn pick_node(tree: &Tree) -> NodeId {
+pub(super) fn pick_node(tree: &Tree) -> NodeId {
     let (dice, model) = (tree.dice(), tree.model.lock());
     let (saved, streams) = (model.saved(), model.streams());
     let node = match dice.roll(0..10) {

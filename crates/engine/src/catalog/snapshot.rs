@@ -1,0 +1,210 @@
+//! A whole tree at one moment: for each partition, the slot before which its nodes count.
+//!
+//! The logs' ends are read one by one, so they may hold a child without its parent:
+//!
+//! ```text
+//! partition 0   ... 7 | 8: parent           read first: it ends at 8
+//! partition 1   ... 3   4: child |          read later: it ends at 5
+//! ```
+//!
+//! A parent is committed before its child. So what was committed when the reading began lacks no ancestor, and it
+//! lies within the ends. The snapshot is the greatest such part of them: a slot goes, with those after it, while
+//! one of its nodes has a parent in a slot that is out. Here partition 1 is cut back to 4.
+//!
+//! Only slots that were not known before the reading began can go. Their parents are all within a second reading,
+//! so the check needs nothing but the few slots around the ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rootline_protocol::{NodeId, Result};
+use serde::{Deserialize, Serialize};
+
+use super::Tree;
+use crate::base::fault::broken_links;
+use crate::base::{Trace, id};
+use crate::format::names::FileName;
+use crate::format::tally::Tally;
+use crate::lsm::{Region, RegionFile, StampedHead, View};
+
+/// Views that were proven this lately leave few slots to check, and save a proof.
+const RECENT: Duration = Duration::from_millis(400);
+const FILES_IN_FLIGHT: usize = 128;
+
+/// For each partition, the first slot that is not held. Partitions that came later hold nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cut(Vec<u64>);
+
+impl Cut {
+    pub fn of(views: &[Arc<View>]) -> Cut {
+        Cut(views.iter().map(|view| view.end()).collect())
+    }
+
+    /// A partition's slots that this cut holds and `earlier` does not.
+    fn slots_since(&self, earlier: &Cut, partition: u16) -> Range<u64> {
+        let end = |cut: &Cut| cut.0.get(usize::from(partition)).copied().unwrap_or(0);
+        end(earlier)..end(self)
+    }
+
+    pub fn holds(&self, earlier: &Cut) -> bool {
+        earlier.0.len() <= self.0.len() && earlier.0.iter().zip(&self.0).all(|(before, now)| before <= now)
+    }
+
+    pub fn regions_since(&self, earlier: &Cut, tree: &Tree) -> Vec<Region> {
+        let region = |number| Region::new(tree.partition(number), self.slots_since(earlier, number));
+        (0..self.0.len() as u16).map(region).filter(|region| !region.slots.is_empty()).collect()
+    }
+}
+
+/// Holds every append that was acknowledged before it was taken, and every ancestor of what it holds.
+pub struct Snapshot {
+    pub cut: Cut,
+    pub nodes: u64,
+    /// They hold a little more than the cut.
+    pub views: Vec<Arc<View>>,
+}
+
+impl Snapshot {
+    /// About how many events have these kinds, or any. It is too few in a tree of very many kinds.
+    pub fn events_of(&self, kinds: Option<&BTreeSet<String>>) -> u64 {
+        let counts = self.views.iter().flat_map(|view| view.tallies()).flat_map(|tally| &tally.kinds);
+        counts
+            .filter(|(kind, _)| kinds.is_none_or(|kinds| kinds.contains(*kind)))
+            .map(|(_, events)| events)
+            .sum()
+    }
+}
+
+/// Consecutive nodes of one slot.
+struct Commit {
+    partition: usize,
+    slot: u64,
+    ids: Range<NodeId>,
+    /// Their last parent in each other stream. Nothing is known of those in a slot that is out anyway.
+    parents: Vec<NodeId>,
+}
+
+impl Tree {
+    pub async fn snapshot(&self, trace: &Trace) -> Result<Snapshot> {
+        let (known, views) = loop {
+            let partitions = (0..self.partition_count()).map(|number| self.partition(number)).collect_vec();
+            if !partitions.iter().all(|partition| partition.was_followed_within(RECENT)) {
+                self.prove_all(trace).await?;
+            }
+            let known = Cut::of(&partitions.iter().map(|partition| partition.known()).collect_vec());
+            // A parent may be in a partition that this node has not heard of.
+            let (views, _) = try_join(self.prove_all(trace), self.is_still_live()).await?;
+            if usize::from(self.partition_count()) == partitions.len() {
+                break (known, views);
+            }
+        };
+        let (mut cut, mut nodes) =
+            (Cut::of(&views), views.iter().map(|view| view.tallies().map(Tally::nodes).sum::<u64>()).sum());
+        if cut != known {
+            let later = async {
+                let ends = Cut::of(&self.prove_all(trace).await?);
+                self.commits(ends.regions_since(&cut, self), false).await
+            };
+            let (doubtful, out) =
+                try_join(self.commits(cut.regions_since(&known, self), true), later).await?;
+            let has_partition =
+                |id| self.known_partition_of(id).is_some_and(|at| usize::from(at) < views.len());
+            nodes -= cut_back(&mut cut, doubtful, &out, has_partition);
+        }
+        Ok(Snapshot { cut, nodes, views })
+    }
+
+    async fn commits(&self, regions: Vec<Region>, with_parents: bool) -> Result<Vec<Commit>> {
+        let files = try_join_all(regions.iter().map(|region| region.files().try_collect::<Vec<_>>())).await?;
+        let read = |file| self.storage.runtime.spawn_child(commits_in(file, with_parents));
+        stream::iter(files.concat()).map(read).buffered(FILES_IN_FLIGHT).try_concat().await
+    }
+}
+
+async fn commits_in(file: RegionFile, with_parents: bool) -> Result<Vec<Commit>> {
+    let (partition, mut commits) = (usize::from(file.region.partition.key.number), Vec::new());
+    for blocks in file.open().await? {
+        if let (FileName::Slot(slot), false) = (blocks.file.name, with_parents) {
+            let commit = |(_, ids)| Commit { partition, slot, ids, parents: Vec::new() };
+            commits.extend(blocks.wanted.into_iter().map(commit));
+            continue;
+        }
+        for StampedHead { head, nodes, .. } in blocks.heads().await? {
+            let first_id = head.ids().start;
+            let entries: Option<Vec<_>> = head.topology.entry_parents().collect();
+            let entries = entries.ok_or_else(|| broken_links(first_id))?;
+            for (nodes, stamp) in nodes {
+                let ids = first_id + nodes.start as u64..first_id + nodes.end as u64;
+                let parents = entries.iter().filter(|(id, _)| ids.contains(id)).filter_map(|entry| entry.1);
+                let parents = parents.filter(|&parent| !id::same_stream(parent, first_id));
+                let parents =
+                    parents.sorted_unstable().rev().dedup_by(|a, b| id::same_stream(*a, *b)).collect();
+                commits.push(Commit { partition, slot: stamp.slot, ids, parents });
+            }
+        }
+    }
+    Ok(commits)
+}
+
+/// Takes out of `cut` the `doubtful` slots that lack a parent, and returns how many nodes they hold.
+fn cut_back(
+    cut: &mut Cut,
+    mut doubtful: Vec<Commit>,
+    out: &[Commit],
+    has_partition: impl Fn(NodeId) -> bool,
+) -> u64 {
+    // For each stream, its first id that is out.
+    let (mut first_out, mut removed) = (BTreeMap::<NodeId, NodeId>::new(), 0);
+    let mut newly_out = out.iter().map(|commit| commit.ids.clone()).collect_vec();
+    loop {
+        for ids in newly_out {
+            let first = first_out.entry(id::stream_start(ids.start)).or_insert(ids.start);
+            *first = ids.start.min(*first);
+        }
+        let is_out = |&parent: &NodeId| {
+            !has_partition(parent)
+                || first_out.get(&id::stream_start(parent)).is_some_and(|&first| first <= parent)
+        };
+        for commit in doubtful.iter().filter(|commit| commit.parents.iter().any(is_out)) {
+            cut.0[commit.partition] = cut.0[commit.partition].min(commit.slot);
+        }
+        let gone = doubtful.extract_if(.., |commit| commit.slot >= cut.0[commit.partition]);
+        newly_out = gone.map(|commit| commit.ids).collect();
+        if newly_out.is_empty() {
+            return removed;
+        }
+        removed += newly_out.iter().map(|ids| ids.end - ids.start).sum::<u64>();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_parent_takes_out_its_descendants_slots_and_no_others() {
+        let node = |partition, sequence| id::new(partition, 1, sequence);
+        let commit = |partition: u16, slot: u32, parents: &[NodeId]| Commit {
+            partition: partition.into(),
+            slot: slot.into(),
+            ids: node(partition, 10 * slot)..node(partition, 10 * slot + 10),
+            parents: parents.to_vec(),
+        };
+        let doubtful = vec![
+            commit(1, 3, &[node(0, 79)]),
+            commit(1, 4, &[node(0, 80)]),
+            commit(1, 5, &[]),
+            commit(2, 0, &[node(1, 39)]),
+            commit(2, 1, &[node(1, 50)]),
+            commit(3, 2, &[node(4, 0)]),
+        ];
+        let mut cut = Cut(vec![8, 6, 2, 3]);
+        let removed = cut_back(&mut cut, doubtful, &[commit(0, 8, &[])], |id| id::bank(id) < 4);
+        assert_eq!((cut, removed), (Cut(vec![8, 4, 1, 2]), 40));
+    }
+}

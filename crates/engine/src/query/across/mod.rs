@@ -1,0 +1,43 @@
+//! Questions that look down and across a tree.
+//!
+//! Most take a snapshot, and then:
+//!
+//! ```text
+//! sources ──► scan ──► hits ──► sieve ──► search, counts, outcomes or export
+//! ```
+//!
+//! `sources` names the blocks that may matter, from index rows or by listing files. `scan` reads their heads and
+//! bodies, or a file's excerpt in place of both, and gives the matching nodes as `hits`. The `sieve` keeps those
+//! that are in the right place: `line` finds where a hit's path leaves a given one, and `precursors` what comes
+//! earlier on it. Both remember what they learn about ancestors, which most hits share.
+//!
+//! `children` and `union` start from given nodes, and need no snapshot.
+
+mod census;
+mod children;
+mod counts;
+mod export;
+mod hits;
+mod line;
+mod memo;
+mod outcomes;
+mod page;
+mod pieces;
+mod precursors;
+mod reply;
+mod scan;
+mod search;
+mod sieve;
+mod sources;
+mod survey;
+mod token;
+mod union;
+
+pub use children::children;
+pub use counts::counts;
+pub use export::{export, export_plan};
+pub use outcomes::outcomes;
+pub use reply::Chunks;
+pub use search::search;
+pub use survey::Surveys;
+pub use union::union;

@@ -1,0 +1,153 @@
+//! Resolves the pieces of many paths side by side, and reads the nodes of one piece.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootline_protocol::{Code, Payloads, Result, Rows};
+
+use super::survey::Survey;
+use crate::base::Trace;
+use crate::base::fault::{Outcome, broken_links};
+use crate::levels::{self, Span};
+use crate::query::allowance::Allowance;
+use crate::query::block::StoredBlock;
+use crate::query::part::PartKey;
+use crate::query::piece::{Nodes, Piece};
+use crate::query::resolve::{Found, Path, find};
+use crate::query::select::Selector;
+use crate::skiptree::IdRuns;
+
+/// Less than this is not reserved.
+const FREE_BYTES: usize = 256 << 10;
+
+pub fn ids_of(piece: &Piece) -> Result<IdRuns> {
+    let within = |first| piece.depths.start - first..piece.depths.end - first;
+    match &piece.nodes {
+        Nodes::Stay { depth, ids, .. } => Ok(ids.slice(within(*depth))),
+        Nodes::Span(span) => {
+            Ok(span.head.ids().ok_or_else(|| span.damaged())?.slice(within(span.head.depth)))
+        }
+    }
+}
+
+impl Survey {
+    /// The pieces at the deepest of these depths, which are all of them unless that takes too much memory. They are
+    /// taken off `depths`.
+    pub async fn last_pieces(&self, leaf: &Found, depths: &mut Range<u32>) -> Result<Vec<Piece>> {
+        let resolve = async |paths, depths: Range<u32>| {
+            let allowance = Allowance::new(&self.admission, paths, depths.len());
+            Box::pin(self.path(leaf, &allowance).resolve(depths, &Trace::default())).await
+        };
+        let turn = self.path_turns.acquire().await;
+        let mut pieces = resolve(self.paths_at_once, depths.clone()).await;
+        drop(turn);
+        if pieces.as_ref().is_err_and(|error| error.code == Code::TooLarge) {
+            let _turn = self.long_path_turn.acquire().await;
+            let safe = Allowance::safe_depths(&self.admission, 1);
+            pieces = resolve(1, depths.start.max(depths.end.saturating_sub(safe))..depths.end).await;
+        }
+        pieces.inspect(|pieces| depths.end = pieces[0].depths.start)
+    }
+
+    fn path<'a>(&'a self, leaf: &'a Found, allowance: &'a Allowance) -> Path<'a> {
+        Path { queries: &self.queries, tree: &self.tree, leaf, allowance }
+    }
+
+    /// The selected nodes of a piece, with their parents.
+    pub async fn rows_of(&self, piece: &Piece, selector: &Arc<Selector>) -> Result<Rows> {
+        let Nodes::Span(span) = &piece.nodes else { return self.rows_of_stay(piece, selector).await };
+        if selector.matching_only && !span.head.may_match(&selector.filter) {
+            return Ok(Rows::default());
+        }
+        if let Some(rows) =
+            levels::usable(&self.tree, self.rows_of_span(span, piece.depths.clone(), selector).await)?
+        {
+            return Ok(rows);
+        }
+        let (leaf, mut rows) = (find(&self.tree, span.name.id, &Trace::default()).await?, Rows::default());
+        let path = self.path(&leaf, &Allowance::ADMITTED);
+        for stay in path.resolve_without_spans(piece.depths.clone(), Trace::default()).await? {
+            let more = self.rows_of_stay(&stay, selector).await?;
+            rows.extend_from(&more, 0..more.len());
+        }
+        Ok(rows)
+    }
+
+    async fn rows_of_span(
+        &self,
+        span: &Arc<Span>,
+        depths: Range<u32>,
+        selector: &Arc<Selector>,
+    ) -> Outcome<Rows> {
+        let (head, needs_body) = (&span.head, span.head.needs_body(&selector.filter));
+        let bytes = head.decoded_bytes(&selector.filter);
+        self.admission.work(bytes).await?;
+        let _memory = if bytes > FREE_BYTES {
+            Some(self.queries.encoding.reserve(2 * bytes as u64).await)
+        } else {
+            None
+        };
+        let read = |trace| span.clone().read_body(self.tree.storage.store.clone(), trace);
+        let body: Option<Arc<Bytes>> = match needs_body {
+            true => {
+                Some(self.queries.parts.get_or_load(PartKey::Body(span.name), &Trace::default(), read).await?)
+            }
+            false => None,
+        };
+        let (span, selector) = (span.clone(), selector.clone());
+        let select = move || {
+            let (all, mut rows) =
+                (span.head.rows(body.as_deref()).ok_or_else(|| span.damaged())?, Rows::default());
+            for row in depths.map(|depth| (depth - span.head.depth) as usize) {
+                let parent = row.checked_sub(1).map_or(span.head.parent, |above| Some(all.ids[above]));
+                selector.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
+                rows.parents.resize(rows.len(), parent);
+            }
+            Ok(rows)
+        };
+        self.queries.runtime.compute(bytes, select).await
+    }
+
+    async fn rows_of_stay(&self, piece: &Piece, selector: &Selector) -> Result<Rows> {
+        let (ids, mut rows) = (ids_of(piece)?, Rows::default());
+        let payloads = self.payloads(&ids, selector.filter.kinds.as_ref()).await?;
+        let mut parent = piece.depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
+        for ((depth, id), payload) in piece.depths.clone().zip(ids.iter()).zip(payloads.iter()) {
+            selector.push(&mut rows, depth, id, payload);
+            rows.parents.resize(rows.len(), parent.replace(id));
+        }
+        Ok(rows)
+    }
+
+    /// One for each of these ids, which are in one block or were. Events of other `kinds` may be left out.
+    pub async fn payloads(&self, ids: &IdRuns, kinds: Option<&BTreeSet<String>>) -> Result<Payloads> {
+        let (mut payloads, count) = (Payloads::default(), ids.len());
+        while let Some(id) = ids.nth(payloads.len() as u32) {
+            let head = self.head(id).await?;
+            let bytes = StoredBlock::decoded_bytes(&head, kinds);
+            self.admission.work(bytes).await?;
+            let _memory = if bytes > FREE_BYTES {
+                Some(self.queries.encoding.reserve(2 * bytes as u64).await)
+            } else {
+                None
+            };
+            let block = StoredBlock::read(&self.tree, id, Some(head), kinds, &Trace::default()).await?;
+            let rest = ids.slice(payloads.len() as u32..count);
+            let copy = move || {
+                let (held, all) = (block.ids(), block.decode()?);
+                held.contains(&id).then_some(()).ok_or_else(|| broken_links(id))?;
+                for run in rest.0.iter().filter(|run| run.start < held.end) {
+                    payloads.extend_from(
+                        &all,
+                        (run.start - held.start) as usize..(run.end.min(held.end) - held.start) as usize,
+                    );
+                }
+                Result::<_>::Ok(payloads)
+            };
+            payloads = self.queries.runtime.compute(bytes, copy).await?;
+        }
+        Ok(payloads)
+    }
+}

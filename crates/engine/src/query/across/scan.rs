@@ -1,0 +1,265 @@
+//! Reads blocks in two steps: their heads, which say which nodes are wanted, and then those nodes' events. Where a
+//! file's excerpts are the shorter way, they stand in for both.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use rootline_protocol::{NodeId, Result, Rows};
+
+use super::hits::Hits;
+use super::line::Line;
+use super::survey::Survey;
+use crate::base::fault::{Fault, broken_links};
+use crate::base::{Budget, Runtime, Trace, chunks};
+use crate::format::excerpt::Excerpt;
+use crate::format::file::Extent;
+use crate::lsm::{FileBlocks, StampedHead};
+use crate::query::block::StoredBlock;
+use crate::query::read_ahead::Room;
+use crate::query::select::Selector;
+
+/// The heads that one request reads: about 1 MiB.
+const HEADS_AT_ONCE: usize = 256;
+/// A group of blocks decodes to about this many times the largest usual one.
+const GROUP_BLOCKS: usize = 24;
+/// Events exist as they are stored, decoded, and as hits.
+const COPIES: usize = 3;
+/// About how much larger heads and excerpts are in memory.
+const EXPANSION: usize = 4;
+
+/// Which of a block's nodes a scan wants, before it looks at their events.
+pub enum Wanted {
+    All,
+    ChildrenOf(NodeId),
+    Under(Arc<Line>),
+}
+
+pub struct Scan {
+    pub survey: Arc<Survey>,
+    pub selector: Selector,
+    wanted: Wanted,
+    /// Blocks from this id on are passed over. It may fall while the scan runs.
+    pub end: AtomicU64,
+}
+
+/// What is decoded in one go.
+struct Group {
+    events: Events,
+    /// It names the file.
+    blocks: Arc<FileBlocks>,
+    _room: Arc<Room>,
+}
+
+enum Events {
+    Excerpts(Vec<(String, Bytes)>),
+    Blocks(Vec<StampedHead>),
+}
+
+impl Scan {
+    pub fn new(survey: &Arc<Survey>, selector: Selector, wanted: Wanted) -> Arc<Self> {
+        Arc::new(Scan { survey: survey.clone(), selector, wanted, end: NodeId::MAX.into() })
+    }
+
+    /// Hands the hits to `take`, group by group and in no order, on up to `in_flight` tasks.
+    pub fn run<T, F>(
+        self: &Arc<Self>,
+        files: BoxStream<'static, Result<FileBlocks>>,
+        in_flight: usize,
+        take: impl Fn(Vec<Hits>) -> F + Clone + Send + Sync + 'static,
+    ) -> BoxStream<'static, Result<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (for_files, for_heads, for_events) = (self.clone(), self.clone(), self.clone());
+        let reads =
+            files.map_ok(move |blocks| stream::iter(for_files.reads(blocks)).map(Result::Ok)).try_flatten();
+        let start = move |(blocks, excerpts): (FileBlocks, Option<Vec<(String, Extent)>>)| {
+            let scan = for_heads.clone();
+            async move {
+                let bytes = excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes);
+                scan.survey.admission.work(bytes).await?;
+                let (room, runtime) = (scan.survey.read_ahead.room(2 * bytes).await, scan.runtime());
+                Ok(runtime.spawn_child(scan.groups(blocks, excerpts, room)))
+            }
+        };
+        let groups = reads.and_then(start).try_buffer_unordered(in_flight);
+        let finish =
+            move |group| for_events.runtime().spawn_child(for_events.clone().finish(group, take.clone()));
+        let groups = groups.map_ok(|groups| stream::iter(groups).map(Result::Ok)).try_flatten();
+        groups.map_ok(finish).try_buffer_unordered(in_flight).boxed()
+    }
+
+    fn runtime(&self) -> Runtime {
+        self.survey.queries.runtime.clone()
+    }
+
+    fn reads(&self, mut blocks: FileBlocks) -> Vec<(FileBlocks, Option<Vec<(String, Extent)>>)> {
+        let kinds = self.selector.filter.kinds.as_ref().filter(|_| self.selector.matching_only);
+        match blocks.index.take().zip(kinds).and_then(|(index, kinds)| index.excerpts.holding(kinds)) {
+            Some(excerpts) if excerpts.is_empty() => Vec::new(),
+            Some(excerpts) if excerpt_bytes(&excerpts) <= EXPANSION * blocks.head_bytes() => {
+                vec![(blocks, Some(excerpts))]
+            }
+            _ => blocks.chunks(HEADS_AT_ONCE).into_iter().map(|chunk| (chunk, None)).collect(),
+        }
+    }
+
+    async fn groups(
+        self: Arc<Self>,
+        blocks: FileBlocks,
+        excerpts: Option<Vec<(String, Extent)>>,
+        room: Room,
+    ) -> Result<Vec<Group>> {
+        let (blocks, room) = (Arc::new(blocks), Arc::new(room));
+        let group = |events| Group { events, blocks: blocks.clone(), _room: room.clone() };
+        if blocks.wanted.first().is_none_or(|(_, ids)| ids.start >= self.end.load(Relaxed)) {
+            return Ok(Vec::new());
+        }
+        if let Some(excerpts) = excerpts {
+            let (kinds, extents): (Vec<_>, _) = excerpts.into_iter().unzip();
+            match blocks.frames(extents).await {
+                Ok(frames) => {
+                    return Ok(vec![group(Events::Excerpts(kinds.into_iter().zip(frames).collect()))]);
+                }
+                Err(Fault::Other(error)) => return Err(error),
+                Err(Fault::Missing(_) | Fault::Damaged(_)) => {}
+            }
+        }
+        let heads = self.narrow(FileBlocks::clone(&blocks).heads().await?).await?;
+        let most = GROUP_BLOCKS * self.survey.tree.storage.settings.block_bytes;
+        let sizes =
+            chunks::by_weight(&heads, most, |head| self.decoded_bytes(head)).into_iter().map(<[_]>::len);
+        let (sizes, mut heads) = (sizes.collect_vec(), heads.into_iter());
+        Ok(sizes.into_iter().map(|size| group(Events::Blocks(heads.by_ref().take(size).collect()))).collect())
+    }
+
+    async fn narrow(self: &Arc<Self>, mut heads: Vec<StampedHead>) -> Result<Vec<StampedHead>> {
+        let kinds = self.selector.filter.kinds.as_ref();
+        let is_wanted = |kind: &str| kinds.is_none_or(|kinds| kinds.contains(kind));
+        heads.retain(|block| {
+            !self.selector.matching_only || block.head.contents.kinds().any(|kind| is_wanted(kind.name))
+        });
+        match &self.wanted {
+            Wanted::All => Ok(heads),
+            &Wanted::ChildrenOf(parent) => {
+                let bytes = heads.iter().map(|block| block.head.topology.memory_bytes()).sum();
+                let of_parent = move |block: StampedHead| {
+                    let children = block.head.topology.children(parent);
+                    let children = children.ok_or_else(|| broken_links(block.head.ids().start))?;
+                    Ok(block.only(&children))
+                };
+                let narrow = move || heads.into_iter().map(of_parent).flatten_ok().collect();
+                self.runtime().compute(bytes, narrow).await
+            }
+            Wanted::Under(line) => {
+                let under = |block: StampedHead| async move {
+                    let hits = Hits::of_block(&block, None, &self.selector)?;
+                    let are_under = line.are_under(&hits).await?;
+                    let ids = hits.rows.ids.iter().zip(are_under).filter_map(|(&id, is)| is.then_some(id));
+                    Result::<_>::Ok(block.only(&ids.collect_vec()))
+                };
+                let narrowed: Vec<_> = stream::iter(heads).map(under).buffered(16).try_collect().await?;
+                Ok(narrowed.into_iter().flatten().collect())
+            }
+        }
+    }
+
+    fn decoded_bytes(&self, block: &StampedHead) -> usize {
+        let bare_rows = if self.selector.matching_only { 0 } else { block.head.topology.len() };
+        StoredBlock::decoded_bytes(&block.head, self.selector.filter.kinds.as_ref())
+            + Rows::ROW_BYTES * bare_rows
+    }
+
+    async fn finish<T, F>(self: Arc<Self>, mut group: Group, take: impl Fn(Vec<Hits>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let bytes = match &mut group.events {
+            Events::Excerpts(frames) => frames.iter().map(|(_, frame)| EXPANSION * frame.len()).sum(),
+            Events::Blocks(heads) => {
+                heads.retain(|block| block.head.ids().start < self.end.load(Relaxed));
+                heads.iter().map(|block| self.decoded_bytes(block)).sum()
+            }
+        };
+        let mut memory = self.survey.room_to_decode(COPIES * bytes).await?;
+        let (scan, blocks) = (self.clone(), group.blocks);
+        let mut hits = match group.events {
+            Events::Excerpts(frames) => {
+                self.runtime().compute(bytes, move || scan.hits_of_excerpts(&blocks, &frames)).await?
+            }
+            Events::Blocks(heads) => {
+                let stored = self.read_events(&blocks, &heads).await?;
+                let decode =
+                    move || heads.iter().zip(stored).map(|both| scan.hits_of_block(both)).try_collect();
+                self.runtime().compute(bytes, decode).await?
+            }
+        };
+        hits.retain(|hits: &Hits| !hits.rows.is_empty());
+        let held = hits.iter().map(|hits| 2 * hits.rows.memory_bytes() as u64).sum();
+        memory.iter_mut().for_each(|memory| Budget::shrink(memory, held));
+        take(hits).await
+    }
+
+    async fn read_events(&self, blocks: &FileBlocks, heads: &[StampedHead]) -> Result<Vec<StoredBlock>> {
+        let needs_body =
+            |block: &StampedHead| !block.head.contents.digest_has(self.selector.filter.kinds.as_ref());
+        let is_here = |block: &StampedHead| needs_body(block) && block.file == blocks.file;
+        let extents = heads.iter().filter(|block| is_here(block)).map(|block| block.body);
+        let mut frames = match blocks.frames(extents.collect()).await {
+            Err(Fault::Other(error)) => return Err(error),
+            frames => frames.unwrap_or_default().into_iter(),
+        };
+        // What a merge has moved is read block by block.
+        let read = |block: &StampedHead| {
+            let (head, file) = (block.head.clone(), block.file);
+            let (frame, needs_body) = (is_here(block).then(|| frames.next()).flatten(), needs_body(block));
+            async move {
+                match frame {
+                    Some(frame) => Ok(StoredBlock::Body { ids: head.ids(), file, frame }),
+                    None if !needs_body => Ok(StoredBlock::Digest(head)),
+                    None => {
+                        StoredBlock::read(&self.survey.tree, head.ids().start, None, None, &Trace::default())
+                            .await
+                    }
+                }
+            }
+        };
+        try_join_all(heads.iter().map(read).collect_vec()).await
+    }
+
+    fn hits_of_block(&self, (block, stored): (&StampedHead, StoredBlock)) -> Result<Hits> {
+        if stored.ids().end < block.head.ids().end {
+            return Err(broken_links(block.head.ids().start));
+        }
+        Hits::of_block(block, Some((stored.ids().start, &stored.decode()?)), &self.selector)
+    }
+
+    /// A node with several of the kinds is taken from the first one's excerpt.
+    fn hits_of_excerpts(&self, blocks: &FileBlocks, frames: &[(String, Bytes)]) -> Result<Vec<Hits>> {
+        let of_excerpt = |(at, (_, frame)): (usize, &(String, Bytes))| {
+            let excerpt = Excerpt::decode(frame)?;
+            let is_earlier = |kind: &[u8]| frames[..at].iter().any(|(earlier, _)| earlier.as_bytes() == kind);
+            Hits::of_excerpt(&excerpt, &self.selector, |node| {
+                blocks.holds(excerpt.ids[node], excerpt.stamps[node])
+                    && !excerpt.payloads.get(node).raw_events().any(|event| is_earlier(event.kind))
+            })
+        };
+        frames
+            .iter()
+            .enumerate()
+            .map(of_excerpt)
+            .collect::<Option<_>>()
+            .ok_or_else(|| blocks.damaged().into())
+    }
+}
+
+fn excerpt_bytes(excerpts: &[(String, Extent)]) -> usize {
+    excerpts.iter().map(|(_, extent)| extent.len as usize).sum()
+}

@@ -1,0 +1,141 @@
+//! Applies a selection to hits, and runs a scan of a whole snapshot through it.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rootline_protocol::{Code, EventFilter, NodeId, Result, Selection, limits};
+
+use super::census::{self, Census};
+use super::hits::Hits;
+use super::line::Line;
+use super::precursors::Precursors;
+use super::scan::{Scan, Wanted};
+use super::sources::blocks_with;
+use super::survey::Survey;
+use crate::base::Trace;
+use crate::catalog::Snapshot;
+use crate::query::resolve::find;
+use crate::query::select::Selector;
+
+const BLOCKS_IN_FLIGHT: usize = 64;
+const HITS_IN_FLIGHT: usize = 256;
+const READS_IN_FLIGHT: usize = 128;
+/// Reading a hit's own blocks costs about as much as scanning this many events for a census.
+const CENSUS_EVENTS_PER_HIT: u64 = 256;
+
+pub struct Sieve {
+    survey: Arc<Survey>,
+    filter: EventFilter,
+    under: Option<Arc<Line>>,
+    /// With whether an event must be preceded by them, or must not.
+    precursors: Vec<(Precursors, bool)>,
+}
+
+impl Sieve {
+    pub async fn new(survey: &Arc<Survey>, filter: &EventFilter, selection: &Selection) -> Result<Sieve> {
+        let named = [(&selection.preceded_by, true), (&selection.not_preceded_by, false)];
+        let precursors = named.into_iter().filter(|(kinds, _)| kinds.is_some()).map(|(kinds, is_wanted)| {
+            let contains = selection.preceded_by_contains.clone();
+            let theirs = EventFilter { kinds: kinds.clone(), contains, ..EventFilter::default() };
+            (Precursors::new(survey, theirs, selection.within, filter), is_wanted)
+        });
+        let precursors = precursors.collect();
+        let under = subtree(survey, selection.under).await?;
+        Ok(Sieve { survey: survey.clone(), filter: filter.clone(), under, precursors })
+    }
+
+    /// The snapshot holds the node that the selection is under.
+    pub async fn with_snapshot(
+        survey: &Arc<Survey>,
+        filter: &EventFilter,
+        selection: &Selection,
+    ) -> Result<(Snapshot, Sieve)> {
+        let trace = &Trace::default();
+        if let Some(top) = selection.under {
+            find(&survey.tree, top, trace).await?;
+        }
+        tokio::try_join!(biased; survey.tree.snapshot(trace), Sieve::new(survey, filter, selection))
+    }
+
+    /// Hands all the selected events of a snapshot to `take`, in no order.
+    pub async fn run<T, F>(
+        mut self,
+        snapshot: &Snapshot,
+        take: impl Fn(Vec<Hits>) -> F + Clone + Send + Sync + 'static,
+    ) -> Result<BoxStream<'static, Result<T>>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (survey, kinds) = (self.survey.clone(), self.filter.kinds.clone());
+        let events = snapshot.events_of(kinds.as_ref());
+        if events > limits::COUNTED_EVENTS {
+            let most = limits::COUNTED_EVENTS;
+            let message = format!(
+                "the tree has {events} events of these kinds, and one call goes through {most} at most; name rarer kinds, or export the tree"
+            );
+            return Err(Code::TooLarge.error(message));
+        }
+        for (precursors, _) in &mut self.precursors {
+            let filter = precursors.selector.filter.clone();
+            let theirs = snapshot.events_of(filter.kinds.as_ref());
+            let may_be_few = filter.contains.is_some() || theirs <= census::MOST_NODES as u64;
+            if may_be_few && theirs <= events.saturating_mul(CENSUS_EVENTS_PER_HIT) {
+                precursors.census = Census::take(&survey, snapshot, &filter).await?;
+            }
+        }
+        let scan = Scan::new(&survey, Selector::new(self.filter.clone(), true), Wanted::All);
+        let (sources, sieve) = (blocks_with(&survey.tree, snapshot, kinds.as_ref()), Arc::new(self));
+        Ok(scan.run(sources, READS_IN_FLIGHT, move |hits| {
+            let (sieve, take) = (sieve.clone(), take.clone());
+            async move { take(sieve.keep(hits).await?).await }
+        }))
+    }
+
+    pub async fn keep(&self, found: Vec<Hits>) -> Result<Vec<Hits>> {
+        let hits_in_flight = HITS_IN_FLIGHT.div_ceil(found.len().clamp(1, BLOCKS_IN_FLIGHT));
+        let kept = stream::iter(found).map(|hits| self.keep_among(hits, hits_in_flight));
+        kept.buffer_unordered(BLOCKS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn keep_among(&self, mut hits: Hits, in_flight: usize) -> Result<Hits> {
+        if let Some(line) = &self.under {
+            let are_under = line.are_under(&hits).await?;
+            hits.retain(|row| are_under[row]);
+        }
+        if self.precursors.is_empty() {
+            return Ok(hits);
+        }
+        // The positions of each hit's events that stay.
+        let kept = |row| {
+            let hits = &hits;
+            async move {
+                let mut kept = 0..usize::MAX;
+                for (precursors, is_wanted) in &self.precursors {
+                    if !kept.is_empty() {
+                        let first = precursors.events_not_preceded(hits, row).await?;
+                        *(if *is_wanted { &mut kept.start } else { &mut kept.end }) = first;
+                    }
+                }
+                Result::<_>::Ok(kept)
+            }
+        };
+        let kept: Vec<_> =
+            stream::iter(0..hits.rows.len()).map(kept).buffered(in_flight).try_collect().await?;
+        hits.rewrite(|row, payload, payloads| {
+            let mut stays = (0..payload.raw_events().count()).map(|event| kept[row].contains(&event));
+            if stays.clone().contains(&true) {
+                payloads.push_filtered(payload, |_| stays.next() == Some(true));
+            }
+        });
+        Ok(hits)
+    }
+}
+
+/// What tells the nodes under `top` from the others.
+pub async fn subtree(survey: &Arc<Survey>, top: Option<NodeId>) -> Result<Option<Arc<Line>>> {
+    let Some(top) = top else { return Ok(None) };
+    Line::to(survey, &find(&survey.tree, top, &Trace::default()).await?, true).await.map(Some)
+}

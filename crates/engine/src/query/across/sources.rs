@@ -1,0 +1,126 @@
+//! Names the blocks that a scan must read: by index rows where those are few, and otherwise by listing files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::future::{ready, try_join_all};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use rootline_protocol::{NodeId, Result};
+
+use crate::base::Trace;
+use crate::catalog::{Cut, Snapshot, Tree};
+use crate::format::rows::Term;
+use crate::lsm::{FileBlocks, Region};
+
+pub type Sources = BoxStream<'static, Result<FileBlocks>>;
+
+pub const BANKS_IN_FLIGHT: usize = 8;
+const REGIONS_IN_FLIGHT: usize = 64;
+const CANDIDATES_AT_ONCE: usize = 4096;
+
+/// All of the regions' blocks, but for those of slots that have none of the `kinds`.
+pub fn all_blocks(regions: Vec<Region>, kinds: Option<BTreeSet<String>>, in_flight: usize) -> Sources {
+    let files =
+        stream::iter(regions).flat_map_unordered(REGIONS_IN_FLIGHT.min(in_flight), |region| region.files());
+    let files = files.try_filter(move |file| ready(kinds.as_ref().is_none_or(|kinds| file.may_have(kinds))));
+    let opened = files.map_ok(|file| file.region.partition.storage.runtime.clone().spawn_child(file.open()));
+    flatten(opened.try_buffer_unordered(in_flight))
+}
+
+/// The blocks of a snapshot that may have events of these kinds.
+pub fn blocks_with(tree: &Arc<Tree>, snapshot: &Snapshot, kinds: Option<&BTreeSet<String>>) -> Sources {
+    let mut regions = snapshot.cut.regions_since(&Cut::default(), tree);
+    let files: u64 = snapshot.views.iter().map(|view| view.manifest.stored().0).sum();
+    let Some(few) = kinds.filter(|_| snapshot.events_of(kinds) < files / 2) else {
+        return all_blocks(regions, kinds.cloned(), 256);
+    };
+    let mut tails = regions.clone();
+    for (merged, tail) in regions.iter_mut().zip(&mut tails) {
+        let floor = snapshot.views[usize::from(merged.partition.key.number)].manifest.floor;
+        merged.slots.end = merged.slots.end.min(floor);
+        tail.slots.start = merged.slots.end;
+    }
+    let candidates = Arc::new(Candidates::new(tree, regions, Some(few)));
+    let next = move |from: NodeId| {
+        let candidates = candidates.clone();
+        async move {
+            if from == NodeId::MAX {
+                return Ok(None);
+            }
+            let ids = candidates.first(from, CANDIDATES_AT_ONCE).await?;
+            let (blocks, end) = candidates.blocks(&ids, from).await?;
+            Ok(Some((blocks, if ids.len() < CANDIDATES_AT_ONCE { NodeId::MAX } else { end })))
+        }
+    };
+    stream::select(flatten(stream::try_unfold(0, next)), all_blocks(tails, kinds.cloned(), 256)).boxed()
+}
+
+pub fn flatten(lists: impl futures::Stream<Item = Result<Vec<FileBlocks>>> + Send + 'static) -> Sources {
+    lists.map_ok(|blocks| stream::iter(blocks).map(Ok)).try_flatten().boxed()
+}
+
+/// The blocks of some regions that have certain kinds, in id order. Each is named by one of its nodes.
+pub struct Candidates {
+    tree: Arc<Tree>,
+    /// By partition.
+    regions: BTreeMap<u16, Region>,
+    pub terms: Vec<Term>,
+}
+
+impl Candidates {
+    pub fn new(tree: &Arc<Tree>, regions: Vec<Region>, kinds: Option<&BTreeSet<String>>) -> Self {
+        let terms = |kinds: &BTreeSet<String>| kinds.iter().map(|kind| Term::kind(tree.id, kind)).collect();
+        let regions = regions.into_iter().filter(|region| !region.slots.is_empty());
+        Candidates {
+            tree: tree.clone(),
+            regions: regions.map(|region| (region.partition.key.number, region)).collect(),
+            terms: kinds.map_or(vec![Term::ANY_EVENT], terms),
+        }
+    }
+
+    /// The first `limit` from the id `from` on. Some may lie outside the regions.
+    pub async fn first(&self, from: NodeId, limit: usize) -> Result<Vec<NodeId>> {
+        let in_bank = |(ids, region): (RangeInclusive<NodeId>, Region)| {
+            let scan = move |term: &Term| {
+                let (range, region) =
+                    (term.row(from.max(*ids.start()))..=term.row(*ids.end()), region.clone());
+                async move {
+                    region.partition.rows_since(region.slots.start, &range, limit, &Trace::default()).await
+                }
+            };
+            try_join_all(self.terms.iter().map(scan))
+        };
+        let banks = self.tree.banks().into_iter().filter(|(ids, _)| *ids.end() >= from);
+        let banks =
+            banks.filter_map(|(ids, number)| Some((ids, self.regions.get(&number)?.clone()))).collect_vec();
+        let (mut banks, mut ids) = (stream::iter(banks).map(in_bank).buffered(BANKS_IN_FLIGHT), Vec::new());
+        while ids.len() < limit
+            && let Some(rows) = banks.try_next().await?
+        {
+            let merged = rows.into_iter().kmerge_by(|a, b| a[2] < b[2]).map(|[_, _, id]| id);
+            ids.extend(merged.dedup().take(limit - ids.len()));
+        }
+        Ok(ids)
+    }
+
+    /// The regions' nodes in the blocks around `ids`, from the id `from` on, and the id at which the last block ends.
+    pub async fn blocks(&self, ids: &[NodeId], from: NodeId) -> Result<(Vec<FileBlocks>, NodeId)> {
+        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+        ids.iter().for_each(|&id| by_partition.entry(self.tree.known_partition_of(id)).or_default().push(id));
+        let locate = |(number, ids): (Option<u16>, Vec<NodeId>)| {
+            let Region { partition, slots, .. } = self.regions.get(&number?)?.clone();
+            Some(
+                self.tree
+                    .storage
+                    .runtime
+                    .spawn_child(async move { partition.blocks_around(&ids, from, &slots).await }),
+            )
+        };
+        let found = try_join_all(by_partition.into_iter().filter_map(locate).collect_vec()).await?;
+        let end = found.iter().map(|(_, end)| *end).fold(from, NodeId::max);
+        Ok((found.into_iter().flat_map(|(blocks, _)| blocks).collect(), end))
+    }
+}

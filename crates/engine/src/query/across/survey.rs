@@ -1,0 +1,133 @@
+//! What the work for one question shares, and the memory that all such questions share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rootline_protocol::{Code, Error, EventFilter, NodeId, Result, Selection};
+use tokio::sync::Semaphore;
+
+use crate::base::fault::broken_links;
+use crate::base::{Budget, Reservation, Trace};
+use crate::catalog::Tree;
+use crate::format::block::Head;
+use crate::lsm::View;
+use crate::query::Queries;
+use crate::query::admission::{Admission, Lane};
+use crate::query::kinds::unknown_in;
+use crate::query::read_ahead::ReadAhead;
+
+const STREAM_PLACES: u64 = 16;
+/// However small the node.
+const LEAST_KEPT_BYTES: u64 = 4 << 20;
+/// What a question keeps is reserved in steps of this size, and the first is free.
+const KEPT_STEP_BYTES: usize = 128 << 10;
+/// Less than this is not reserved, so that a small question never queues behind large ones.
+const FREE_BYTES: usize = 256 << 10;
+const HEADS_IN_FLIGHT: usize = 1024;
+/// Paths are resolved side by side, each in this much of the question's place.
+const PATH_BYTES: usize = 24 << 10;
+
+pub struct Surveys {
+    /// For replies that last as long as their client reads, so that those hold up no other scan.
+    pub(super) streams: Arc<Lane>,
+    /// For nodes from their decoding until they are used. Its holders may wait for the budget for encoding.
+    decoding: Budget,
+    /// For what grows with an answer. Nobody waits for it.
+    kept: Budget,
+}
+
+impl Surveys {
+    pub fn new(bytes: u64) -> Self {
+        let percent = |percent| bytes * percent / 100;
+        Surveys {
+            streams: Lane::new("exports and unions of paths", percent(30), STREAM_PLACES),
+            decoding: Budget::new(percent(35)),
+            kept: Budget::new(percent(35).max(LEAST_KEPT_BYTES)),
+        }
+    }
+}
+
+pub(super) struct Survey {
+    pub queries: Arc<Queries>,
+    pub tree: Arc<Tree>,
+    pub admission: Arc<Admission>,
+    pub read_ahead: Arc<ReadAhead>,
+    pub paths_at_once: usize,
+    pub path_turns: Semaphore,
+    /// For a path that takes the whole place.
+    pub long_path_turn: Semaphore,
+    head_turns: Semaphore,
+    kept: Mutex<(usize, Vec<Reservation>)>,
+}
+
+impl Survey {
+    pub fn new(queries: &Arc<Queries>, tree: Arc<Tree>, lane: &Arc<Lane>) -> Arc<Self> {
+        let admission = Arc::new(lane.admission());
+        let paths_at_once =
+            (admission.most_bytes() / PATH_BYTES).min(tree.storage.settings.lookups_in_flight);
+        Arc::new(Survey {
+            read_ahead: ReadAhead::new(&queries.loading),
+            queries: queries.clone(),
+            tree,
+            admission,
+            paths_at_once,
+            path_turns: Semaphore::new(paths_at_once),
+            long_path_turn: Semaphore::new(1),
+            head_turns: Semaphore::new(HEADS_IN_FLIGHT),
+            kept: Mutex::default(),
+        })
+    }
+
+    /// Takes a place now, for a reply that cannot be refused once it has begun.
+    pub async fn enter(&self) -> Result<()> {
+        self.admission.hold(usize::MAX).await
+    }
+
+    pub async fn room_to_decode(&self, bytes: usize) -> Result<Option<Reservation>> {
+        self.admission.work(bytes).await?;
+        Ok(if bytes > FREE_BYTES {
+            Some(self.queries.surveys.decoding.reserve(bytes as u64).await)
+        } else {
+            None
+        })
+    }
+
+    /// Accounts for more memory that the question keeps to its end. `cure` says how to ask for less.
+    pub fn keep(&self, bytes: usize, cure: &str) -> Result<()> {
+        let (budget, mut kept) = (&self.queries.surveys.kept, self.kept.lock());
+        if (kept.0 + bytes) as u64 > budget.bytes() {
+            let most = budget.bytes() >> 20;
+            return Err(Code::TooLarge.error(format!("the answer needs over this node's {most} MiB; {cure}")));
+        }
+        let steps = (kept.0 + bytes) / KEPT_STEP_BYTES - kept.0 / KEPT_STEP_BYTES;
+        if steps > 0 {
+            let more = budget.try_reserve((steps * KEPT_STEP_BYTES) as u64);
+            kept.1
+                .push(more.ok_or_else(|| Error::overloaded("this node has no room for more large answers"))?);
+        }
+        kept.0 += bytes;
+        Ok(())
+    }
+
+    /// Of a node that is known to exist.
+    pub async fn head(&self, id: NodeId) -> Result<Arc<Head>> {
+        if let Some(head) = self.tree.storage.cached_head(self.tree.id, id) {
+            return Ok(head);
+        }
+        let _turn = self.head_turns.acquire().await;
+        let head = Box::pin(self.tree.head(id, &Trace::default())).await?.ok_or_else(|| broken_links(id))?;
+        self.admission.work(head.memory_bytes()).await.map(|()| head)
+    }
+
+    pub async fn unknown_kinds(
+        &self,
+        views: &[Arc<View>],
+        filter: &EventFilter,
+        selection: &Selection,
+    ) -> Result<BTreeMap<String, Vec<String>>> {
+        let named = [&filter.kinds, &selection.preceded_by, &selection.not_preceded_by];
+        let kinds: BTreeSet<_> = named.into_iter().flatten().flatten().cloned().collect();
+        unknown_in(&self.queries, &self.admission, &self.tree, views, &kinds, &Trace::default()).await
+    }
+}

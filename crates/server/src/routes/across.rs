@@ -1,0 +1,164 @@
+//! The questions that look down and across a tree.
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::header::{CONTENT_TYPE, VARY};
+use axum::response::IntoResponse;
+use futures::TryStreamExt;
+use rootline_engine::Chunks;
+use rootline_protocol::json::{ForestBody, Id, PathsRequest, SearchBody};
+use rootline_protocol::{
+    ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Format, Group, Outcomes,
+};
+use rootline_protocol::{OutcomesQuery, PathsQuery, Result, SearchPage, SearchQuery, query_string};
+use serde::Serialize;
+
+use super::call::Call;
+use super::openapi::{ArrowStream, EventFilter, Narrowing, Paging, Selection, TreeName};
+use super::queries::render;
+use super::refusal::Reply;
+use crate::admission::Permit;
+use crate::tokens::Right;
+use crate::transport::download::in_turns;
+
+/// About what rows grow by in JSON, and what a group or a fork takes there besides its text.
+const JSON_GROWTH: usize = 3;
+const ENTRY_BYTES: usize = 160;
+
+/// Searches the whole tree's events, or those committed since an earlier search
+///
+/// Nodes come in id order, with their selected events only. A page may be short, even empty, and still
+/// have a cursor; only a null cursor ends the search.
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/events", tag = "reading",
+    params(
+        TreeName, EventFilter, Selection, Paging,
+        ("since" = Option<String>, Query, description = "From an earlier search's last page, or `now`")
+    ),
+    responses((status = 200, body = SearchBody))
+)]
+pub async fn search(call: Call) -> Reply<impl IntoResponse> {
+    let (node, tree) = (call.node(Right::Read)?, call.tree()?);
+    Ok(render_page(call.admit(node.search(tree, SearchQuery::parse(call.query())?)).await?).await?)
+}
+
+/// A node's children, in id order
+///
+/// The filter narrows their events, and leaves out no child.
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/nodes/{id}/children", tag = "reading",
+    params(TreeName, ("id" = Id, Path), EventFilter, Paging),
+    responses((status = 200, body = SearchBody))
+)]
+pub async fn children(call: Call) -> Reply<impl IntoResponse> {
+    let (node, tree, parent) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
+    Ok(render_page(call.admit(node.children(tree, parent, ChildrenQuery::parse(call.query())?)).await?)
+        .await?)
+}
+
+/// Counts the selected events in groups, each with its shallowest and its newest node
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/counts", tag = "reading",
+    params(
+        TreeName, EventFilter, Selection,
+        ("group_by" = Option<String>, Query, pattern = "^(kind|body)$", description = "`kind` by default"),
+        ("limit" = Option<u32>, Query, minimum = 1, description = "Keeps the largest groups")
+    ),
+    responses((status = 200, body = Counts))
+)]
+pub async fn counts(call: Call) -> Reply<impl IntoResponse> {
+    let (node, tree) = (call.node(Right::Read)?, call.tree()?);
+    let (counts, permit) = call.admit(node.counts(tree, CountsQuery::parse(call.query())?)).await?;
+    let bytes = |group: &Group| group.body.as_ref().or(group.body_base64.as_ref()).map_or(0, String::len);
+    let bytes = counts.groups.iter().map(|group| ENTRY_BYTES + bytes(group)).sum();
+    Ok(render_json(permit, bytes, counts).await?)
+}
+
+/// Counts the selected events below the root, and below each node of a path at which the counts change
+///
+/// `kinds` is required.
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/nodes/{id}/outcomes", tag = "reading",
+    params(TreeName, ("id" = Id, Path), EventFilter, Selection),
+    responses((status = 200, body = Outcomes))
+)]
+pub async fn outcomes(call: Call) -> Reply<impl IntoResponse> {
+    let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
+    let (outcomes, permit) =
+        call.admit(node.outcomes(tree, leaf, OutcomesQuery::parse(call.query())?)).await?;
+    Ok(render_json(permit, ENTRY_BYTES * outcomes.forks.len(), outcomes).await?)
+}
+
+/// The union of many paths: each node once, after its parent
+///
+/// A reply that fails after its 200 ends as a broken transfer.
+#[utoipa::path(
+    post, path = "/v1/trees/{tree}/paths", tag = "reading",
+    params(TreeName, EventFilter, Narrowing), request_body = PathsRequest,
+    responses((
+        status = 200,
+        content((ForestBody = "application/json"), (ArrowStream = "application/vnd.apache.arrow.stream"))
+    ))
+)]
+pub async fn paths(call: Call, body: Body) -> Reply<impl IntoResponse> {
+    let (node, tree, format) = (call.node(Right::Read)?, call.tree()?, forest_format(&call)?);
+    let (body, _permit) = call.app.bodies.receive_question(call.caller(), body).await?;
+    let query = PathsQuery::parse(call.query(), &body)?;
+    Ok(stream(call.admit(node.paths(tree, query, format)).await?, format))
+}
+
+/// Cuts a snapshot of the tree into parts that can be exported side by side
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/export/plan", tag = "reading",
+    params(TreeName, ("under" = Option<Id>, Query, description = "Keeps this node's subtree")),
+    responses((status = 200, body = ExportPlan))
+)]
+pub async fn export_plan(call: Call) -> Reply<Json<ExportPlan>> {
+    let (node, tree) = (call.node(Right::Read)?, call.tree()?);
+    Ok(Json(call.admit(node.export_plan(tree, query_string::parse_under(call.query())?)).await?.0))
+}
+
+/// Every node of a snapshot, or of one part of a plan, in no order
+///
+/// A reply that fails after its 200 ends as a broken transfer.
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/export", tag = "reading",
+    params(
+        TreeName,
+        ("under" = Option<Id>, Query, description = "Keeps this node's subtree"),
+        ("part" = Option<String>, Query, description = "From a plan")
+    ),
+    responses((
+        status = 200,
+        content((ForestBody = "application/json"), (ArrowStream = "application/vnd.apache.arrow.stream"))
+    ))
+)]
+pub async fn export(call: Call) -> Reply<impl IntoResponse> {
+    let (node, tree, format) = (call.node(Right::Read)?, call.tree()?, forest_format(&call)?);
+    Ok(stream(call.admit(node.export(tree, ExportQuery::parse(call.query())?, format)).await?, format))
+}
+
+/// The compact format is for paths alone.
+fn forest_format(call: &Call) -> Result<Format> {
+    call.streamed_format().map(|format| if format == Format::Compact { Format::Arrow } else { format })
+}
+
+/// Keeps the permit until the last chunk.
+fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoResponse {
+    let chunks = in_turns(chunks).inspect_ok(move |_| {
+        let _held = &permit;
+    });
+    ([(CONTENT_TYPE, format.media_type()), (VARY, "accept")], Body::from_stream(chunks))
+}
+
+async fn render_page((page, permit): (SearchPage, Permit)) -> Result<impl IntoResponse> {
+    render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_json()).await
+}
+
+async fn render_json(
+    permit: Permit,
+    bytes: usize,
+    reply: impl Serialize + Send + 'static,
+) -> Result<impl IntoResponse> {
+    render(permit, bytes, move || serde_json::to_vec(&reply).expect("writing to memory")).await
+}
