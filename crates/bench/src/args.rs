@@ -41,6 +41,9 @@ pub struct Args {
     /// [default: a hundredth of the depth, or what was loaded before]
     #[arg(long, value_parser = count, help_heading = TREE)]
     writer_changes: Option<u64>,
+    /// One history node in this many crashes; best a prime [default: 100003, or what was loaded before]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..), help_heading = TREE)]
+    crash_every: Option<u64>,
     /// The tree's name [default: bench-SHAPE]
     #[arg(long, help_heading = TREE)]
     tree: Option<String>,
@@ -157,6 +160,7 @@ impl Args {
             nodes: self.nodes.or(loaded.map(|spec| spec.nodes)).unwrap_or(30_000_000),
             depth,
             writer_changes: writer_changes.unwrap_or(depth.div_ceil(100)),
+            crash_every: self.crash_every.or(loaded.map(|spec| spec.crash_every)).unwrap_or(100_003),
         }
     }
 

@@ -12,7 +12,6 @@ use super::{Node, Shape, Stage, Tree, below, mix};
 const CRASH: &str = "crash";
 const FAULT: &str = "fault";
 /// Primes, so that these nodes fall on every lane and offset.
-const CRASH_EVERY: u64 = 100_003;
 const KEY_EVERY: u64 = 10_007;
 const DUMP_EVERY: u64 = 5003;
 /// A dump has 2 to one of these powers of bytes.
@@ -137,7 +136,7 @@ impl Template {
 impl Tree {
     /// Every node with a crash. Only the history has them, so a search's whole answer is known.
     pub fn crashes(&self) -> impl Iterator<Item = Node> {
-        self.every(CRASH_EVERY)
+        self.every(self.spec.crash_every)
     }
 
     /// The history's nodes that have a key.
@@ -157,7 +156,7 @@ impl Tree {
         let index = segment.grid.index(node.place);
         let random = mix(segment.salt, index);
         let clock = (segment.stage as u64) << 44 | node.place.generation << 24;
-        let crashes = segment.stage == Stage::History && index.is_multiple_of(CRASH_EVERY);
+        let crashes = segment.stage == Stage::History && index.is_multiple_of(self.spec.crash_every);
         let mut events = [None; 4];
         let count = (random & 3).count_ones() as usize;
         for (number, body) in scratch.0.iter_mut().enumerate().take(count + usize::from(crashes)) {

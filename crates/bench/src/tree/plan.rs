@@ -28,6 +28,7 @@ pub struct Spec {
     pub nodes: u64,
     pub depth: u64,
     pub writer_changes: u64,
+    pub crash_every: u64,
 }
 
 impl Tree {

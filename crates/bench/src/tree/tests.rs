@@ -10,7 +10,8 @@ impl Tree {
     /// A tree whose streams have made-up ids, with a live segment of 20 writers.
     pub(crate) fn example(shape: Shape, nodes: u64, depth: u64, writer_changes: u64) -> Tree {
         let mut first_ids = (1..).map(|stream: u64| stream << 32);
-        let mut tree = Tree::plan(Spec { shape, seed: 7, nodes, depth, writer_changes });
+        let mut tree =
+            Tree::plan(Spec { shape, seed: 7, nodes, depth, writer_changes, crash_every: 100_003 });
         for segment in &mut tree.segments {
             segment.first_ids = first_ids.by_ref().take(segment.grid.streams as usize).collect();
         }

@@ -1,8 +1,8 @@
 //! Checks a whole tree: every checksum, every link, the counts and the levels. It may run beside a live
 //! cluster, and writes nothing unless it is asked to repair.
 
-mod levels;
 mod excerpts;
+mod levels;
 mod links;
 mod tables;
 
