@@ -5,12 +5,14 @@ No container is started. A test is skipped if its program is not on the PATH; .c
 
 import json
 import os
+import re
 import shlex
 import shutil
 import socket
 import ssl
 import subprocess
 import time
+import tomllib
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -131,6 +133,13 @@ def test_the_dashboards_queries_are_promql(tmp_path: Path) -> None:
     ]
     (tmp_path / "rules.yml").write_text(yaml.dump({"groups": [{"name": "dashboard", "rules": rules}]}))
     assert f"{len(queries)} rules found" in run("promtool", "check", "rules", tmp_path / "rules.yml").stdout
+
+
+def test_the_image_has_the_compiler_and_the_libraries_that_the_program_needs() -> None:
+    version = tomllib.loads((HERE.parent / "Cargo.toml").read_text())["workspace"]["package"]["rust-version"]
+    assert f"FROM rust:{version}-" in (HERE / "Dockerfile").read_text()
+    needed = re.findall(r"(\w+)\.so\S* =>", run("ldd", ROOTLINE).stdout)
+    assert {"libc"} <= set(needed) <= {"libc", "libm", "libgcc_s"}, "Debian's slim image may lack a library"
 
 
 def test_the_compose_files_commands_make_a_cluster(start: Start, tmp_path: Path) -> None:

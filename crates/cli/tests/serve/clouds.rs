@@ -27,7 +27,7 @@ fn on_store(words: &str, store: &str, endpoint: &str, variables: &[(&str, &str)]
 async fn exercise(command: impl Fn(&str) -> Command) {
     let start = async |role| {
         let mut node = Node::spawn(&mut command(&format!("serve --listen 127.0.0.1:0 --role {role}"))).await;
-        node.logged("serving").await;
+        node.started().await;
         node
     };
     let nodes = join_all(["ingest", "query", "compact"].map(start)).await;
@@ -96,7 +96,7 @@ async fn a_node_on_google_takes_a_key_file_and_never_writes_a_name_twice_in_a_se
     assert!(failure(&mut command()).await.contains("GOOGLE_APPLICATION_CREDENTIALS"));
 
     let mut node = Node::spawn(command().env("GOOGLE_APPLICATION_CREDENTIALS", file.path())).await;
-    node.logged("serving").await;
+    node.started().await;
     node.save_path(20).await;
     let client = Client::new(&node.url).unwrap();
     for partitions in 9..12 {

@@ -88,7 +88,7 @@ async fn a_role_is_taken_from_the_chosen_source_and_renewed() {
     for source in ["web-identity", "container", "instance"] {
         let cloud = Cloud::start().await;
         let mut node = Node::spawn(&mut cloud.serve(source)).await;
-        node.logged("serving").await;
+        node.started().await;
         node.save_path(1).await;
         cloud.session.store(2, SeqCst);
         node.save_path(1).await;
@@ -138,10 +138,7 @@ async fn the_endpoint_and_the_region_come_from_amazons_variables() {
         // Should the variable be ignored, the request for Amazon ends at the test's own mock.
         let mut command = serve(&[]);
         command.envs(variables.iter().copied()).env("HTTPS_PROXY", &other.url);
-        Node::spawn(&mut command).await.logged("serving").await;
+        Node::spawn(&mut command).await.started().await;
     }
-    Node::spawn(store.serve().envs([("AWS_ENDPOINT_URL", &*other.url), region]))
-        .await
-        .logged("serving")
-        .await;
+    Node::spawn(store.serve().envs([("AWS_ENDPOINT_URL", &*other.url), region])).await.started().await;
 }

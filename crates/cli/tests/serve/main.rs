@@ -71,6 +71,11 @@ impl Node {
         }
     }
 
+    /// The engine's lines use the word too.
+    async fn started(&mut self) {
+        while !self.logged("serving").await.contains("rootline_server::server") {}
+    }
+
     async fn get(&self, route: &str, token: &str) -> reqwest::Response {
         http_client().get(format!("{}{route}", self.url)).bearer_auth(token).send().await.unwrap()
     }
@@ -129,7 +134,7 @@ async fn a_node_waits_for_its_store_and_is_unhealthy_while_it_starts_and_drains(
     assert_eq!(node.health().await, 503);
 
     store.set_faults(Faults::default()).unwrap();
-    node.logged("serving").await;
+    node.started().await;
     assert_eq!(node.health().await, 200);
     node.save_path(1).await;
 
@@ -156,10 +161,7 @@ async fn a_node_that_cannot_be_safe_says_why_and_exits() {
     assert!(failure(serve(&[]).args(exposed)).await.contains("--allow-plaintext-store"));
     assert!(failure(rootline("verify t", &[]).args(exposed)).await.contains("--allow-plaintext-store"));
     assert_eq!(store.stats().puts, 0);
-    Node::spawn(serve(&[]).args(exposed).env("ROOTLINE_ALLOW_PLAINTEXT_STORE", "1"))
-        .await
-        .logged("serving")
-        .await;
+    Node::spawn(serve(&[]).args(exposed).env("ROOTLINE_ALLOW_PLAINTEXT_STORE", "1")).await.started().await;
 
     store.set_faults(Faults { ignore_conditions: true, ..Faults::default() }).unwrap();
     // The first start meets a new store, and the second one that is already marked.
@@ -241,7 +243,7 @@ async fn tokens_come_from_files_and_the_environment_and_only_refusals_are_logged
     proxy.set_faults(outage()).unwrap();
     command.envs([("ROOTLINE_ADMIN_TOKEN", "admin-secret"), ("http_proxy", proxy.url())]);
     let mut node = Node::spawn(&mut command).await;
-    node.logged("serving").await;
+    node.started().await;
 
     for token in ["first-secret", "second-secret", "admin-secret"] {
         assert_eq!(node.get("/v1/trees", token).await.status(), 200);

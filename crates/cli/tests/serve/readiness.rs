@@ -39,7 +39,7 @@ async fn a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down() {
     let cases = [REFUSALS[0], REFUSALS[4], down].map(async |(rule, advice)| {
         let store = Guarded::start().await;
         let mut node = Node::spawn(&mut store.serve()).await;
-        node.logged("serving").await;
+        node.started().await;
         assert_eq!(node.metric(r#"rootline_ready{role="ingest"}"#).await, 1);
 
         store.refuse(rule);
@@ -59,7 +59,7 @@ async fn a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down() {
 async fn failed_heartbeats_and_listings_are_logged_and_counted() {
     let store = Guarded::start().await;
     let mut node = Node::spawn(&mut store.serve()).await;
-    node.logged("serving").await;
+    node.started().await;
     store.refuse(|_| Some(DENIED));
     assert!(node.logged("heartbeat").await.contains("AccessDenied"));
     let _asking = tokio::spawn(http_client().get(format!("{}/v1/trees", node.url)).send());
@@ -77,7 +77,7 @@ async fn a_node_serves_for_its_drain_after_it_has_stopped_being_ready() {
     let store = store().await;
     let mut node =
         Node::spawn(&mut rootline("serve --role query --listen 127.0.0.1:0 --drain 4", &[&store])).await;
-    node.logged("serving").await;
+    node.started().await;
     let signalled = Instant::now();
     terminate(&node.child);
     node.logged("draining").await;
@@ -90,7 +90,7 @@ async fn a_node_serves_for_its_drain_after_it_has_stopped_being_ready() {
 async fn a_node_whose_engine_must_not_go_on_exits_with_the_cause() {
     let store = store().await;
     let mut node = Node::spawn(&mut serve(&[&store])).await;
-    node.logged("serving").await;
+    node.started().await;
     node.save_path(1).await;
 
     let bucket = format!("{}/bucket", store.url());

@@ -14,7 +14,7 @@ async fn a_limited_token_reaches_no_other_tree_by_any_route() {
     let store = store().await;
     let mut node =
         Node::spawn(serve(&[&store]).env("ROOTLINE_ADMIN_TOKEN", "team trees=ours,team-*\nroot")).await;
-    node.logged("serving").await;
+    node.started().await;
     for (tree, token) in [("ours", "team"), ("team-1", "team"), ("theirs", "root")] {
         assert_eq!(status(&node, "PUT", &format!("/v1/trees/{tree}"), token).await, 200);
     }
@@ -51,7 +51,7 @@ async fn token_files_are_reread_and_no_change_opens_the_node() {
             "serve --role {role} --listen 127.0.0.1:0 --read-token-file read --admin-token-file admin"
         );
         let mut node = Node::spawn(rootline(&words, &[&store]).current_dir(&folder)).await;
-        node.logged("serving").await;
+        node.started().await;
         node
     };
     let (ingest, mut query) = (start("ingest").await, start("query").await);

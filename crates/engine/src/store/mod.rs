@@ -60,6 +60,8 @@ struct Inner {
     /// Log slots and manifests have lanes of their own, so that a query storm cannot starve a commit.
     commits: Lane,
     large_commits: Lane,
+    /// Two nodes that rewrite one name can be throttled for it, which must not slow the slots.
+    swaps: Lane,
     control: Lane,
     uploads: Lane,
     deletes: Lane,
@@ -87,6 +89,7 @@ impl Store {
             bulk_reads: Lane::bulk(settings.store_reads_in_flight),
             commits: Lane::new(512, 0.6).urgent(),
             large_commits: Lane::new(512, 0.95).urgent(),
+            swaps: Lane::new(512, 0.6).urgent(),
             control: Lane::new(128, 0.9).urgent(),
             uploads: Lane::new(64, 0.98),
             deletes: Lane::new(256, 0.98),
@@ -163,7 +166,7 @@ impl Store {
             *after.version() += 1;
             let bytes = after.encode();
             let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
-            if self.0.racer.race(&self.0.commits, Some(path), bytes.len(), write).await? {
+            if self.0.racer.race(&self.0.swaps, Some(path), bytes.len(), write).await? {
                 return Ok(after);
             }
         }

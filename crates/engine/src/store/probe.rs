@@ -49,7 +49,7 @@ impl Store {
         let racers = if self.0.racer.pacer.interval().is_zero() { RACERS } else { 2 };
         let writers = (0..racers).map(|_| {
             let (bytes, mode) = (Beat(self.0.racer.runtime().random()).encode(), mode.clone());
-            self.0.racer.write(&self.0.commits, path, 0, move || {
+            self.0.racer.write(&self.0.swaps, path, 0, move || {
                 self.clone().put(path.clone(), bytes.clone(), mode.clone())
             })
         });

@@ -246,8 +246,10 @@ async fn the_alert_rules_and_the_manual_name_only_metrics_that_exist() {
     let names: Vec<_> =
         words.filter(|word| word.starts_with("rootline_") && *word != "rootline_server").collect();
     assert!(names.len() > 10);
-    // A compact node has this series only while a tree lags, which the test above brings about.
-    for name in names.into_iter().filter(|name| *name != "rootline_tree_merge_lag_milliseconds") {
+    // A compact node has these series only while a tree lags.
+    for name in
+        names.into_iter().filter(|name| !name.starts_with("rootline_tree_") || !name.contains("_lag_"))
+    {
         let suffixes = ["_total", "_bucket", "_info"];
         let family = suffixes.iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(name);
         assert!(metrics.contains(&format!("# TYPE {family} ")), "{name}");
