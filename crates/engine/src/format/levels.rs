@@ -79,7 +79,8 @@ impl Level {
 pub struct Waiting {
     pub file: u64,
     pub bytes: u32,
-    /// The most nodes by which the job that wrote it extended any one path.
+    pub nodes: u32,
+    /// How far the fastest path went during the job that wrote it, in nodes.
     pub gain: u32,
     /// For marks: when the first of their slots was written.
     pub since_ms: Option<u64>,

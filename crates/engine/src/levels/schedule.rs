@@ -16,6 +16,10 @@ use crate::format::manifest::Run;
 use crate::format::names::job_of;
 use crate::skiptree::STORED_LEVELS;
 
+/// So few spans would share no read with others, however long they waited.
+const FEW_SPANS: u64 = 64;
+/// A few minutes of work, which a crash loses.
+const JOB_NODES: u64 = 1 << 28;
 const MOST_LISTS_IN_A_JOB: usize = 32;
 /// No window is cut while a level has this many lists, or runs that wait for a merge. It bounds the manifest.
 const MOST_WAITING: usize = 64;
@@ -82,13 +86,20 @@ impl Schedule<'_> {
         let building = manifest.jobs.claims.iter().filter(|claim| claim.work.built_level() == Some(below));
         let waiting = manifest.levels[below].waiting.iter().map(|list| job_of(list.file));
         let earliest = building.map(|claim| claim.job).chain(waiting).min();
-        let (mut jobs, mut lists, mut gain) = (Vec::new(), Vec::new(), 0u32);
+        let span = 1u64 << self.settings.stored_levels[level];
+        let is_due = |lists: &[&Waiting]| {
+            let urgency =
+                |list: &&Waiting| u64::from(list.gain) + span * FEW_SPANS / u64::from(list.nodes.max(1));
+            let spans: u64 = lists.iter().map(|list| u64::from(list.nodes)).sum();
+            lists.iter().map(urgency).sum::<u64>() >= span
+                || spans * span >= JOB_NODES
+                || lists.len() == MOST_LISTS_IN_A_JOB
+        };
+        let (mut jobs, mut lists) = (Vec::new(), Vec::new());
         for list in free.filter(|list| earliest.is_none_or(|earliest| job_of(list.file) < earliest)) {
-            gain = gain.saturating_add(list.gain);
             lists.push(list);
-            if gain >> self.settings.stored_levels[level] > 0 || lists.len() == MOST_LISTS_IN_A_JOB {
+            if is_due(&lists) {
                 jobs.push(std::mem::take(&mut lists));
-                gain = 0;
             }
         }
         let is_last = self.is_quiet && earliest.is_none() && !self.has_free_runs(manifest);

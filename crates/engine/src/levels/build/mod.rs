@@ -161,7 +161,11 @@ impl Job {
                 let rows = rows.into_values().sorted_unstable_by_key(|row| row.key).collect_vec();
                 let is_promoted =
                     |node: &Link| level + 1 < STORED_LEVELS && stored.reaches(level + 1, node.id);
-                (rows.iter().map(|row| row.key.node).filter(is_promoted).collect_vec(), gain(&rows), rows)
+                (
+                    rows.iter().map(|row| row.key.node).filter(is_promoted).collect_vec(),
+                    gain(&rows, |id| level > 0 || !stored.reaches(0, id)),
+                    rows,
+                )
             };
             let (promoted, gain, rows) = self.runtime().compute(usize::MAX, arrange).await;
             let list = async {
@@ -178,10 +182,10 @@ impl Job {
     }
 
     async fn write_list(&self, nodes: Vec<Link>) -> Result<Waiting> {
-        let work = size_of_val(&nodes[..]);
-        let encode = |file| {
+        let (work, count) = (size_of_val(&nodes[..]), nodes.len() as u32);
+        let encode = move |file| {
             let list = NodeList(nodes).encode();
-            (Waiting { file, bytes: list.len() as u32, gain: 0, since_ms: None }, list)
+            (Waiting { file, bytes: list.len() as u32, nodes: count, gain: 0, since_ms: None }, list)
         };
         self.writer.file(work, encode).await
     }
@@ -206,12 +210,14 @@ impl Job {
     }
 }
 
-/// The most nodes of one path in a row that these spans hold.
-fn gain(rows: &[SpanRow]) -> u32 {
+/// The most nodes of one path that these spans hold below the first that `is_milestone`. Those above it may
+/// have taken any time.
+fn gain(rows: &[SpanRow], is_milestone: impl Fn(NodeId) -> bool) -> u32 {
     let mut gains = FxHashMap::<NodeId, u32>::default();
     for row in rows.iter().sorted_unstable_by_key(|row| row.key.node) {
-        let above = row.links.last().and_then(|top| gains.get(&top.id)).copied().unwrap_or(0);
-        gains.insert(row.key.node.id, above + row.depths().len() as u32);
+        let above = row.links.last().and_then(|top| gains.get(&top.id)).copied();
+        let gain = above.map(|above| above + row.depths().len() as u32);
+        gains.extend(gain.or(is_milestone(row.key.node.id).then_some(0)).map(|gain| (row.key.node.id, gain)));
     }
     gains.into_values().max().unwrap_or(0)
 }
