@@ -35,7 +35,9 @@ def patched_files(name: str, guard: dict[str, Any]) -> dict[Path, str]:
 
 
 def failing_tests(copy: Path, suite: str, only: list[str]) -> list[str]:
-    build = subprocess.run([*SUITES[suite], "--no-run"], cwd=copy, capture_output=True, text=True, check=False)
+    build = subprocess.run(
+        [*SUITES[suite], "--no-run"], cwd=copy, capture_output=True, text=True, check=False
+    )
     if build.returncode != 0:
         sys.exit(f"the copy in {copy} does not build:\n{build.stderr}")
     run = subprocess.run(
@@ -62,7 +64,9 @@ def main() -> None:
     parser.add_argument("names", nargs="*", metavar="GUARD", help="default: all")
     parser.add_argument("--scratch", type=Path, default=ROOT / "target/guards", metavar="DIR")
     parser.add_argument("--check", action="store_true", help="only check that each patch applies")
-    parser.add_argument("--only", nargs="+", default=[], metavar="TEST", help="run only tests with such a name")
+    parser.add_argument(
+        "--only", nargs="+", default=[], metavar="TEST", help="run only tests with such a name"
+    )
     args = parser.parse_args()
     if unknown := set(args.names) - set(guards):
         parser.error(f"no guard {', '.join(sorted(unknown))}; there are {', '.join(guards)}")
