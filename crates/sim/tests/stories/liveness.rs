@@ -349,7 +349,7 @@ fn of_two_nodes_that_advertise_one_address_one_stops() {
                 stopped = timeout(Duration::from_secs(60), stopped) => stopped.expect("neither node stops").0,
                 _ = clients => unreachable!(),
             };
-            assert!(cause.message.contains("--advertise"), "{cause}");
+            assert!(cause.is_retryable() && cause.message.contains("--advertise"), "{cause}");
             assert!(fences(&world) - fences_before <= 3 * usize::from(PARTITIONS));
 
             cluster.kill(&stopped);

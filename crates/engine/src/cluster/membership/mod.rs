@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Result, Role};
+use rootline_protocol::{Code, Error, Result, Role};
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
@@ -278,7 +278,7 @@ impl Membership {
         if state.twin_rosters > TWIN_ROSTERS {
             let cause =
                 format!("another running node advertises {}; give each its own --advertise", self.me.url);
-            self.runtime().stop(Code::BadRequest.error(cause));
+            self.runtime().stop(Error::unavailable(cause));
         }
     }
 
