@@ -3,7 +3,9 @@
 
 mod answer;
 mod campaign;
+mod install;
 mod lead;
+mod state;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,30 +13,25 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Error, Result, Role};
+use rootline_protocol::{Code, Result, Role};
+use state::State;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
-use super::coordinator::Coordinator;
 use super::load::Meter;
 use super::messages::{Liveness, Report};
-use super::pulse::Pulse;
-use super::timing::{HEARTBEAT, LATE_AFTER, SILENT_AFTER, SLOW_WINDOW, STORE_CHECK, WRITE_GAP};
+use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK, WRITE_GAP};
 use super::{Messenger, Reply, Roster};
 use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
-use crate::format::names::{PartitionKey, ROSTER};
-use crate::format::roster::{Member, StoredRoster};
+use crate::format::names::PartitionKey;
+use crate::format::roster::Member;
 use crate::store::Store;
 
 /// Any host name fits, and the roster stays small.
 const URL_BYTES: usize = 300;
 /// Time to replace a dead coordinator, and for its successor to write.
 const LEAVING_TIME: Duration = Duration::from_secs(6);
-/// A node stops once another has served at its address through this many rosters. A dead one lasts three at most.
-const TWIN_ROSTERS: u32 = 8;
-/// A node that can be called has a seat well before this many.
-const UNSEATED_ROSTERS: u32 = 6;
 
 pub struct Membership {
     pub me: Member,
@@ -45,26 +42,6 @@ pub struct Membership {
     state: Mutex<State>,
     meter: Mutex<Meter>,
     client_called: AtomicBool,
-}
-
-struct State {
-    stored: StoredRoster,
-    /// When this node learned of `stored`, which is after it was written.
-    learned: Instant,
-    /// Present while `stored` names this node.
-    coordinator: Option<Coordinator>,
-    /// The coordinator's, while that is another node.
-    pulse: Pulse,
-    /// A task is writing the roster, or campaigning.
-    is_at_store: bool,
-    has_had_seat: bool,
-    is_leaving: bool,
-    reaches_store: bool,
-    /// When this node last stood still, or did not reach the store.
-    troubled: Option<Instant>,
-    last_client: Option<Instant>,
-    twin_rosters: u32,
-    rosters_without_seat: u32,
 }
 
 impl Membership {
@@ -219,117 +196,8 @@ impl Membership {
         }
     }
 
-    async fn read_roster(&self) -> Result<()> {
-        let known = self.state.lock().stored.version;
-        self.install_from_store(known, self.store.load_roster().await?)
-    }
-
-    /// Writes `next` unless the roster that it was made from has been replaced.
-    async fn write_roster(&self, next: StoredRoster) -> Result<()> {
-        self.install_from_store(next.version, self.store.replace_roster(next).await?)
-    }
-
-    /// `found` was read after the store had had version `known`.
-    fn install_from_store(&self, known: u64, found: StoredRoster) -> Result<()> {
-        if found.version < known {
-            return Err(self.store.has_lost(&ROSTER.into()));
-        }
-        self.install(&mut self.state.lock(), found);
-        Ok(())
-    }
-
-    fn install(&self, state: &mut State, stored: StoredRoster) {
-        if stored.version <= state.stored.version {
-            return;
-        }
-        if stored.coordinator != state.stored.coordinator {
-            let coordinator = stored.coordinator();
-            tracing::info!(url = coordinator.map(|member| &member.url), "the coordinator changed");
-            state.coordinator = self.is_me(coordinator).then(|| Coordinator::new(&stored));
-            let is_my_last_life =
-                !state.has_had_seat && coordinator.is_some_and(|last| last.url == self.me.url);
-            state.pulse = if coordinator.is_none() || is_my_last_life { Pulse::gone() } else { Pulse::new() };
-        }
-        state.has_had_seat |= stored.seat(self.me.id).is_some();
-        state.rosters_without_seat =
-            if stored.seat(self.me.id).is_some() { 0 } else { state.rosters_without_seat + 1 };
-        if state.rosters_without_seat == UNSEATED_ROSTERS && !state.is_leaving {
-            tracing::warn!(
-                url = self.me.url,
-                "this node gets no work, since the coordinator cannot call it; check --advertise"
-            );
-        }
-        self.stop_if_address_is_taken(state, &stored);
-        let roster = Roster::new(&stored);
-        if !roster.is_same(&self.roster()) {
-            let is_serving = roster.serving().contains(&self.me);
-            tracing::info!(members = roster.serving().len(), is_serving, suspended = ?stored.seats.iter().filter(|seat| !seat.is_serving).map(|seat| &seat.member.url).collect_vec(), "the roster changed");
-            self.store.metrics().live_members.set(roster.serving().len() as i64);
-            *self.roster.lock() = Arc::new(roster);
-            self.roster_changed.notify_waiters();
-        }
-        (state.stored, state.learned) = (stored, Instant::now());
-    }
-
-    /// Calls meant for the other node might reach this one, so it must not stay.
-    fn stop_if_address_is_taken(&self, state: &mut State, stored: &StoredRoster) {
-        let has_twin = stored.serving().any(|other| other.url == self.me.url && other.id != self.me.id);
-        state.twin_rosters = if has_twin { state.twin_rosters + 1 } else { 0 };
-        if state.twin_rosters > TWIN_ROSTERS {
-            let cause =
-                format!("another running node advertises {}; give each its own --advertise", self.me.url);
-            self.runtime().stop(Error::unavailable(cause));
-        }
-    }
-
     fn should_campaign(&self, state: &State) -> bool {
         let has_left = state.is_leaving && state.stored.seat(self.me.id).is_none();
         state.coordinator.is_none() && !has_left && state.doubts_coordinator(LATE_AFTER)
-    }
-}
-
-impl State {
-    fn new() -> Self {
-        State {
-            stored: StoredRoster::default(),
-            learned: Instant::now(),
-            coordinator: None,
-            pulse: Pulse::gone(),
-            is_at_store: false,
-            has_had_seat: false,
-            is_leaving: false,
-            reaches_store: true,
-            troubled: None,
-            last_client: None,
-            twin_rosters: 0,
-            rosters_without_seat: 0,
-        }
-    }
-
-    /// Whether this node is fit to call another slow.
-    fn is_sound(&self) -> bool {
-        self.reaches_store && self.troubled.is_none_or(|troubled| troubled.elapsed() > SLOW_WINDOW)
-    }
-
-    fn has_clients(&self) -> bool {
-        self.last_client.is_some_and(|called| called.elapsed() < SILENT_AFTER)
-    }
-
-    fn doubts_coordinator(&self, patience: Duration) -> bool {
-        self.pulse.silence() > patience || (self.is_sound() && self.pulse.is_slow())
-    }
-
-    fn note_stall(&mut self, stall: Duration) {
-        self.troubled = Some(Instant::now());
-        self.pulse.excuse(stall);
-        if let Some(coordinator) = &mut self.coordinator {
-            coordinator.excuse(stall);
-        }
-    }
-
-    fn note_store_check(&mut self, reaches_store: bool) {
-        if !std::mem::replace(&mut self.reaches_store, reaches_store) {
-            self.troubled = Some(Instant::now());
-        }
     }
 }
