@@ -50,6 +50,8 @@ costs takeovers, and fences keep the answers right.
   nobody, and waited 4 s more: 7.2 s in all.
 - *Start watching at the first revision.* That is a second after the election, and then a renewal came first. With the coordinator
   and one owner killed together among 100 nodes, appends waited 5.6 s.
+- *Eight rosters are soon enough to stop the second node at an address.* Behind a load balancer the two displaced each other
+  meanwhile, and one became the coordinator and suspended a sound third node. Now a node without a seat calls its own address.
 - `tokio::sync::watch` for the roster broke the replay of seeds, as docs/simulation.md had warned.
 
 ## Results
@@ -69,6 +71,10 @@ coordinator as the victim and four with another node. `cargo test -p rootline-si
 | the coordinator and an owner killed, of 100 nodes (one seed) | 3.4 s | |
 
 The hundred idle nodes' requests came to between $8.40 and $9 a month.
+
+With real processes, `rootline chaos --seed 11 --seconds 280 --overlap 1` on a machine at a load average over 100 held all 22 checks
+through 41 faults. Appends resumed 2.0 and 2.8 s after a freeze, 2.2 and 2.6 s after a kill, 2.2 s after a one-way cut and 2.3 s after
+a node began to crawl. Two kills of one node 2 s apart made a batch wait 4.6 s. None of this was repeated on separate machines.
 
 ## Spreading by load
 
@@ -98,7 +104,14 @@ while no read is queueing for the store.
 A cap on the chores that run was the first idea. But a busy partition's chore never ends, and a small one's is mostly the 12 s of
 waiting for collection: 256 at a time would take 45 minutes for 10,000 trees.
 
-SMALL
+| trees, each with 4 streams of 20 nodes | written in | store quiet after | requests in all |
+|---|---|---|---|
+| 3,000 | 35 s | 82 s more | 1.4 million |
+| 10,000 | 111 s | 339 s more | 5.9 million |
+
+These are single runs of a development build, on 32 cores at a load average of 50 to 140. Afterwards the store got 1 or 2 requests a
+second. A small tree still costs about 500 requests. Much of that is probably its keepers polling until collection is due, which
+was not measured apart.
 
 ## Left open
 

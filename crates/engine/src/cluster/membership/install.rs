@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::{Membership, State};
@@ -13,8 +13,6 @@ use crate::cluster::pulse::Pulse;
 use crate::format::names::ROSTER;
 use crate::format::roster::StoredRoster;
 
-/// A node stops once another has served at its address through this many rosters. A dead one lasts three at most.
-const TWIN_ROSTERS: u32 = 8;
 /// A node that can be called has a seat well before this many.
 const UNSEATED_ROSTERS: u32 = 6;
 
@@ -59,7 +57,7 @@ impl Membership {
                 "this node gets no work, since the coordinator cannot call it; check --advertise"
             );
         }
-        self.stop_if_address_is_taken(state, &stored);
+        self.count_twin(state, &stored);
         let roster = Roster::new(&stored);
         if !roster.is_same(&self.roster()) {
             let is_serving = roster.serving().contains(&self.me);
@@ -69,16 +67,5 @@ impl Membership {
             self.roster_changed.notify_waiters();
         }
         (state.stored, state.learned) = (stored, Instant::now());
-    }
-
-    /// Calls meant for the other node might reach this one, so it must not stay.
-    fn stop_if_address_is_taken(&self, state: &mut State, stored: &StoredRoster) {
-        let has_twin = stored.serving().any(|other| other.url == self.me.url && other.id != self.me.id);
-        state.twin_rosters = if has_twin { state.twin_rosters + 1 } else { 0 };
-        if state.twin_rosters > TWIN_ROSTERS {
-            let cause =
-                format!("another running node advertises {}; give each its own --advertise", self.me.url);
-            self.runtime().stop(Error::unavailable(cause));
-        }
     }
 }

@@ -6,6 +6,7 @@ mod campaign;
 mod install;
 mod lead;
 mod state;
+mod twins;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -151,6 +152,7 @@ impl Membership {
         if state.coordinator.is_some() {
             return self.lead(&mut state, report);
         }
+        self.call_twin(&state.stored);
         if let Some(coordinator) = state.stored.coordinator() {
             // One stalled heartbeat must not hold up the next.
             self.runtime().spawn(self.clone().send_heartbeat(
