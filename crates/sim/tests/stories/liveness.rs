@@ -324,20 +324,19 @@ fn of_two_nodes_that_advertise_one_address_one_stops() {
     for leads_to in [&["victim"][..], &["twin"], &["victim", "twin"]] {
         for_each_victim(|world, mut writers, victim| async move {
             let cluster = writers.cluster.clone();
+            let mut pens = Vec::new();
+            for _ in 0..2 * PARTITIONS {
+                pens.push(Pen::open(&writers.tree, "query-0").await);
+            }
             cluster.excuses_stops.store(true, Ordering::Relaxed);
             let twin = cluster.add_advertising(Role::Ingest, victim).await;
             let name = |&which: &&str| if which == "twin" { twin.clone() } else { victim.to_owned() };
             world.network.shared_addresses.lock().insert(victim.into(), leads_to.iter().map(name).collect());
 
             // Each has clients of its own, so each tries to take the address's partitions.
-            let (mut pens, fences_before) = (Vec::new(), fences(&world));
-            for via in [victim, &twin] {
-                for _ in 0..PARTITIONS {
-                    let mut pen = Pen::open(&writers.tree, "query-0").await;
-                    pen.via = via.into();
-                    pens.push(pen);
-                }
-            }
+            let fences_before = fences(&world);
+            let vias = [victim, &twin].into_iter().flat_map(|via| [via; PARTITIONS as usize]);
+            pens.iter_mut().zip(vias).for_each(|(pen, via)| pen.via = via.into());
             let clients = join_all(pens.iter_mut().map(|pen| pen.write_slowly(1000)));
             let stop = |name: String| {
                 let node = world.network.listener(&name).unwrap().1;

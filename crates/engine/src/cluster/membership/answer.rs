@@ -13,6 +13,7 @@ use crate::format::roster::Member;
 
 impl Membership {
     pub fn answer(self: &Arc<Self>, message: Liveness) -> Result<Reply> {
+        self.runtime().unless_stopped()?;
         let mut state = self.state.lock();
         match message {
             Liveness::Heartbeat { coordinator, .. } if coordinator != self.me.id => {

@@ -133,7 +133,8 @@ impl Membership {
     async fn keep_beating(self: Arc<Self>) {
         let mut beats = interval(HEARTBEAT);
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        loop {
+        // A node that has stopped must not be given work in the moment before it exits.
+        while self.runtime().unless_stopped().is_ok() {
             let stall = beats.tick().await.elapsed();
             if stall > HEARTBEAT {
                 self.state.lock().note_stall(stall);
