@@ -18,6 +18,8 @@ use crate::transport::parse_http_url;
 use crate::{Config, Limits, Server, StoreArgs, TlsArgs, host, memory, output, panics};
 
 const MIN_MEMORY: ByteSize = ByteSize::mib(64);
+/// What an ingest node holds whatever its budget: the program, and thousands of writers' sockets.
+const INGEST_OVERHEAD: u64 = 48 << 20;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -80,8 +82,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let stores = args.store.connect()?;
     let config = args.config()?;
+    let overhead = if args.role == Role::Ingest { INGEST_OVERHEAD.min(config.memory / 4) } else { 0 };
+    let for_the_engine = config.memory - overhead;
     let settings =
-        Settings { one_write_a_second: args.store.limits_rewrites(), ..Settings::for_memory(config.memory) };
+        Settings { one_write_a_second: args.store.limits_rewrites(), ..Settings::for_memory(for_the_engine) };
     let server = Server::listen(config)?;
     server.follow_tokens(args.tokens);
     // For scripts that asked for port 0.

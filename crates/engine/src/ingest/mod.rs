@@ -69,7 +69,7 @@ impl Ingest {
     ) -> Arc<Self> {
         Arc::new(Ingest {
             room: Room::new(budget),
-            parents: Parents::new(membership.clone(), storage.settings.store_reads_in_flight),
+            parents: Parents::new(membership.clone(), storage.settings.memory_bytes),
             owners: Mutex::default(),
             takeovers: Flights::default(),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),

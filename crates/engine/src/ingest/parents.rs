@@ -33,6 +33,10 @@ use crate::skiptree::{Ancestry, Levels, Topology};
 const OWNER_PATIENCE: Duration = Duration::from_millis(700);
 /// Two calls to one owner are this far apart, since a call costs as much as a batch however little it asks.
 const CALL_INTERVAL: Duration = Duration::from_millis(2);
+/// Of one batch.
+const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
+/// All batches together get a lookup for each of these bytes. Most only wait for a read that they share.
+const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 
 /// Boxed, since a table has up to twice as many places as entries.
 pub type Ancestries = FxHashMap<NodeId, Box<Ancestry>>;
@@ -74,7 +78,8 @@ pub fn ancestries_at_hand(storage: &Storage, tree: u64, ids: &[NodeId]) -> Vec<B
 }
 
 impl Parents {
-    pub fn new(membership: Arc<Membership>, store_lookups: usize) -> Arc<Self> {
+    pub fn new(membership: Arc<Membership>, memory_bytes: u64) -> Arc<Self> {
+        let store_lookups = STORE_LOOKUPS_IN_FLIGHT.max((memory_bytes / MEMORY_PER_STORE_LOOKUP) as usize);
         let store_lookups = Arc::new(Semaphore::new(store_lookups));
         Arc::new(Parents { membership, waiting: Mutex::default(), store_lookups })
     }
@@ -141,7 +146,8 @@ impl Parents {
             let _place = place;
             (id, tree.head(id, &Trace::default()).await)
         };
-        let mut reads = pin!(stream::iter(ids).then(admit).map(read).buffer_unordered(usize::MAX));
+        let mut reads =
+            pin!(stream::iter(ids).then(admit).map(read).buffer_unordered(STORE_LOOKUPS_IN_FLIGHT));
         while let Some((id, head)) = reads.next().await {
             if let Some(head) = head? {
                 let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
