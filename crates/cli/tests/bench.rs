@@ -109,7 +109,7 @@ async fn generators_share_one_load_on_a_running_cluster() {
 /// Far more writers and lineages than such a node has room for.
 #[test]
 fn a_small_ingest_node_stays_within_its_memory_under_overload() {
-    let options = "bench --shape scatter --nodes 20k --depth 10 --writer-changes 2 --phases ingest-max --json \
+    let options = "bench --shape scatter --nodes 120k --depth 100 --writer-changes 2 --phases ingest-max --json \
                    --writers 3000 --warmup 0 --seconds 4 --settle 0 --memory 256MiB";
     let options = options.split(' ').chain(SMALL_CLUSTER.split(' '));
     let phase = &figures(Command::new(PROGRAM).args(options).output().unwrap())["ingest-max"];
