@@ -19,9 +19,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id;
+use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Reply, Request};
 use crate::format::block::Head;
@@ -33,6 +33,8 @@ use crate::skiptree::{Ancestry, Levels, Topology};
 const OWNER_PATIENCE: Duration = Duration::from_millis(700);
 /// Two calls to one owner are this far apart, since a call costs as much as a batch however little it asks.
 const CALL_INTERVAL: Duration = Duration::from_millis(2);
+/// To one owner. It answers a call on one thread, which is too little when every parent is another writer's.
+const CALLS_IN_FLIGHT: usize = 16;
 /// Of one batch.
 const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
 /// All batches together get a lookup for each of these bytes. Most only wait for a read that they share.
@@ -43,7 +45,7 @@ pub type Ancestries = FxHashMap<NodeId, Box<Ancestry>>;
 
 pub struct Parents {
     membership: Arc<Membership>,
-    /// By owner and tree. A key is present while a request is in flight; its questions go in the next.
+    /// By owner and tree. A key is present while a task sends its questions.
     waiting: Mutex<BTreeMap<(String, u64), Vec<Question>>>,
     /// Of all batches together, since a lookup holds far more memory than the node that asks for it.
     store_lookups: Arc<Semaphore>,
@@ -192,38 +194,45 @@ impl Parents {
         let (key, (answer, answered)) = ((owner.to_owned(), tree.id), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
-            tree.storage.runtime.spawn(self.clone().send_waiting(key.clone()));
+            tree.storage.runtime.spawn(self.clone().send_waiting(key.clone(), tree.storage.runtime.clone()));
         }
         waiting.entry(key).or_default().push(Question { ids, answer });
         answered
     }
 
-    async fn send_waiting(self: Arc<Self>, key: (String, u64)) {
-        while let Some(questions) = self.take_waiting(&key) {
-            let pace = sleep(CALL_INTERVAL);
-            let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
-            let reply = self
-                .membership
-                .messenger
-                .ask(&key.0, &Request::Ancestries { tree: key.1, ids }, OWNER_PATIENCE)
-                .await;
-            let Ok(Reply::Ancestries(answers)) = reply else {
-                // Those that came meanwhile have waited too, so they also go to the store.
-                self.waiting.lock().entry(key.clone()).or_default().clear();
-                continue;
-            };
-            let mut answers = answers.into_iter();
-            for Question { ids, answer } in questions {
-                let _ = answer.send(answers.by_ref().take(ids.len()).collect());
+    async fn send_waiting(self: Arc<Self>, key: (String, u64), runtime: Runtime) {
+        let calls = Arc::new(Semaphore::new(CALLS_IN_FLIGHT));
+        loop {
+            let place = calls.clone().acquire_owned().await;
+            let is_quiet = calls.available_permits() == CALLS_IN_FLIGHT - 1;
+            let Some(questions) = self.take_waiting(&key, is_quiet) else { return };
+            if !questions.is_empty() {
+                runtime.spawn(self.clone().call(key.clone(), questions).map(|()| place));
             }
-            pace.await;
+            sleep(CALL_INTERVAL).await;
         }
     }
 
-    fn take_waiting(&self, key: &(String, u64)) -> Option<Vec<Question>> {
+    async fn call(self: Arc<Self>, key: (String, u64), questions: Vec<Question>) {
+        let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
+        let request = Request::Ancestries { tree: key.1, ids };
+        let Ok(Reply::Ancestries(answers)) =
+            self.membership.messenger.ask(&key.0, &request, OWNER_PATIENCE).await
+        else {
+            // Those that came meanwhile have waited too, so they also go to the store.
+            return drop(self.take_waiting(&key, false));
+        };
+        let mut answers = answers.into_iter();
+        for Question { ids, answer } in questions {
+            let _ = answer.send(answers.by_ref().take(ids.len()).collect());
+        }
+    }
+
+    /// `None` once there are neither questions nor calls, which ends the key's task.
+    fn take_waiting(&self, key: &(String, u64), is_quiet: bool) -> Option<Vec<Question>> {
         let mut waiting = self.waiting.lock();
         let questions = std::mem::take(waiting.get_mut(key)?);
-        if questions.is_empty() {
+        if questions.is_empty() && is_quiet {
             waiting.remove(key);
             return None;
         }
