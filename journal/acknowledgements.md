@@ -108,3 +108,17 @@ load reached only 0.8M.
 Appends alone in `scatter` still had a p99 of 1.8 s, and 2.6% of parents came from the store although each was under 3 s old. Heads there are 14 KB, so the
 cache holds about 8 s of them. The clock spared every head that had been used once, and in `scatter` such a head is never used again. That halved the time
 that a new head had. With three uses needed to be spared, no parent came from the store, and the p99 was 222 ms (one run each, on 26 shared cores).
+
+## Lineages that change writer after every batch
+
+The `relay` shape makes every parent another writer's, from the batch before. A batch then cannot be sent until the last is acknowledged, so 1.5M nodes/s
+needs a mean acknowledgement under 250 ms. The floor is the rest of the slot being written and one more write, about 80 ms, and one call between owners.
+
+It reached 0.62, 0.86 and 0.74M nodes/s on 3 cores. A node had one call for ancestries in flight to each owner, and an owner answers a call on one thread, which
+looked like the limit at 375,000 ancestries a second. Now a call leaves every 2 ms, up to 16 at once. One run then gave 0.93M. The load average was 85 to 170 on
+32 cores in all four, so this proves neither the cause nor the cure, and the target is not shown to be met.
+
+A batch of `search` has a floor of about 50 µs, by estimate: 15 for the socket, 20 for zstd on 7 KB, and 15 to decode and hash it. That is 0.8 cores at 16,000 batches
+a second. On a crowded machine it took 2.5 to 3.1 cores, and 0.2.0 took 2.4 to 3.4, so boxing the rare paths and pacing the calls gained nothing that shows. The
+profile is still flat: zstd 20%, the kernel 18%, allocation 12%, the cache of heads 4%. Decoding one batch from Arrow makes about 60 allocations. Compressing once for a
+slot was not built: a block must stay readable alone.

@@ -24,11 +24,11 @@ pub fn work_bytes(batch: &Batch) -> usize {
     batch.payloads.byte_len() + 128 * batch.len()
 }
 
-/// About what a batch takes in memory, with the ancestries of its parents. Their bases may take as much again.
+/// About what a batch takes in memory, with the ancestries of its parents. Twice this also covers most of their bases.
 pub fn memory_bytes(batch: &Batch) -> u64 {
     let is_outside = |parent: &&NodeId| !(batch.first_id..batch.end_id()).contains(parent);
     let ancestries = batch.parents.iter().flatten().filter(is_outside).dedup().count();
-    (work_bytes(batch) + size_of::<Ancestry>() * ancestries) as u64
+    (work_bytes(batch) + size_of::<Ancestry>() / 4 * 3 * ancestries) as u64
 }
 
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.

@@ -6,8 +6,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::build::memory_bytes;
 use crate::base::{Budget, Reservation};
 
-/// One early batch may wait for each of these bytes of the budget, and one stream's always may.
-const BYTES_PER_EARLY_BATCH: u64 = 512 << 10;
+/// One early batch may wait for each of these bytes of the budget past its first 24 MiB, and one stream's
+/// always may. So at the default `--memory` each of 4,000 writers can have one.
+const BYTES_PER_EARLY_BATCH: u64 = 160 << 10;
 
 pub struct Room {
     budget: Budget,
@@ -18,7 +19,7 @@ pub struct Room {
 
 impl Room {
     pub fn new(budget: Budget) -> Self {
-        let early = (budget.bytes() / BYTES_PER_EARLY_BATCH) as usize;
+        let early = (budget.bytes().saturating_sub(24 << 20) / BYTES_PER_EARLY_BATCH) as usize;
         Room { budget, early: Semaphore::new(early.max(rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT)) }
     }
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use axum::Router;
 use futures::FutureExt;
+use futures::future::join;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -28,7 +29,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::parking::Socket;
 use super::upload::Upload;
@@ -42,6 +43,9 @@ const BACKLOG: u32 = 65_535;
 const BUFFER_BYTES: usize = 32 << 10;
 /// Longer than clients keep theirs. A full node closes idle connections sooner.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A connection whose first request is slow to arrive lets another wake after this long.
+const LONGEST_WAKING: Duration = Duration::from_millis(500);
+const LEAST_WAKING: usize = 32;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 const BIND_RETRIES: u32 = 40;
 const BIND_PAUSE: Duration = Duration::from_millis(50);
@@ -72,6 +76,8 @@ pub struct Connections {
     kept: Mutex<HashMap<u64, Arc<Activity>>>,
     /// Places for those that keep their buffers between requests.
     unparked: Semaphore,
+    /// Places for those that are reading their first request since they were parked, which no pool counts yet.
+    waking: Semaphore,
     open: Gauge,
     evicted: Counter,
 }
@@ -88,7 +94,8 @@ impl Connections {
         registry.register("http_connections", "Open connections from clients and nodes", open.clone());
         registry.register("http_connections_evicted", "Connections closed to make room", evicted.clone());
         let unparked = Semaphore::new(limits.unparked_connections);
-        Arc::new(Connections { tls, limits, unparked, started: Instant::now(), kept, open, evicted })
+        let waking = Semaphore::new(LEAST_WAKING.max(limits.unparked_connections / 4));
+        Arc::new(Connections { tls, limits, unparked, waking, started: Instant::now(), kept, open, evicted })
     }
 
     /// Serves until `stop`, and then until the requests in flight have their replies.
@@ -180,7 +187,11 @@ impl Connections {
             if !activity.close.run_until_cancelled(more).await.and_then(Result::ok).unwrap_or(Ok(false))? {
                 return Ok(timeout(self.limits.patience, socket.shutdown()).await??);
             }
-            match Box::pin(self.speak_http(socket, client, router.clone(), activity)).await? {
+            let (waking, awake) = (self.waking.acquire().await, CancellationToken::new());
+            let reading = awake.clone().drop_guard();
+            let speak = Box::pin(self.speak_http(socket, client, router.clone(), activity, reading));
+            let wake = timeout(LONGEST_WAKING, awake.cancelled()).map(|_| drop(waking));
+            match join(speak, wake).await.0? {
                 Some(parked) => socket = parked,
                 None => return Ok(()),
             }
@@ -194,7 +205,9 @@ impl Connections {
         client: IpAddr,
         router: Router,
         activity: &Activity,
+        reading: DropGuard,
     ) -> anyhow::Result<Option<Socket<S>>> {
+        let reading = Mutex::new(Some(reading));
         let (router, watch, used) =
             (TowerToHyperService::new(router), socket.watch.clone(), AtomicBool::new(false));
         let service = service_fn(|mut request| {
@@ -202,7 +215,7 @@ impl Connections {
             used.store(true, Relaxed);
             watch.note_request();
             request.extensions_mut().insert(ClientAddress(client));
-            router.call(Upload::wrap(request, self.limits.patience))
+            router.call(Upload::wrap(request, self.limits.patience, reading.lock().take()))
         });
         let mut builder = http1::Builder::new();
         builder.timer(watch.clone()).header_read_timeout(IDLE_TIMEOUT);

@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use hyper::header::EXPECT;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, Sleep, sleep_until};
+use tokio_util::sync::DropGuard;
 
 /// A body holds its room from its first byte, so one that trickles is cut like one that stops.
 const MIN_BYTES_PER_SECOND: f64 = 64.0 * 1024.0;
@@ -28,10 +29,16 @@ pub struct Upload {
     /// False while the client waits for our `100 Continue`.
     flowing: bool,
     discarding: bool,
+    /// Dropped once the body has been read or thrown away.
+    reading: Option<DropGuard>,
 }
 
 impl Upload {
-    pub fn wrap(request: Request<Incoming>, patience: Duration) -> Request<Upload> {
+    pub fn wrap(
+        request: Request<Incoming>,
+        patience: Duration,
+        reading: Option<DropGuard>,
+    ) -> Request<Upload> {
         let flowing = !request.headers().contains_key(EXPECT);
         let deadline = Instant::now() + patience;
         request.map(|body| Upload {
@@ -41,6 +48,7 @@ impl Upload {
             timer: None,
             flowing,
             discarding: false,
+            reading,
         })
     }
 
@@ -92,7 +100,13 @@ impl Drop for Upload {
     /// it reads would see that and not our refusal. The refusal itself does not wait for this.
     fn drop(&mut self) {
         if self.flowing && !self.discarding && !self.is_end_stream() {
-            let rest = Upload { body: self.body.take(), timer: None, discarding: true, ..*self };
+            let rest = Upload {
+                body: self.body.take(),
+                timer: None,
+                discarding: true,
+                reading: self.reading.take(),
+                ..*self
+            };
             let mut rest = Limited::new(rest, DISCARD_BYTES);
             tokio::spawn(async move { while let Some(Ok(_)) = rest.frame().await {} });
         }
