@@ -130,9 +130,13 @@ impl Owner {
         let mut ancestries = parents.look_up(&self.tree, committed, &[]).await?;
 
         // Batches that came early must not keep out the one that they wait for.
-        drop(memory);
-        let mut turn = self.wait_for_turn(&stream, batch.first_id, room).await?;
-        let memory = room.reserve(batch)?;
+        let mut memory = Some(memory);
+        let while_early = || {
+            memory = None;
+            room.place_to_wait()
+        };
+        let mut turn = self.wait_for_turn(&stream, batch.first_id, while_early).await?;
+        let memory = memory.map_or_else(|| room.reserve(batch), Ok)?;
         let saved = batch.first_id..turn.next_id.clamp(batch.first_id, batch.end_id());
         if turn.sealed && saved.end < batch.end_id() {
             drop(turn);
@@ -206,8 +210,13 @@ impl Owner {
         stream.clone()
     }
 
-    async fn wait_for_turn<'a>(&self, stream: &'a Stream, first_id: NodeId, room: &Room) -> Result<Turn<'a>> {
-        let refusal = match stream.turn_of(&self.numbering, first_id, room).await? {
+    async fn wait_for_turn<'a, P>(
+        &self,
+        stream: &'a Stream,
+        first_id: NodeId,
+        while_early: impl FnMut() -> Result<P>,
+    ) -> Result<Turn<'a>> {
+        let refusal = match stream.turn_of(&self.numbering, first_id, while_early).await? {
             Waited::Turn(turn) => return Ok(turn),
             Waited::Unopened => unopened(first_id),
             Waited::Gap { next_id } => {

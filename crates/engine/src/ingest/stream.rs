@@ -11,7 +11,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::log::Commit;
 use super::numbering::Numbering;
-use super::room::Room;
 use crate::base::Trace;
 use crate::base::id;
 use crate::skiptree::Topology;
@@ -89,8 +88,13 @@ impl Stream {
         Ok(MutexGuard::try_map(progress, Option::as_mut).ok())
     }
 
-    /// Waits briefly for the batches before `first_id`.
-    pub async fn turn_of(&self, numbering: &Numbering, first_id: NodeId, room: &Room) -> Result<Waited<'_>> {
+    /// Waits briefly for the batches before `first_id`, and meanwhile holds what `while_early` gives.
+    pub async fn turn_of<P>(
+        &self,
+        numbering: &Numbering,
+        first_id: NodeId,
+        mut while_early: impl FnMut() -> Result<P>,
+    ) -> Result<Waited<'_>> {
         let deadline = Instant::now() + numbering.partition.storage.settings.gap_wait;
         loop {
             let Some(turn) = self.turn(numbering, first_id).await? else { return Ok(Waited::Unopened) };
@@ -100,7 +104,7 @@ impl Stream {
             }
             let advanced = pin!(self.advanced.notified());
             drop(turn);
-            let _place = room.place_to_wait()?;
+            let _place = while_early()?;
             if timeout_at(deadline, advanced).await.is_err() {
                 return Ok(Waited::Gap { next_id });
             }
