@@ -24,8 +24,8 @@ refused. In `scatter` another 160 MB were topologies: each stream kept its last 
 | change | why this way |
 |---|---|
 | Connections past a share of the budget are **parked**: taken back from hyper between requests | Fewer connections would have had 4,000 writers evict each other, and other nodes, several times a second. Hyper does not say when it is idle, but it polls its timer only while it waits for a head, so the timer is the signal |
-| Only so many parked connections wake at once | Found last, with a slower build: when all writers began together, 3,000 woke before any was refused, and took 200 MB |
-| An append is charged at least 64 KiB | That is what it holds. 10 KB were charged |
+| Only so many parked connections wake at once | Nothing else counts them. It was a wrong guess at the cause of a peak of 311 MB, which it did not change |
+| An append is charged for its buffers too, and at least 64 KiB | 10 KB were charged. The 311 MB came only with batches just over 64 KiB, which queue to be decoded while they hold twice that in buffers |
 | A stream holds its pending blocks weakly | The log holds them until the commit, inside the budget |
 | Lookups of parents in the store share one bound | The first bound was the number of reads, 2,048. Most lookups only wait for a shared read, so that was far too few for a burst of cold parents |
 | Threads and huge pages follow the budget, and 48 MiB are set aside | |

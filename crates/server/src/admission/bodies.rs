@@ -23,8 +23,6 @@ const SMALL_BYTES: usize = 64 << 10;
 const DECODING_BYTES: usize = 2 * limits::BATCH_BYTES;
 /// A decoded node's parent and offset.
 const BYTES_PER_NODE: usize = 20;
-/// However small its body, an append holds this much with its connection's buffers and its own state.
-const LEAST_CHARGE: usize = 64 << 10;
 /// The most that JSON grows by when it is parsed into values.
 const PARSED_GROWTH: usize = 16;
 /// With less than this in flight, it is not appends that keep the CPU behind, and none is refused for it.
@@ -51,7 +49,7 @@ impl Bodies {
             return Err(Error::overloaded("this node's CPU is behind with the appends that it has"));
         }
         let mut permit = self.pool.empty_permit(caller);
-        let charge = |permit: &mut Permit, size| permit.resize(LEAST_CHARGE.max(size) as u64);
+        let charge = |permit: &mut Permit, size| permit.resize(with_overhead(size) as u64);
         let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
         let bytes = receive(body, limits::REQUEST_BYTES, cure, |size| charge(&mut permit, size)).await?;
         let size = decoded_size(format, &bytes)?.max(bytes.len());
@@ -88,6 +86,12 @@ impl Bodies {
         let charge = |size| if size > SMALL_BYTES { permit.resize(size as u64) } else { Ok(()) };
         Ok((receive(body, PEER_CALL_BYTES, "send smaller batches", charge).await?, permit))
     }
+}
+
+/// An append also holds its own state and its connection's buffers, which grow with the body up to a limit.
+/// Beside a body of 1 MiB they no longer matter.
+fn with_overhead(size: usize) -> usize {
+    (size + (2 * size).min(128 << 10)).clamp(64 << 10, 1 << 20).max(size)
 }
 
 /// Collects a body. `charge` is asked before it takes memory: once if its length is declared, and
