@@ -246,7 +246,7 @@ impl Node {
     }
 
     pub async fn export_plan(&self, tree: &str, under: Option<NodeId>) -> Result<ExportPlan> {
-        let ask = |tree| across::export_plan(tree, under);
+        let ask = |tree| across::export_plan(&self.0.queries, tree, under);
         self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 

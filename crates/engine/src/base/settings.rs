@@ -91,6 +91,10 @@ pub struct Settings {
     /// An append is offered to whichever node owns its partition for this long.
     pub route_deadline: Duration,
     pub query_deadline: Duration,
+    /// A question under a node that would scan this many events, which takes about a second, first tries for this
+    /// many rounds to walk down the subtree.
+    pub subtree_scan_events: u64,
+    pub subtree_rounds: usize,
 }
 
 /// The sizes of a table of rows.
@@ -171,6 +175,8 @@ impl Settings {
             lookups_in_flight: 256,
             route_deadline: Duration::from_secs(5),
             query_deadline: Duration::from_secs(120),
+            subtree_scan_events: 1_000_000,
+            subtree_rounds: 32,
         }
     }
 
@@ -185,6 +191,8 @@ impl Settings {
             page_rows: 8,
             file_bytes: 2048,
             rare_kinds_share: 2,
+            subtree_scan_events: 20,
+            subtree_rounds: 6,
             table: TableSettings { page_rows: 4, file_rows: 16, list_entries: 8, root_segments: 4 },
             slot_bytes: 2048,
             idle_after: Duration::from_secs(10),

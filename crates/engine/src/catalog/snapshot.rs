@@ -14,7 +14,7 @@
 //! Only slots that were not known before the reading began can go. Their parents are all within a second reading,
 //! so the check needs nothing but the few slots around the ends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,17 +67,6 @@ pub struct Snapshot {
     pub nodes: u64,
     /// They hold a little more than the cut.
     pub views: Vec<Arc<View>>,
-}
-
-impl Snapshot {
-    /// About how many events have these kinds, or any. It is too few in a tree of very many kinds.
-    pub fn events_of(&self, kinds: Option<&BTreeSet<String>>) -> u64 {
-        let counts = self.views.iter().flat_map(|view| view.tallies()).flat_map(|tally| &tally.kinds);
-        counts
-            .filter(|(kind, _)| kinds.is_none_or(|kinds| kinds.contains(*kind)))
-            .map(|(_, events)| events)
-            .sum()
-    }
 }
 
 /// Consecutive nodes of one slot.

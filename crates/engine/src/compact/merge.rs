@@ -29,6 +29,8 @@ use crate::lsm::{Source, View};
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
 const UNIT_BYTES: usize = 512 << 10;
 const UNITS_IN_FLIGHT: usize = 4;
+/// A run that is made from the log is soon merged again, so it gets excerpts only of kinds that are this much rarer.
+const RARER_IN_LOG: usize = 4;
 
 /// The memory for a node's merges.
 pub struct Budgets {
@@ -97,7 +99,9 @@ pub async fn merge(
         budgets.runs.reserve(needs(run_bytes, held)).await
     };
 
-    let mut writer = RunWriter::new(storage.clone(), view.key, job);
+    let rarity = if runs.is_empty() { RARER_IN_LOG } else { 1 };
+    let share = storage.settings.rare_kinds_share.saturating_mul(rarity);
+    let mut writer = RunWriter::new(storage.clone(), view.key, job, share);
     let stamps = runs.iter().map(|run| run.stamp()).chain(slots.iter().map(|slot| slot.header.stamp()));
     let items = inputs.iter().zip(stamps).map(|(files, stamp)| stamped_items(&storage, files, stamp));
     let mut children = merge_items(&storage, items.collect(), runs.is_empty(), &mut writer).await?;

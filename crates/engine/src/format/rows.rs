@@ -13,7 +13,7 @@
 //!
 //! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use rootline_protocol::NodeId;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -117,6 +117,11 @@ impl Children {
     pub fn range(parent: NodeId, blocks: RangeInclusive<NodeId>) -> RangeInclusive<Row> {
         let term = CHILDREN | (parent / 64);
         [term, *blocks.start(), 0]..=[term, *blocks.end(), u64::MAX]
+    }
+
+    /// One id of each 64 that these ids fall among.
+    pub fn groups(ids: &Range<NodeId>) -> impl Iterator<Item = NodeId> {
+        (ids.start / 64..ids.end.div_ceil(64)).map(|group| group * 64)
     }
 
     pub fn parents(&self) -> impl Iterator<Item = NodeId> {

@@ -66,6 +66,13 @@ impl StampedHead {
 }
 
 impl Partition {
+    /// Whether the view at hand holds the node.
+    pub async fn has_at_hand(self: &Arc<Self>, id: NodeId) -> Result<bool> {
+        let trace = &Trace::default();
+        let look = || async { self.entry_up_to(&self.known(), id, trace).await };
+        Ok(self.despite_compaction(trace, look).await?.is_some_and(|at| at.entry.ids().contains(&id)))
+    }
+
     /// The blocks that hold these committed `ids`, which are in order, from the id `from` on. Returns the id at
     /// which the last one ends too.
     pub async fn blocks_around(

@@ -24,6 +24,7 @@ pub struct RunWriter {
     storage: Arc<Storage>,
     partition: PartitionKey,
     job: u64,
+    rare_kinds_share: usize,
     file: FileWriter,
     /// Those of `file`.
     blocks: Vec<Block>,
@@ -34,9 +35,9 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn new(storage: Arc<Storage>, partition: PartitionKey, job: u64) -> Self {
+    pub fn new(storage: Arc<Storage>, partition: PartitionKey, job: u64, rare_kinds_share: usize) -> Self {
         let (file, blocks, page, files, sum, uploads) = Default::default();
-        RunWriter { storage, partition, job, file, blocks, page, files, sum, uploads }
+        RunWriter { storage, partition, job, rare_kinds_share, file, blocks, page, files, sum, uploads }
     }
 
     pub async fn push_item(&mut self, item: Item) -> Result<()> {
@@ -79,7 +80,7 @@ impl RunWriter {
     async fn end_file(&mut self) {
         let (storage, mut writer) = (self.storage.clone(), std::mem::take(&mut self.file));
         let (blocks, levels) = (std::mem::take(&mut self.blocks), Levels { salt: self.partition.tree });
-        let (work, share) = (writer.byte_len() / 8, storage.settings.rare_kinds_share);
+        let (work, share) = (writer.byte_len() / 8, self.rare_kinds_share);
         let finish = move || {
             writer.push_excerpts(&blocks, share, levels);
             writer.finish(None, 0)

@@ -75,7 +75,9 @@ async fn a_tree_lives_its_whole_life_through_a_query_node() {
     assert_eq!(reply::decode(Format::Arrow, narrowed.bytes().await.unwrap()).unwrap().ids, [first + 1]);
 
     assert_eq!(json(rig.get("/v1/trees/t/keys?key=a+b%2Fc")).await, json!({"ids": [crash]}));
-    assert_eq!(json(rig.get("/v1/trees/t/events?kinds=fault")).await["nodes"], json!([fault]));
+    let mut found = fault;
+    found["parent"] = json!(root);
+    assert_eq!(json(rig.get("/v1/trees/t/events?kinds=fault")).await["nodes"], json!([found]));
     let fork = json(rig.get(&format!("/v1/trees/t/common-ancestor?ids={crash},{pass}"))).await;
     assert_eq!(fork, json!({"id": root, "depth": 0}));
     let typos = json(rig.get("/v1/trees/t/kinds?kinds=log,fualt")).await;

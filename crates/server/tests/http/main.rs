@@ -1,6 +1,7 @@
 //! The server with a real engine, over real sockets and a store in memory.
 
 mod access;
+mod across;
 mod api;
 mod conventions;
 mod identity;

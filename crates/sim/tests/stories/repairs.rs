@@ -225,7 +225,8 @@ fn a_hole_that_damage_below_has_left_is_filled() {
 fn spans_whose_blocks_were_unreadable_are_built_once_those_are_put_back() {
     story(|world| async move {
         let settings = Settings { merge_fan_in: 1000, full_run_files: usize::MAX, ..Settings::tiny() };
-        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let without_excerpts = Settings { rare_kinds_share: usize::MAX, ..settings };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], without_excerpts).await;
         let begin = hold(&world, "compact-0", |request| request.writes(Object::LevelsManifest));
         let leaf = Pen::start(&tree, 600).await.leaf();
         begin.sprung().await;

@@ -41,7 +41,7 @@ impl Census {
     ) -> Result<Option<Census>> {
         let scan = Scan::new(survey, Selector::new(filter.clone(), true), Wanted::All);
         let (sources, stored) =
-            (blocks_with(&survey.tree, snapshot, filter.kinds.as_ref()), survey.tree.stored_levels());
+            (blocks_with(&survey.tree, snapshot, filter.kinds.as_ref(), None), survey.tree.stored_levels());
         let (mut parts, mut all) =
             (scan.run(sources, 128, move |hits| ready(Census::of(&hits, stored))), Census::default());
         while let Some(part) = parts.try_next().await? {

@@ -18,7 +18,7 @@ use super::survey::Survey;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::rows::Children;
-use crate::lsm::{Partition, Region, View};
+use crate::lsm::{Region, View};
 use crate::query::Queries;
 use crate::query::resolve::find;
 use crate::query::select::Selector;
@@ -51,7 +51,7 @@ pub async fn children(
         find(&tree, parent, trace).await?;
         let mut neighbours = vec![parent];
         let partition = tree.partition_of(parent, trace).await?;
-        neighbours.extend(is_known(&partition, parent + 1).await?.then_some(parent + 1));
+        neighbours.extend(partition.has_at_hand(parent + 1).await?.then_some(parent + 1));
         let (blocks, _) = partition.blocks_around(&neighbours, from, &(0..u64::MAX)).await?;
         least.read(stream::iter(blocks).map(Ok).boxed()).await
     };
@@ -81,13 +81,6 @@ pub async fn children(
     let (end, mut page) = (least.end(), SearchPage::default());
     fill(&mut page.rows, query.limit, &least.take());
     Ok(SearchPage { cursor: (end < NodeId::MAX).then(|| end.to_string()), ..page })
-}
-
-/// Whether the view at hand holds the node.
-async fn is_known(partition: &Arc<Partition>, id: NodeId) -> Result<bool> {
-    let trace = &Trace::default();
-    let look = || async { partition.entry_up_to(&partition.known(), id, trace).await };
-    Ok(partition.despite_compaction(trace, look).await?.is_some_and(|at| at.entry.ids().contains(&id)))
 }
 
 /// The last ids of the first `limit` blocks, from the id `from` on, that rows name for this parent.

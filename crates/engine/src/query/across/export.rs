@@ -9,16 +9,17 @@ use itertools::Itertools;
 use rootline_protocol::{EventFilter, ExportPlan, ExportQuery, Format, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
+use super::descendants::blocks_under;
 use super::hits::Hits;
 use super::reply::{Chunks, chunks};
 use super::scan::{Scan, Wanted};
 use super::sieve::subtree;
-use super::sources::all_blocks;
+use super::sources::{Candidates, all_blocks};
 use super::survey::Survey;
 use super::token::{PART, SINCE};
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
-use crate::lsm::{Region, RegionFile};
+use crate::lsm::{Region, RegionFile, View};
 use crate::query::Queries;
 use crate::query::resolve::find;
 use crate::query::select::Selector;
@@ -29,6 +30,13 @@ const MOST_PARTS: u64 = 20_000;
 const PARTITIONS_IN_FLIGHT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
+enum Token {
+    Region(Part),
+    /// A subtree that is small enough to be walked, and so has one part.
+    Subtree(Cut, NodeId),
+}
+
+#[derive(Serialize, Deserialize)]
 struct Part {
     partition: u16,
     slots: Range<u64>,
@@ -37,6 +45,17 @@ struct Part {
 }
 
 impl Part {
+    async fn region(&self, tree: &Tree) -> Result<Region> {
+        let partition = (self.partition < tree.partition_count()).then(|| tree.partition(self.partition));
+        let (partition, trace) = (partition.ok_or_else(|| PART.is_ahead())?, &Trace::default());
+        if partition.view(trace).await?.end() < self.slots.end
+            && partition.prove(trace).await?.end() < self.slots.end
+        {
+            return Err(PART.is_ahead());
+        }
+        Ok(Region { partition, slots: self.slots.clone(), ids: self.ids.clone() })
+    }
+
     /// Takes in the part that follows it, if together they are a region.
     fn absorb(&mut self, next: &Part) -> bool {
         if self.slots == next.slots && self.ids.end == next.ids.start {
@@ -50,8 +69,21 @@ impl Part {
     }
 }
 
-pub async fn export_plan(tree: Arc<Tree>, under: Option<NodeId>) -> Result<ExportPlan> {
-    let snapshot = snapshot(&tree, under).await?;
+pub async fn export_plan(
+    queries: &Arc<Queries>,
+    tree: Arc<Tree>,
+    under: Option<NodeId>,
+) -> Result<ExportPlan> {
+    let (survey, snapshot) =
+        (Survey::new(queries, tree.clone(), &queries.scans), snapshot(&tree, under).await?);
+    let since = SINCE.write(&tree, &snapshot.cut);
+    if let Some((top, _)) = under.zip(blocks_under(&survey, &snapshot.views, under, snapshot.nodes).await?) {
+        return Ok(ExportPlan {
+            nodes: None,
+            parts: vec![PART.write(&tree, &Token::Subtree(snapshot.cut, top))],
+            since,
+        });
+    }
     let bytes: u64 = snapshot.views.iter().map(|view| view.manifest.stored().1).sum();
     let part_bytes = (PART_FILES * tree.storage.settings.file_bytes as u64).max(bytes / MOST_PARTS);
     let add = move |mut parts: Vec<(Part, u64)>, RegionFile { region, bytes, .. }: RegionFile| {
@@ -71,9 +103,14 @@ pub async fn export_plan(tree: Arc<Tree>, under: Option<NodeId>) -> Result<Expor
     let regions = stream::iter(snapshot.cut.regions_since(&Cut::default(), &tree));
     let parts = regions.map(|region| region.files().try_fold(Vec::new(), add)).buffered(PARTITIONS_IN_FLIGHT);
     Ok(ExportPlan {
-        parts: parts.try_concat().await?.iter().map(|(part, _)| PART.write(&tree, part)).collect(),
+        parts: parts
+            .try_concat()
+            .await?
+            .into_iter()
+            .map(|(part, _)| PART.write(&tree, &Token::Region(part)))
+            .collect(),
         nodes: under.is_none().then_some(snapshot.nodes),
-        since: SINCE.write(&tree, &snapshot.cut),
+        since,
     })
 }
 
@@ -85,32 +122,34 @@ pub async fn export(
 ) -> Result<Chunks> {
     let survey = Survey::new(queries, tree.clone(), &queries.surveys.streams);
     survey.enter().await?;
-    let (regions, under) = match query {
+    let (ahead, trace) = (survey.parts_ahead(format), &Trace::default());
+    let whole = async |cut: Cut, views: Vec<Arc<View>>, under, nodes| {
+        let regions = cut.regions_since(&Cut::default(), &tree);
+        Result::<_>::Ok(match blocks_under(&survey, &views, under, nodes).await? {
+            None => all_blocks(regions, None, ahead),
+            named => Candidates::new(&tree, regions, None).with(named).all(),
+        })
+    };
+    let (sources, under) = match query {
         &ExportQuery::Whole { under } => {
-            (snapshot(&tree, under).await?.cut.regions_since(&Cut::default(), &tree), under)
+            let Snapshot { cut, nodes, views } = snapshot(&tree, under).await?;
+            (whole(cut, views, under, nodes).await?, under)
         }
-        ExportQuery::Part(part) => {
-            let Part { partition, slots, ids, under } = PART.read(&tree, part)?;
-            let partition = (partition < tree.partition_count()).then(|| tree.partition(partition));
-            let (partition, trace) = (partition.ok_or_else(|| PART.is_ahead())?, &Trace::default());
-            if partition.view(trace).await?.end() < slots.end
-                && partition.prove(trace).await?.end() < slots.end
-            {
-                return Err(PART.is_ahead());
+        ExportQuery::Part(part) => match PART.read(&tree, part)? {
+            Token::Subtree(cut, top) => {
+                let views = Some(tree.prove_all(trace).await?).filter(|views| Cut::of(views).holds(&cut));
+                (whole(cut, views.ok_or_else(|| PART.is_ahead())?, Some(top), u64::MAX).await?, Some(top))
             }
-            (vec![Region { partition, slots, ids }], under)
-        }
+            Token::Region(part) => (all_blocks(vec![part.region(&tree).await?], None, ahead), part.under),
+        },
     };
     let wanted = subtree(&survey, under).await?.map_or(Wanted::All, Wanted::Under);
-    let (scan, ahead) = (
-        Scan::new(&survey, Selector::new(EventFilter::default(), false), wanted),
-        survey.parts_ahead(format),
-    );
+    let scan = Scan::new(&survey, Selector::new(EventFilter::default(), false), wanted);
     let encode = move |found: Vec<Hits>| {
         let survey = survey.clone();
         async move { Ok(survey.encode(found.into_iter().map(|hits| hits.rows).collect_vec(), format).await) }
     };
-    Ok(chunks(scan.run(all_blocks(regions, None, ahead), ahead, encode), format))
+    Ok(chunks(scan.run(sources, ahead, encode), format))
 }
 
 /// It holds the node `under`.

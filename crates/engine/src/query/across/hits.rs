@@ -81,6 +81,11 @@ impl Hits {
         selector.push_events(&mut self.rows.payloads, payload);
     }
 
+    /// `None` for those of an excerpt.
+    pub fn head(&self) -> Option<&Arc<Head>> {
+        self.head.as_ref()
+    }
+
     pub fn link(&self, row: usize) -> Link {
         Link { depth: self.rows.depths[row], id: self.rows.ids[row] }
     }

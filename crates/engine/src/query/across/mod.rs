@@ -6,7 +6,8 @@
 //! sources ──► scan ──► hits ──► sieve ──► search, counts, outcomes or export
 //! ```
 //!
-//! `sources` names the blocks that may matter, from index rows or by listing files. `scan` reads their heads and
+//! `sources` names the blocks that may matter, from index rows, by listing files, or from a small subtree's
+//! `descendants`. `scan` reads their heads and
 //! bodies, or a file's excerpt in place of both, and gives the matching nodes as `hits`. The `sieve` keeps those
 //! that are in the right place: `line` finds where a hit's path leaves a given one, and `precursors` what comes
 //! earlier on it. Both remember what they learn about ancestors, which most hits share.
@@ -16,6 +17,7 @@
 mod census;
 mod children;
 mod counts;
+mod descendants;
 mod export;
 mod hits;
 mod line;

@@ -2,8 +2,8 @@
 //! file's excerpts are the shorter way, they stand in for both.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -30,6 +30,8 @@ const HEADS_AT_ONCE: usize = 256;
 const GROUP_BLOCKS: usize = 24;
 /// Events exist as they are stored, decoded, and as hits.
 const COPIES: usize = 3;
+/// Hits are dense with one in this many blocks.
+const DENSE_BLOCKS: usize = 16;
 /// About how much larger heads and excerpts are in memory.
 const EXPANSION: usize = 4;
 
@@ -46,6 +48,8 @@ pub struct Scan {
     wanted: Wanted,
     /// Blocks from this id on are passed over. It may fall while the scan runs.
     pub end: AtomicU64,
+    /// The blocks around each hit are about to be needed.
+    pub caches_heads: AtomicBool,
 }
 
 /// What is decoded in one go.
@@ -63,10 +67,18 @@ enum Events {
 
 impl Scan {
     pub fn new(survey: &Arc<Survey>, selector: Selector, wanted: Wanted) -> Arc<Self> {
-        Arc::new(Scan { survey: survey.clone(), selector, wanted, end: NodeId::MAX.into() })
+        Arc::new(Scan {
+            survey: survey.clone(),
+            selector,
+            wanted,
+            end: NodeId::MAX.into(),
+            caches_heads: false.into(),
+        })
     }
 
     /// Hands the hits to `take`, group by group and in no order, on up to `in_flight` tasks.
+    ///
+    /// The stream is not polled while those are all busy, so whatever takes a turn that they need runs in a task.
     pub fn run<T, F>(
         self: &Arc<Self>,
         files: BoxStream<'static, Result<FileBlocks>>,
@@ -84,7 +96,6 @@ impl Scan {
             let scan = for_heads.clone();
             async move {
                 let bytes = excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes);
-                scan.survey.admission.work(bytes).await?;
                 let (room, runtime) = (scan.survey.read_ahead.room(2 * bytes).await, scan.runtime());
                 Ok(runtime.spawn_child(scan.groups(blocks, excerpts, room)))
             }
@@ -122,6 +133,7 @@ impl Scan {
         if blocks.wanted.first().is_none_or(|(_, ids)| ids.start >= self.end.load(Relaxed)) {
             return Ok(Vec::new());
         }
+        self.survey.admission.work(excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes)).await?;
         if let Some(excerpts) = excerpts {
             let (kinds, extents): (Vec<_>, _) = excerpts.into_iter().unzip();
             match blocks.frames(extents).await {
@@ -189,7 +201,7 @@ impl Scan {
             }
         };
         let mut memory = self.survey.room_to_decode(COPIES * bytes).await?;
-        let (scan, blocks) = (self.clone(), group.blocks);
+        let (scan, blocks, file) = (self.clone(), group.blocks.clone(), group.blocks);
         let mut hits = match group.events {
             Events::Excerpts(frames) => {
                 self.runtime().compute(bytes, move || scan.hits_of_excerpts(&blocks, &frames)).await?
@@ -204,7 +216,21 @@ impl Scan {
         hits.retain(|hits: &Hits| !hits.rows.is_empty());
         let held = hits.iter().map(|hits| 2 * hits.rows.memory_bytes() as u64).sum();
         memory.iter_mut().for_each(|memory| Budget::shrink(memory, held));
+        if self.caches_heads.load(Relaxed) {
+            self.cache_heads(&file, &hits).await?;
+        }
         take(hits).await
+    }
+
+    /// Where hits are dense, a few requests for all of a file's heads cost less than some for each hit.
+    async fn cache_heads(&self, blocks: &FileBlocks, hits: &[Hits]) -> Result<()> {
+        let (tree, rows) = (&self.survey.tree, hits.iter().map(|hits| hits.rows.len()).sum::<usize>());
+        let heads = match hits.iter().filter_map(Hits::head).cloned().collect_vec() {
+            heads if !heads.is_empty() || rows * DENSE_BLOCKS < blocks.wanted.len() => heads,
+            _ => blocks.clone().heads().await?.into_iter().map(|block| block.head).collect(),
+        };
+        heads.into_iter().for_each(|head| tree.storage.cache_head(tree.id, head));
+        Ok(())
     }
 
     async fn read_events(&self, blocks: &FileBlocks, heads: &[StampedHead]) -> Result<Vec<StoredBlock>> {

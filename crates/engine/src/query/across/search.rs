@@ -49,6 +49,9 @@ pub async fn search(
     let mut kinds = query.filter.kinds.clone();
     kinds.iter_mut().for_each(|kinds| kinds.retain(|kind| !unknown_kinds.contains_key(kind)));
     let candidates = Candidates::new(&tree, cursor.up_to.regions_since(&cursor.after, &tree), kinds.as_ref());
+    // What is new since an earlier search is little anyway.
+    let named = if cursor.after == Cut::default() { sieve.blocks_under(&views).await? } else { None };
+    let candidates = candidates.with(named);
     let scan = Scan::new(&survey, Selector::new(query.filter.clone(), true), Wanted::All);
 
     let (mut page, mut began) = (SearchPage { unknown_kinds, ..SearchPage::default() }, None);

@@ -1,6 +1,7 @@
 //! Applies a selection to hits, and runs a scan of a whole snapshot through it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,20 +9,24 @@ use itertools::Itertools;
 use rootline_protocol::{Code, EventFilter, NodeId, Result, Selection, limits};
 
 use super::census::{self, Census};
+use super::descendants::blocks_under;
 use super::hits::Hits;
 use super::line::Line;
 use super::precursors::Precursors;
 use super::scan::{Scan, Wanted};
-use super::sources::blocks_with;
+use super::sources::{blocks_with, events_of};
 use super::survey::Survey;
 use crate::base::Trace;
 use crate::catalog::Snapshot;
+use crate::lsm::View;
 use crate::query::resolve::find;
 use crate::query::select::Selector;
 
 const BLOCKS_IN_FLIGHT: usize = 64;
 const HITS_IN_FLIGHT: usize = 256;
 const READS_IN_FLIGHT: usize = 128;
+/// The heads of this many files stay in the cache together.
+const CACHED_FILES: usize = 32;
 /// Reading a hit's own blocks costs about as much as scanning this many events for a census.
 const CENSUS_EVENTS_PER_HIT: u64 = 256;
 
@@ -70,8 +75,9 @@ impl Sieve {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let (survey, kinds) = (self.survey.clone(), self.filter.kinds.clone());
-        let events = snapshot.events_of(kinds.as_ref());
-        if events > limits::COUNTED_EVENTS {
+        let events = events_of(&snapshot.views, kinds.as_ref());
+        let named = self.blocks_under(&snapshot.views).await?;
+        if named.is_none() && events > limits::COUNTED_EVENTS {
             let most = limits::COUNTED_EVENTS;
             let message = format!(
                 "the tree has {events} events of these kinds, and one call goes through {most} at most; name rarer kinds, or export the tree"
@@ -80,18 +86,27 @@ impl Sieve {
         }
         for (precursors, _) in &mut self.precursors {
             let filter = precursors.selector.filter.clone();
-            let theirs = snapshot.events_of(filter.kinds.as_ref());
+            let theirs = events_of(&snapshot.views, filter.kinds.as_ref());
             let may_be_few = filter.contains.is_some() || theirs <= census::MOST_NODES as u64;
-            if may_be_few && theirs <= events.saturating_mul(CENSUS_EVENTS_PER_HIT) {
+            if named.is_none() && may_be_few && theirs <= events.saturating_mul(CENSUS_EVENTS_PER_HIT) {
                 precursors.census = Census::take(&survey, snapshot, &filter).await?;
             }
         }
         let scan = Scan::new(&survey, Selector::new(self.filter.clone(), true), Wanted::All);
-        let (sources, sieve) = (blocks_with(&survey.tree, snapshot, kinds.as_ref()), Arc::new(self));
-        Ok(scan.run(sources, READS_IN_FLIGHT, move |hits| {
+        let (sources, sieve) = (blocks_with(&survey.tree, snapshot, kinds.as_ref(), named), Arc::new(self));
+        // What lies far above a hit is shared with others, but a near precursor must be sought for each.
+        let looks_near = sieve.precursors.iter().any(|(precursors, _)| precursors.within.is_some());
+        scan.caches_heads.store(looks_near, Relaxed);
+        Ok(scan.run(sources, if looks_near { CACHED_FILES } else { READS_IN_FLIGHT }, move |hits| {
             let (sieve, take) = (sieve.clone(), take.clone());
             async move { take(sieve.keep(hits).await?).await }
         }))
+    }
+
+    /// Names the blocks of the selection's subtree, if it has one and that is the shorter way.
+    pub async fn blocks_under(&self, views: &[Arc<View>]) -> Result<Option<Vec<NodeId>>> {
+        let (top, kinds) = (self.under.as_ref().map(|line| line.end.id), self.filter.kinds.as_ref());
+        blocks_under(&self.survey, views, top, events_of(views, kinds)).await
     }
 
     pub async fn keep(&self, found: Vec<Hits>) -> Result<Vec<Hits>> {

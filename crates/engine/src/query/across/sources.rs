@@ -13,12 +13,13 @@ use rootline_protocol::{NodeId, Result};
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::format::rows::Term;
-use crate::lsm::{FileBlocks, Region};
+use crate::lsm::{FileBlocks, Region, View};
 
 pub type Sources = BoxStream<'static, Result<FileBlocks>>;
 
 pub const BANKS_IN_FLIGHT: usize = 8;
 const REGIONS_IN_FLIGHT: usize = 64;
+const FILES_IN_FLIGHT: usize = 256;
 const CANDIDATES_AT_ONCE: usize = 4096;
 
 /// All of the regions' blocks, but for those of slots that have none of the `kinds`.
@@ -30,35 +31,36 @@ pub fn all_blocks(regions: Vec<Region>, kinds: Option<BTreeSet<String>>, in_flig
     flatten(opened.try_buffer_unordered(in_flight))
 }
 
-/// The blocks of a snapshot that may have events of these kinds.
-pub fn blocks_with(tree: &Arc<Tree>, snapshot: &Snapshot, kinds: Option<&BTreeSet<String>>) -> Sources {
+/// The blocks of a snapshot that may have events of these kinds. They are among those that `named` names, if given.
+pub fn blocks_with(
+    tree: &Arc<Tree>,
+    snapshot: &Snapshot,
+    kinds: Option<&BTreeSet<String>>,
+    named: Option<Vec<NodeId>>,
+) -> Sources {
     let mut regions = snapshot.cut.regions_since(&Cut::default(), tree);
     let files: u64 = snapshot.views.iter().map(|view| view.manifest.stored().0).sum();
-    let Some(few) = kinds.filter(|_| snapshot.events_of(kinds) < files / 2) else {
-        return all_blocks(regions, kinds.cloned(), 256);
-    };
+    if named.is_none() && (kinds.is_none() || events_of(&snapshot.views, kinds) >= files / 2) {
+        return all_blocks(regions, kinds.cloned(), FILES_IN_FLIGHT);
+    }
+    // Only a listed slot is known with its time.
     let mut tails = regions.clone();
     for (merged, tail) in regions.iter_mut().zip(&mut tails) {
         let floor = snapshot.views[usize::from(merged.partition.key.number)].manifest.floor;
         merged.slots.end = merged.slots.end.min(floor);
         tail.slots.start = merged.slots.end;
     }
-    let candidates = Arc::new(Candidates::new(tree, regions, Some(few)));
-    let next = move |from: NodeId| {
-        let candidates = candidates.clone();
-        async move {
-            if from == NodeId::MAX {
-                return Ok(None);
-            }
-            let ids = candidates.first(from, CANDIDATES_AT_ONCE).await?;
-            let (blocks, end) = candidates.blocks(&ids, from).await?;
-            Ok(Some((blocks, if ids.len() < CANDIDATES_AT_ONCE { NodeId::MAX } else { end })))
-        }
-    };
-    stream::select(flatten(stream::try_unfold(0, next)), all_blocks(tails, kinds.cloned(), 256)).boxed()
+    let merged = Candidates::new(tree, regions, kinds).with(named);
+    stream::select(merged.all(), all_blocks(tails, kinds.cloned(), FILES_IN_FLIGHT)).boxed()
 }
 
-pub fn flatten(lists: impl futures::Stream<Item = Result<Vec<FileBlocks>>> + Send + 'static) -> Sources {
+/// About how many events have these kinds, or any. It is too few in a tree of very many kinds.
+pub fn events_of(views: &[Arc<View>], kinds: Option<&BTreeSet<String>>) -> u64 {
+    let counts = views.iter().flat_map(|view| view.tallies()).flat_map(|tally| &tally.kinds);
+    counts.filter(|(kind, _)| kinds.is_none_or(|kinds| kinds.contains(*kind))).map(|(_, events)| events).sum()
+}
+
+fn flatten(lists: impl futures::Stream<Item = Result<Vec<FileBlocks>>> + Send + 'static) -> Sources {
     lists.map_ok(|blocks| stream::iter(blocks).map(Ok)).try_flatten().boxed()
 }
 
@@ -68,6 +70,8 @@ pub struct Candidates {
     /// By partition.
     regions: BTreeMap<u16, Region>,
     pub terms: Vec<Term>,
+    /// In order. If given, they stand in for the index rows.
+    named: Option<Vec<NodeId>>,
 }
 
 impl Candidates {
@@ -78,11 +82,31 @@ impl Candidates {
             tree: tree.clone(),
             regions: regions.map(|region| (region.partition.key.number, region)).collect(),
             terms: kinds.map_or(vec![Term::ANY_EVENT], terms),
+            named: None,
         }
+    }
+
+    pub fn with(self, named: Option<Vec<NodeId>>) -> Self {
+        Candidates { named, ..self }
+    }
+
+    pub fn all(self) -> Sources {
+        let next = async |(candidates, from): (Candidates, NodeId)| {
+            if from == NodeId::MAX {
+                return Ok(None);
+            }
+            let ids = candidates.first(from, CANDIDATES_AT_ONCE).await?;
+            let (blocks, end) = candidates.blocks(&ids, from).await?;
+            Ok(Some((blocks, (candidates, if ids.len() < CANDIDATES_AT_ONCE { NodeId::MAX } else { end }))))
+        };
+        flatten(stream::try_unfold((self, 0), next))
     }
 
     /// The first `limit` from the id `from` on. Some may lie outside the regions.
     pub async fn first(&self, from: NodeId, limit: usize) -> Result<Vec<NodeId>> {
+        if let Some(named) = &self.named {
+            return Ok(named[named.partition_point(|&id| id < from)..].iter().copied().take(limit).collect());
+        }
         let in_bank = |(ids, region): (RangeInclusive<NodeId>, Region)| {
             let scan = move |term: &Term| {
                 let (range, region) =
@@ -120,7 +144,8 @@ impl Candidates {
             )
         };
         let found = try_join_all(by_partition.into_iter().filter_map(locate).collect_vec()).await?;
-        let end = found.iter().map(|(_, end)| *end).fold(from, NodeId::max);
+        let end =
+            found.iter().map(|(_, end)| *end).fold(ids.last().map_or(from, |last| last + 1), NodeId::max);
         Ok((found.into_iter().flat_map(|(blocks, _)| blocks).collect(), end))
     }
 }

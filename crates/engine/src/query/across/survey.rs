@@ -31,6 +31,8 @@ const PATH_BYTES: usize = 24 << 10;
 pub struct Surveys {
     /// For replies that last as long as their client reads, so that those hold up no other scan.
     pub(super) streams: Arc<Lane>,
+    /// For what those have read ahead, so that a slow client keeps nothing from paths.
+    streaming: Arc<Budget>,
     /// For nodes from their decoding until they are used. Its holders may wait for the budget for encoding.
     decoding: Budget,
     /// For what grows with an answer. Nobody waits for it.
@@ -41,8 +43,9 @@ impl Surveys {
     pub fn new(bytes: u64) -> Self {
         let percent = |percent| bytes * percent / 100;
         Surveys {
-            streams: Lane::new("exports and unions of paths", percent(30), STREAM_PLACES),
-            decoding: Budget::new(percent(35)),
+            streams: Lane::new("exports and unions of paths", percent(25), STREAM_PLACES),
+            streaming: Arc::new(Budget::new(percent(10))),
+            decoding: Budget::new(percent(30)),
             kept: Budget::new(percent(35).max(LEAST_KEPT_BYTES)),
         }
     }
@@ -63,11 +66,12 @@ pub(super) struct Survey {
 
 impl Survey {
     pub fn new(queries: &Arc<Queries>, tree: Arc<Tree>, lane: &Arc<Lane>) -> Arc<Self> {
-        let admission = Arc::new(lane.admission());
+        let (admission, is_stream) =
+            (Arc::new(lane.admission()), Arc::ptr_eq(lane, &queries.surveys.streams));
         let paths_at_once =
             (admission.most_bytes() / PATH_BYTES).min(tree.storage.settings.lookups_in_flight);
         Arc::new(Survey {
-            read_ahead: ReadAhead::new(&queries.loading),
+            read_ahead: ReadAhead::new(if is_stream { &queries.surveys.streaming } else { &queries.loading }),
             queries: queries.clone(),
             tree,
             admission,

@@ -1,0 +1,263 @@
+//! Questions across a tree: their snapshots, their tokens and their cost. The client checks every answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::Settings;
+use rootline_protocol::{Code, CountsQuery, Event, EventFilter, Format, GroupBy, NodeId, OutcomesQuery};
+use rootline_protocol::{PathQuery, Payloads, SearchQuery, Selection};
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{ask_every_question, fall_silent};
+use rootline_sim::world::World;
+use rootline_sim::{Follower, Tree};
+
+use crate::kit::*;
+
+/// Appends a chain under the pen's tip, with one event in each node. Its time is the node's depth.
+async fn write(tree: &Tree, pen: &mut Pen, events: impl IntoIterator<Item = (&str, &str)>) -> NodeId {
+    let start = tree.model.lock().next_id(pen.stream);
+    for (kind, body) in events {
+        let (mut payload, mut model) = (Payloads::default(), tree.model.lock());
+        let time = Some(pen.tip.map_or(0, |tip| i64::from(model[tip].depth) + 1));
+        payload.push(None, [Event { kind, time, body: body.as_bytes() }]);
+        pen.tip = Some(model.add(pen.stream, pen.tip, payload));
+    }
+    pen.send(start..pen.leaf() + 1).await;
+    pen.leaf()
+}
+
+fn logs(nodes: usize) -> impl Iterator<Item = (&'static str, &'static str)> {
+    std::iter::repeat_n(("log", "a line that is long enough to stay out of the digests"), nodes)
+}
+
+fn crashes(selection: Selection) -> CountsQuery {
+    CountsQuery { filter: EventFilter::of_kinds(["crash"]), selection, group_by: GroupBy::Body, limit: None }
+}
+
+/// Two pens in different partitions.
+async fn two_partitions(world: &Arc<World>, settings: Settings) -> (Arc<Tree>, [Pen; 2]) {
+    let (_, tree) = scene_with(world, [1, 1, 1], settings).await;
+    tree.grow_to(2).await;
+    let pens = [pen_in(&tree, 0).await, pen_in(&tree, 1).await];
+    (tree, pens)
+}
+
+/// The bytes that a cold node reads of data files for a question.
+async fn cold_bytes(tree: &Tree, question: impl Future<Output: Sized>) -> u64 {
+    fall_silent(&tree.cluster).await;
+    tree.cluster.restart_all().await;
+    fall_silent(&tree.cluster).await;
+    let requests = tree.world().store.requests_during(async { drop(question.await) }).await;
+    let reads = requests.iter().filter(|request| request.reads(Object::Data) || request.reads(Object::Spans));
+    reads.filter_map(|read| read.range.as_ref()).map(|range| range.end - range.start).sum()
+}
+
+#[test]
+fn a_snapshot_leaves_out_a_child_whose_parent_came_after_its_log_was_read() {
+    story(|world| async move {
+        let (tree, [mut first, mut second]) = two_partitions(&world, Settings::tiny()).await;
+        tree.cluster.kill("compact-0");
+        write(&tree, &mut first, logs(2)).await;
+        let plan =
+            || tree.cluster.call("query-0", |node| async move { node.export_plan("main", None).await });
+        assert_eq!(plan().await.unwrap().nodes, Some(2));
+
+        let late = hold(&world, "query-0", |request| request.key.as_ref().contains("/1/log/"));
+        let relay = async {
+            late.sprung().await;
+            wait(0.1).await;
+            (first.via, second.via) = ("ingest-0".to_owned(), "ingest-0".to_owned());
+            second.tip = Some(write(&tree, &mut first, logs(1)).await);
+            write(&tree, &mut second, logs(1)).await;
+            late.release();
+        };
+        let (plan, ()) = tokio::join!(biased; plan(), relay);
+        let plan = plan.unwrap();
+        assert_eq!(plan.nodes, Some(2), "the parent is not in it, so the child must not be");
+
+        let query = SearchQuery { since: Some(plan.since), ..SearchQuery::default() };
+        let later =
+            tree.cluster.call("query-0", |node| async move { node.search("main", query).await }).await;
+        assert_eq!(later.unwrap().rows.len(), 2);
+    });
+}
+
+#[test]
+fn followers_and_exports_outlast_merges_the_archive_and_a_takeover() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [2, 1, 1]).await;
+        tree.grow_to(2).await;
+        let mut pens = [pen_in(&tree, 0).await, pen_in(&tree, 1).await];
+        let [mut eager, mut sleepy] = [7, 1000].map(|limit| Follower {
+            query: SearchQuery { limit, ..SearchQuery::default() },
+            ..Follower::default()
+        });
+        let mut grow = async |rounds: usize, follower: &mut Follower| {
+            for round in 0..rounds {
+                pens[round % 2].tip = pens[1 - round % 2].tip;
+                pens[round % 2].write(3).await;
+                tree.follow(follower).await.unwrap();
+                wait(0.05).await;
+            }
+            pens[0].owner.clone()
+        };
+        let owner = grow(20, &mut eager).await;
+        tree.follow(&mut sleepy).await.unwrap();
+        let export = tree.export(None, Some(Duration::from_secs(8)), Format::Arrow);
+        let meanwhile = async {
+            grow(30, &mut eager).await;
+            cluster.restart(&owner).await;
+            grow(200, &mut eager).await
+        };
+        let (exported, _) = tokio::join!(biased; export, meanwhile);
+        assert!(exported.unwrap().len() < 100);
+        let manifest = world.inspect(&world.stored(Object::Manifest)[0]);
+        assert!(!manifest.contains("end: 0,"), "some runs are archived");
+        tree.follow(&mut sleepy).await.unwrap();
+        assert_eq!(sleepy.seen, eager.seen);
+    });
+}
+
+#[test]
+fn a_token_is_refused_by_another_tree_of_the_same_name() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        Pen::start(&tree, 5).await;
+        let search = |since: Option<&str>| {
+            let query = SearchQuery { since: since.map(str::to_owned), ..SearchQuery::default() };
+            cluster.call("query-0", |node| async move { node.search("main", query).await })
+        };
+        let now = search(Some(SearchQuery::NOW)).await.unwrap();
+        assert!(now.rows.is_empty() && search(now.since.as_deref()).await.unwrap().rows.is_empty());
+        tree.drop_tree().await;
+        Pen::start(&tree.create_again(1).await, 50).await;
+        for token in [now.since.as_deref(), Some("s123"), Some("7")] {
+            assert_eq!(search(token).await.unwrap_err().code, Code::BadRequest);
+        }
+    });
+}
+
+#[test]
+fn the_newest_crash_is_the_last_committed_whatever_its_id() {
+    story(|world| async move {
+        let (tree, mut pens) = two_partitions(&world, Settings::tiny()).await;
+        for turn in [0, 1, 1, 0, 1, 0] {
+            let crash = write(&tree, &mut pens[turn], logs(3).chain([("crash", "boom")])).await;
+            for _before_and_after_merges in 0..2 {
+                assert_eq!(
+                    tree.counts(&crashes(Selection::default())).await.unwrap().groups[0].newest,
+                    crash
+                );
+                fall_silent(&tree.cluster).await;
+            }
+        }
+    });
+}
+
+/// A trunk of 3,000 with a fault half way, and 30 branches from another stream that each end in a crash.
+async fn campaign(world: &Arc<World>) -> (Arc<Tree>, Vec<NodeId>) {
+    let settings = Settings {
+        block_nodes: 32,
+        block_bytes: 8192,
+        file_bytes: 1 << 20,
+        page_rows: 64,
+        ..Settings::tiny()
+    };
+    let (tree, [mut trunk, mut branches]) =
+        two_partitions(world, Settings { rare_kinds_share: 16, subtree_rounds: 32, ..settings }).await;
+    let mut forks = Vec::new();
+    for step in 0..30 {
+        let fault = (step == 15).then_some(("fault", "kill 3"));
+        forks.push(write(&tree, &mut trunk, fault.into_iter().chain(logs(100))).await);
+        branches.tip = trunk.tip;
+        write(&tree, &mut branches, logs(200).chain([("crash", ["lost", "stuck"][step % 2])])).await;
+    }
+    (tree, forks)
+}
+
+#[test]
+fn cost_follows_the_answer_and_not_the_tree() {
+    stories(0..1, |world| async move {
+        let (tree, forks) = campaign(&world).await;
+        let whole = cold_bytes(&tree, tree.export(None, None, Format::Arrow)).await;
+        let (all, query) = (EventFilter::default(), crashes(Selection::default()));
+        let small = CountsQuery {
+            selection: Selection { under: Some(forks[29] - 39), ..Selection::default() },
+            ..Default::default()
+        };
+        let costs = [
+            cold_bytes(&tree, async { assert_eq!(tree.counts(&query).await.unwrap().total, 30) }).await,
+            cold_bytes(&tree, async {
+                assert_eq!(tree.children(forks[7], &all, 100).await.unwrap().len(), 2)
+            })
+            .await,
+            cold_bytes(&tree, async { assert_eq!(tree.counts(&small).await.unwrap().total, 241) }).await,
+        ];
+        assert!(costs.iter().all(|&cost| cost < whole / 6), "{costs:?} of {whole} bytes");
+
+        let path = |to_time| {
+            let filter = EventFilter { regex: "line".parse().ok(), to_time, ..EventFilter::default() };
+            let (tree, leaf, query) = (&tree, forks[29], PathQuery { filter, ..PathQuery::default() });
+            async move { tree.narrowed_path("query-0", leaf, &query, Format::Json).await.unwrap() }
+        };
+        let (early, all) = (cold_bytes(&tree, path(Some(100))).await, cold_bytes(&tree, path(None)).await);
+        assert!(early < all, "spans of later times are skipped: {early} of {all} bytes");
+    });
+}
+
+#[test]
+fn a_triage_finds_the_fault_with_or_without_excerpts() {
+    stories(0..1, |world| async move {
+        let (tree, forks) = campaign(&world).await;
+        fall_silent(&tree.cluster).await;
+        let triage = async || {
+            let after_kill = |within| Selection {
+                preceded_by: Some(["fault".to_owned()].into()),
+                preceded_by_contains: Some(b"kill".into()),
+                within,
+                ..Selection::default()
+            };
+            for (within, total) in [(None, 15), (Some(501), 3), (Some(500), 2)] {
+                assert_eq!(tree.counts(&crashes(after_kill(within))).await.unwrap().total, total);
+            }
+            let query =
+                OutcomesQuery { filter: EventFilter::of_kinds(["crash"]), ..OutcomesQuery::default() };
+            assert_eq!(tree.outcomes(forks[29], &query).await.unwrap().forks.len(), 30);
+            ask_every_question(&tree).await;
+        };
+        triage().await;
+
+        // A file ends with its excerpts.
+        let files =
+            world.stored(Object::Data).into_iter().filter(|key| world.inspect(key).contains("excerpt of"));
+        let files = Vec::from_iter(files);
+        files
+            .iter()
+            .for_each(|key| world.store.bucket.lock().damage(key, |bytes| *bytes.last_mut().unwrap() ^= 1));
+        tree.cluster.restart_all().await;
+        triage().await;
+        assert!(
+            !files.is_empty() && tree.cluster.verify(tree.name).await.unwrap().problems.len() == files.len()
+        );
+    });
+}
+
+#[test]
+fn a_crowd_of_heavy_questions_on_a_small_node_all_get_their_answers() {
+    story(|world| async move {
+        let settings =
+            Settings { memory_bytes: 8 << 20, block_nodes: 2, block_bytes: 16 << 10, ..Settings::tiny() };
+        let (tree, [mut pen, _]) = two_partitions(&world, settings).await;
+        let dump = "x".repeat(4 << 10);
+        for _ in 0..20 {
+            write(&tree, &mut pen, (0..50).map(|node| (["fault", "crash"][node % 2], &*dump))).await;
+        }
+        let ask = async |turn: u32| {
+            let (preceded_by, within) = (Some(["fault".to_owned()].into()), (turn % 2 == 0).then_some(1));
+            let query = crashes(Selection { preceded_by, within, ..Selection::default() });
+            assert_eq!(tree.counts(&query).await.unwrap().total, 500);
+            assert_eq!(tree.export(None, None, Format::Arrow).await.unwrap().len(), 1000);
+        };
+        futures::future::join_all((0..10).map(ask)).await;
+    });
+}
