@@ -104,8 +104,13 @@ pub struct TableSettings {
     pub page_rows: usize,
     /// A cold lookup reads a file's whole filter, of up to 3 bytes a row.
     pub file_rows: usize,
+    /// Reading a file of this size whole takes a millisecond or two longer than its index, and saves a round.
+    pub whole_file_bytes: u64,
     /// A cold lookup reads a whole list, of about 30 bytes an entry.
     pub list_entries: usize,
+    /// So many young runs of one size tier are merged, and each tier's runs are so many times the last one's.
+    pub tier_runs: usize,
+    pub tier_growth: u64,
     /// How many files or lists of one level the root names. At least 4.
     pub root_segments: usize,
 }
@@ -143,7 +148,10 @@ impl Settings {
             table: TableSettings {
                 page_rows: 256,
                 file_rows: 1 << 17,
+                whole_file_bytes: 128 << 10,
                 list_entries: 8192,
+                tier_runs: 4,
+                tier_growth: 4,
                 root_segments: 32,
             },
             slot_interval: Duration::from_millis(4),
@@ -193,7 +201,15 @@ impl Settings {
             rare_kinds_share: 2,
             subtree_scan_events: 20,
             subtree_rounds: 6,
-            table: TableSettings { page_rows: 4, file_rows: 16, list_entries: 8, root_segments: 4 },
+            table: TableSettings {
+                page_rows: 4,
+                file_rows: 16,
+                whole_file_bytes: 256,
+                list_entries: 8,
+                tier_runs: 4,
+                tier_growth: 4,
+                root_segments: 4,
+            },
             slot_bytes: 2048,
             idle_after: Duration::from_secs(10),
             merge_interval: Duration::from_millis(300),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::base::Settings;
+use crate::base::{Settings, TableSettings};
 use crate::format::manifest::{Manifest, Run, Work};
 use crate::lsm::{Slot, View};
 
@@ -59,9 +59,11 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
             Work::Merge(_) | Work::Archive(_) => {}
         }
     }
+    // The archive gains a run every few minutes at most, so it can afford to leave lookups very few.
+    let eager = TableSettings { tier_runs: 2, tier_growth: 8, ..settings.table };
     (manifest.kinds.next_merge(of_kinds, &settings.table).map(Work::Kinds))
-        .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &settings.table).map(Work::Pointers))
-        .or_else(|| manifest.archive.rows.next_merge(of_rows, &settings.table).map(Work::Rows))
+        .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &eager).map(Work::Pointers))
+        .or_else(|| manifest.archive.rows.next_merge(of_rows, &eager).map(Work::Rows))
 }
 
 /// The slots at the start of the log that are due to become a run.

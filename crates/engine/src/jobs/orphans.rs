@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
 
 use super::Root;
@@ -46,7 +46,8 @@ impl Search {
             self.running = None;
             if let Err(error) = ended {
                 tracing::warn!(%error, "a search for orphans failed");
-                self.covers = None;
+                // Damage does not pass, and must not keep an idle root busy.
+                self.covers.take_if(|_| error.code != Code::Corrupt);
             }
         }
         let state = is_settled.then_some(next_job);

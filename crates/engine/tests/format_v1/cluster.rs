@@ -28,9 +28,15 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn from_files() -> Self {
-        // The nodes that wrote the bucket had the first seeds.
-        let cluster = Cluster { seed: Arc::new(1000.into()), ..Cluster::default() };
-        copy(&LocalFileSystem::new_with_prefix(BUCKET).unwrap(), &cluster.store).await;
+        Cluster::from_files_of(env!("CARGO_CRATE_NAME")).await
+    }
+
+    pub async fn from_files_of(test: &str) -> Self {
+        let bucket = format!("{}/tests/{test}/bucket", env!("CARGO_MANIFEST_DIR"));
+        // The nodes that wrote the bucket had lower seeds.
+        let seed = if test == "format_v3" { 2000 } else { 1000 };
+        let cluster = Cluster { seed: Arc::new(seed.into()), ..Cluster::default() };
+        copy(&LocalFileSystem::new_with_prefix(bucket).unwrap(), &cluster.store).await;
         cluster
     }
 
@@ -42,6 +48,11 @@ impl Cluster {
     /// All but the packs of formats 1 and 2, which are derived and no longer read.
     pub async fn objects(&self) -> Vec<(String, Bytes)> {
         objects(&self.store).await.into_iter().filter(|(key, _)| !key.contains("/pack")).collect()
+    }
+
+    #[allow(dead_code, reason = "only format 3 looks for the packs")]
+    pub async fn keys(&self) -> Vec<String> {
+        objects(&self.store).await.into_iter().map(|(key, _)| key).collect()
     }
 
     pub fn environment(&self) -> Environment {

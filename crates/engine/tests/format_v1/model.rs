@@ -50,13 +50,19 @@ impl Model {
 
     /// Continues a stream with one node for each of `parents`.
     pub fn add(&mut self, stream: NodeId, parents: &[Option<NodeId>]) -> Batch {
+        self.add_with_edges(stream, parents, 0)
+    }
+
+    /// Each node also has an event of each of so many kinds.
+    pub fn add_with_edges(&mut self, stream: NodeId, parents: &[Option<NodeId>], edges: usize) -> Batch {
         let first_id = self.next_id(stream);
         let mut payloads = Payloads::default();
         for (id, &parent) in (first_id..).zip(parents) {
             let number = self.nodes.len();
             let depth = parent.map_or(0, |parent| self.nodes[&parent].depth + 1);
-            let node =
+            let mut node =
                 Appended { depth, parent, key: KEYS.get(number % 50).copied(), events: events(number) };
+            node.events.extend((0..edges).map(|edge| (&*format!("edge{edge}").leak(), None, Vec::new())));
             node.push_to(&mut payloads, None);
             self.nodes.insert(id, node);
         }

@@ -69,6 +69,18 @@ pub fn simulate<T, F>(seed: u64, story: impl FnOnce(Arc<World>) -> F) -> Result<
 where
     F: Future<Output = T>,
 {
+    simulate_for(LONGEST_STORY, seed, story)
+}
+
+/// For a story that may take up to `longest` on the simulated clock.
+pub fn simulate_for<T, F>(
+    longest: Duration,
+    seed: u64,
+    story: impl FnOnce(Arc<World>) -> F,
+) -> Result<Ending<T>, Failure>
+where
+    F: Future<Output = T>,
+{
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         let _already_set =
             tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().without_time().try_init();
@@ -88,7 +100,7 @@ where
             biased;
             Some(message) = panicked.recv() => Err(message),
             Some(value) = world.catching_panics(story(world.clone())) => Ok(value),
-            () = tokio::time::sleep(LONGEST_STORY) => Err("the story never ended".to_owned()),
+            () = tokio::time::sleep(longest) => Err("the story never ended".to_owned()),
         };
         // Nodes hold the world, so the world must let go of them.
         world.network.unplug_all();

@@ -4,6 +4,7 @@
 
 mod across;
 mod admission;
+mod archive;
 mod collection;
 mod commits;
 mod damage;

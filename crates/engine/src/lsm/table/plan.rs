@@ -6,8 +6,6 @@ use rustc_hash::FxHashSet;
 use super::{Merge, Row, Segment, Table, owner, rows_of};
 use crate::base::TableSettings;
 
-/// Young runs of one size tier that are merged into one.
-const FAN_IN: usize = 4;
 /// A merge that has fallen behind takes up to this many young runs.
 const MOST_YOUNG_INPUTS: usize = 32;
 /// A run of this many full files is ripe. One merge moves up to as many down.
@@ -67,11 +65,12 @@ impl<R: Row> Planner<'_, R> {
 
     /// The lowest tier that is full, with the smaller runs taken along.
     fn young(&self) -> Option<Merge> {
-        let smallest = (self.settings.file_rows as u64 / 16).max(1);
-        let tier = |rows: u64| (rows / smallest).checked_ilog(FAN_IN as u64);
+        let &TableSettings { file_rows, tier_runs, tier_growth, .. } = self.settings;
+        let smallest = (file_rows as u64 / 16).max(1);
+        let tier = |rows: u64| (rows / smallest).checked_ilog(tier_growth);
         let free = self.table.young.iter().filter(|run| self.are_free(run));
         let runs = free.map(|run| (rows_of(run), run)).sorted_by_key(|(rows, _)| *rows).collect_vec();
-        let full = runs.windows(FAN_IN).find(|some| tier(some[0].0) == tier(some[FAN_IN - 1].0))?;
+        let full = runs.windows(tier_runs).find(|some| tier(some[0].0) == tier(some[tier_runs - 1].0))?;
         let mut rows = 0;
         let inputs = runs.iter().take(MOST_YOUNG_INPUTS).take_while(|(more, _)| {
             let had_room = rows < ripe_rows(self.settings);

@@ -20,9 +20,6 @@ use crate::format::table::{
 };
 use crate::store::{Cached, Fetched, Stored};
 
-/// Reading this much takes a millisecond or two longer than its index alone, and saves a round.
-const WHOLE_FILE_BYTES: u64 = 128 << 10;
-
 /// Of each run, in one step of a long scan.
 const MOST_PAGES: usize = 32;
 
@@ -226,7 +223,7 @@ impl Files {
         K: DeserializeOwned + Send + Sync + 'static,
     {
         let Body::Rows { index_end } = file.body else { unreachable!("the caller has checked") };
-        let (name, is_small) = (file.name, file.bytes <= WHOLE_FILE_BYTES);
+        let (name, is_small) = (file.name, file.bytes <= self.storage.settings.table.whole_file_bytes);
         let decode = move |read: Fetched| {
             // Copied, because what was read may be a slice of a much larger buffer.
             let whole = is_small.then(|| Bytes::copy_from_slice(&read.bytes));

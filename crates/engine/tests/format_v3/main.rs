@@ -1,0 +1,129 @@
+//! `bucket/` is that of format 1 after format 3 has worked on it. It holds an archive, tables, the count of
+//! many kinds and the levels. If a test here fails, the change broke stored data. Never write a released
+//! bucket again.
+
+#[path = "../format_v1/answers.rs"]
+mod answers;
+#[path = "../format_v1/cluster.rs"]
+mod cluster;
+#[path = "../format_v1/model.rs"]
+mod model;
+
+use std::time::Duration;
+
+use answers::check_answers;
+use cluster::Cluster;
+use model::{Model, TREE, TRUNK, UNMERGED_BATCHES};
+use rootline_engine::{Settings, inspect, verify};
+use rootline_protocol::Role;
+use tokio::time::sleep;
+
+const UNTIL_SETTLED: Duration = Duration::from_secs(60);
+const EDGES: usize = 200;
+
+fn settings() -> Settings {
+    let tiny = Settings::tiny();
+    let table = rootline_engine::TableSettings { page_rows: 8, file_rows: 24, ..tiny.table };
+    Settings { file_bytes: 16 << 10, full_run_files: 2, table, ..tiny }
+}
+
+/// Format 1's tree with a longer trunk, and how many of its batches format 1 wrote.
+fn model() -> (Model, usize) {
+    let mut model = Model::new();
+    let (old_batches, mut tip) = (model.batches.len(), model.leaves()[0]);
+    for turn in 0..60 {
+        let has_many_kinds = turn % 20 == 19;
+        tip =
+            model.add_with_edges(TRUNK[turn % 2], &[Some(tip)], EDGES * usize::from(has_many_kinds)).first_id;
+    }
+    (model, old_batches)
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_query_gives_the_answer_that_was_appended() {
+    let node = Cluster::from_files().await.start_with(Role::Query, settings()).await;
+    check_answers(&node, &model().0).await;
+    let kinds = node.describe_tree(TREE).await.unwrap().events_by_kind;
+    assert!((0..EDGES).all(|edge| kinds[&format!("edge{edge}")] == 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_finds_nothing() {
+    let found = verify(Cluster::from_files().await.environment(), TREE).await.unwrap();
+    assert_eq!((found.nodes, found.problems, found.repairs), (model().0.nodes.len() as u64, vec![], vec![]));
+}
+
+#[tokio::test]
+async fn every_new_kind_of_object_is_there_and_can_be_inspected() {
+    let objects = Cluster::from_files().await.objects().await.into_iter();
+    let texts: Vec<_> = objects.map(|(key, bytes)| (inspect(bytes).expect(&key), key)).collect();
+    for (in_key, in_text) in [
+        ("/0/data/", "Run {"),
+        ("/0/data/", "file of rows"),
+        ("/data/", "list of files"),
+        ("/manifest", "first: \"edge"),
+        ("/log/", "kinds_truncated: true"),
+        ("/levels/data/", ""),
+    ] {
+        let is_there = texts.iter().any(|(text, key)| key.contains(in_key) && text.contains(in_text));
+        assert!(is_there, "no {in_key} with {in_text:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writing_and_compaction_go_on_where_they_stopped() {
+    let (cluster, (mut model, _)) = (Cluster::from_files().await, model());
+    let node = cluster.start(Role::Ingest).await;
+    cluster.start_with(Role::Compact, settings()).await;
+    node.append(TREE, model.batches[0].clone()).await.unwrap();
+    node.append(TREE, model.add(TRUNK[0], &[Some(30), Some(model.leaves()[0])])).await.unwrap();
+    sleep(UNTIL_SETTLED).await;
+    check_answers(&cluster.start(Role::Query).await, &model).await;
+    assert_eq!(verify(cluster.environment(), TREE).await.unwrap().problems, [""; 0]);
+}
+
+/// The limits here stand for a tree with more runs and files than a manifest of format 3 may have.
+#[tokio::test(start_paused = true)]
+async fn an_older_tree_of_any_size_takes_appends_at_once_and_is_archived_later() {
+    for (bucket, is_model) in [("format_v1", true), ("format_v2", false)] {
+        let (cluster, mut model) = (Cluster::from_files_of(bucket).await, Model::new());
+        let node = cluster.start_with(Role::Ingest, Settings { backlog_files: 1, ..settings() }).await;
+        let before = node.describe_tree(TREE).await.unwrap();
+        let first_id = node.open_stream(TREE).await.unwrap().value;
+        node.append(TREE, model.add(first_id, &[None])).await.unwrap();
+
+        cluster.start_with(Role::Compact, Settings { full_run_files: 1, ..settings() }).await;
+        sleep(UNTIL_SETTLED).await;
+        let status = node.tree_status(TREE).await.unwrap();
+        assert!(status.partitions.iter().all(|partition| partition.runs == 0), "{status:?}");
+        let packs = format!("{:016x}/pack", node.incarnation(TREE).await.unwrap());
+        assert!(!cluster.keys().await.iter().any(|key| key.contains(&packs)), "packs are left");
+        let found = verify(cluster.environment(), TREE).await.unwrap();
+        assert_eq!((found.nodes, found.problems), (before.nodes + 1, vec![]));
+        if is_model {
+            check_answers(&cluster.start(Role::Query).await, &model).await;
+        }
+    }
+}
+
+/// How `bucket/` was written: `cargo test -p rootline-engine --test format_v3 -- --ignored`.
+#[tokio::test(start_paused = true)]
+#[ignore = "writes the bucket, which only format 3 may do"]
+async fn write_the_bucket() {
+    let (cluster, (model, old_batches)) = (Cluster::from_files_of("format_v1").await, model());
+    let compactor = cluster.start_with(Role::Compact, settings()).await;
+    let node = cluster.start_with(Role::Ingest, settings()).await;
+    node.open_stream(TREE).await.unwrap();
+    let (merged, unmerged) = model.batches.split_at(model.batches.len() - UNMERGED_BATCHES);
+    for batch in &merged[old_batches..] {
+        node.append(TREE, batch.clone()).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    sleep(UNTIL_SETTLED).await;
+    compactor.drain().await;
+    sleep(UNTIL_SETTLED).await;
+    for batch in unmerged {
+        node.append(TREE, batch.clone()).await.unwrap();
+    }
+    cluster.write_files().await;
+}
