@@ -108,6 +108,8 @@ tests:
         values: 1100x20
       - series: 'rootline_panics_total{instance="n"}'
         values: 0x15 1x4
+      - series: 'rootline_stalled_listings_total{instance="n"}'
+        values: 0+1x20
     promql_expr_test:
       - expr: count by (alertname, instance, role) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -118,6 +120,7 @@ tests:
           - { labels: '{alertname="RootlineOverloaded", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlinePacksBehind", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlineMergesBehind", instance="n"}', value: 1 }
+          - { labels: '{alertname="RootlineListingStalled", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlineAppendsHeldBack", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlineStoreFailing", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlineSecretsUnusable", instance="n"}', value: 1 }

@@ -79,6 +79,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sees levels that are over two minutes behind. Add compact nodes."
 
+      - alert: RootlineListingStalled
+        expr: increase(rootline_stalled_listings_total[1h]) > 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot list a folder to its end. Expire the bucket's delete markers."
+
       - alert: RootlineMergesBehind
         expr: rootline_merge_lag_milliseconds > 60000
         for: 5m

@@ -111,6 +111,8 @@ pub struct TableSettings {
     /// So many young runs of one size tier are merged, and each tier's runs are so many times the last one's.
     pub tier_runs: usize,
     pub tier_growth: u64,
+    /// Each level may hold this many times the rows of the one before.
+    pub level_growth: u64,
     /// How many files or lists of one level the root names. At least 4.
     pub root_segments: usize,
 }
@@ -152,6 +154,7 @@ impl Settings {
                 list_entries: 8192,
                 tier_runs: 4,
                 tier_growth: 4,
+                level_growth: 8,
                 root_segments: 32,
             },
             slot_interval: Duration::from_millis(4),
@@ -208,6 +211,7 @@ impl Settings {
                 list_entries: 8,
                 tier_runs: 4,
                 tier_growth: 4,
+                level_growth: 8,
                 root_segments: 4,
             },
             slot_bytes: 2048,

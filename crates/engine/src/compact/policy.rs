@@ -61,8 +61,10 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
     }
     // The archive gains a run every few minutes at most, so it can afford to leave lookups very few.
     let eager = TableSettings { tier_runs: 2, tier_growth: 8, ..settings.table };
+    // Pointers are few, and every path needs them.
+    let flat = TableSettings { tier_growth: 64, level_growth: 64, ..eager };
     (manifest.kinds.next_merge(of_kinds, &settings.table).map(Work::Kinds))
-        .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &eager).map(Work::Pointers))
+        .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &flat).map(Work::Pointers))
         .or_else(|| manifest.archive.rows.next_merge(of_rows, &eager).map(Work::Rows))
 }
 

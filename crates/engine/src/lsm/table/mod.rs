@@ -53,6 +53,11 @@ impl Files {
 }
 
 impl<R: Row> Table<R> {
+    /// Duplicates count until they meet in a merge.
+    pub fn rows(&self) -> u64 {
+        rows_of(self.segments())
+    }
+
     pub fn bytes(&self) -> u64 {
         self.segments().map(|segment| segment.bytes).sum()
     }

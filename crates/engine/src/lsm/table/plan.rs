@@ -10,8 +10,6 @@ use crate::base::TableSettings;
 const MOST_YOUNG_INPUTS: usize = 32;
 /// A run of this many full files is ripe. One merge moves up to as many down.
 pub const RIPE_FILES: usize = 4;
-/// Each level may hold this many times the rows of the one before.
-const GROWTH: u64 = 8;
 /// The segments that become one list.
 const GROUPED: usize = 4;
 /// The files that a merge rewrites at once.
@@ -98,7 +96,9 @@ impl<R: Row> Planner<'_, R> {
         let (run, ripe_rows) = (&self.table.levels[level], ripe_rows(self.settings));
         let is_leaving = |merge: &&&Merge| matches!(merge, Merge::Down { level: to, .. } if *to == level + 1);
         let leaving = ripe_rows * self.claimed.iter().filter(is_leaving).count() as u64;
-        if rows_of(run) <= ripe_rows.saturating_mul(GROWTH.pow(level as u32 + 1)) + leaving {
+        if rows_of(run)
+            <= ripe_rows.saturating_mul(self.settings.level_growth.saturating_pow(level as u32 + 1)) + leaving
+        {
             return None;
         }
         (0..run.len()).sorted_by_key(|&at| run[at].name).find_map(|at| {
