@@ -14,7 +14,7 @@ use std::time::Duration;
 use answers::check_answers;
 use cluster::Cluster;
 use model::{Model, TREE, TRUNK, UNMERGED_BATCHES};
-use rootline_engine::{Settings, inspect, verify};
+use rootline_engine::{Settings, VerifyOptions, inspect, verify};
 use rootline_protocol::Role;
 use tokio::time::sleep;
 
@@ -49,7 +49,8 @@ async fn every_query_gives_the_answer_that_was_appended() {
 
 #[tokio::test(start_paused = true)]
 async fn verify_finds_nothing() {
-    let found = verify(Cluster::from_files().await.environment(), TREE).await.unwrap();
+    let found =
+        verify(Cluster::from_files().await.environment(), TREE, VerifyOptions::default()).await.unwrap();
     assert_eq!((found.nodes, found.problems, found.repairs), (model().0.nodes.len() as u64, vec![], vec![]));
 }
 
@@ -79,7 +80,10 @@ async fn writing_and_compaction_go_on_where_they_stopped() {
     node.append(TREE, model.add(TRUNK[0], &[Some(30), Some(model.leaves()[0])])).await.unwrap();
     sleep(UNTIL_SETTLED).await;
     check_answers(&cluster.start(Role::Query).await, &model).await;
-    assert_eq!(verify(cluster.environment(), TREE).await.unwrap().problems, [""; 0]);
+    assert_eq!(
+        verify(cluster.environment(), TREE, VerifyOptions::default()).await.unwrap().problems,
+        [""; 0]
+    );
 }
 
 /// The limits here stand for a tree with more runs and files than a manifest of format 3 may have.
@@ -98,7 +102,7 @@ async fn an_older_tree_of_any_size_takes_appends_at_once_and_is_archived_later()
         assert!(status.partitions.iter().all(|partition| partition.runs == 0), "{status:?}");
         let packs = format!("{:016x}/pack", node.incarnation(TREE).await.unwrap());
         assert!(!cluster.keys().await.iter().any(|key| key.contains(&packs)), "packs are left");
-        let found = verify(cluster.environment(), TREE).await.unwrap();
+        let found = verify(cluster.environment(), TREE, VerifyOptions::default()).await.unwrap();
         assert_eq!((found.nodes, found.problems), (before.nodes + 1, vec![]));
         if is_model {
             check_answers(&cluster.start(Role::Query).await, &model).await;

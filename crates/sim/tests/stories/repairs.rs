@@ -110,7 +110,7 @@ fn verify_repairs_any_damaged_or_lost_file_and_leaves_the_others() {
 #[test]
 fn verify_takes_damaged_files_and_lists_out_of_a_deep_table() {
     stories(0..6, |world| async move {
-        let table = TableSettings { page_rows: 2, file_rows: 4, list_entries: 4, root_segments: 4 };
+        let table = TableSettings { page_rows: 2, file_rows: 4, list_entries: 4, ..Settings::tiny().table };
         let settings = Settings { table, full_run_files: usize::MAX, ..Settings::tiny() };
         let (tree, pen) = built_trunk(&world, settings).await;
         for kind in ["list of files", "file of rows"] {
