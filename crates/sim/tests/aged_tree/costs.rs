@@ -83,7 +83,7 @@ impl Costs {
             let requests = store.requests_during(writer.find_key(leaf)).await;
             costs.key_reads += count(&requests, "query-0", |_| true) / QUERIES as f64;
             cluster.restart("query-0").await;
-            let requests = store.requests_during(writer.search(leaf)).await;
+            let requests = store.requests_during(writer.search()).await;
             costs.search_reads += count(&requests, "query-0", |_| true) / QUERIES as f64;
         }
         cluster.settings.lock().most_cache_bytes = small_caches;

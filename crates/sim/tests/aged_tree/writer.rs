@@ -128,11 +128,11 @@ impl Writer {
         assert_eq!(found.await.unwrap(), [id]);
     }
 
-    /// Finds the same crash by its kind.
-    pub async fn search(&self, leaf: NodeId) {
-        let id = self.crash_before(leaf);
+    /// Finds the crash with the least id by its kind.
+    pub async fn search(&self) {
+        let id = self.streams.iter().filter(|(_, nodes)| *nodes > 0).map(|(first, _)| *first).min().unwrap();
         let filter = EventFilter { kinds: Some(["crash".to_owned()].into()), ..Default::default() };
-        let query = SearchQuery { filter, limit: 1, cursor: Some(id.to_string()), ..Default::default() };
+        let query = SearchQuery { filter, limit: 1, ..Default::default() };
         let page = self.cluster.call("query-0", |node| async move { node.search(TREE, query).await });
         assert_eq!(page.await.unwrap().rows.ids, [id]);
     }
