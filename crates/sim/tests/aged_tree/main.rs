@@ -50,7 +50,7 @@ fn aged_tree() {
 }
 
 #[test]
-#[ignore = "takes 6 minutes and 7 GB"]
+#[ignore = "takes 8 minutes and 7 GB"]
 fn aged_tree_for_a_year() {
     age_through(&AGES);
 }
