@@ -39,7 +39,7 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
 
     /// Waits for a read only if the version at hand is stale.
     pub async fn recent(self: &Arc<Self>, trace: &Trace) -> Result<Arc<T>> {
-        if self.state.lock().read.is_none_or(|read| read.elapsed() > STALE_RENEWALS * self.renewal) {
+        if self.is_stale() {
             self.load(trace).await?;
         }
         self.renew(trace);
@@ -49,6 +49,10 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
     /// Whatever is at hand, without a read.
     pub fn known(&self) -> Arc<T> {
         self.state.lock().record.clone()
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.state.lock().read.is_none_or(|read| read.elapsed() > STALE_RENEWALS * self.renewal)
     }
 
     /// Rereads it in the background if that is due.

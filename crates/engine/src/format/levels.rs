@@ -126,9 +126,46 @@ pub struct SpanRow {
     pub links: Vec<Link>,
     /// `None` if it was too large to copy, or unreadable. The level below then has its nodes.
     pub place: Option<Place>,
+    /// If there is one, `place` holds only the nodes below its fork.
+    pub shared: Option<Box<Shared>>,
+}
+
+/// The start of the spans of many branches, down to the node at which they part.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shared {
+    pub fork: Link,
+    pub place: Place,
+}
+
+/// A span, or one of its two parts, as a file holds it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SpanCopy {
+    /// The parent of its first node.
+    pub top: Option<Link>,
+    pub end: Link,
+    pub place: Place,
+}
+
+impl SpanCopy {
+    pub fn depths(&self) -> Range<u32> {
+        self.top.map_or(0, |top| top.depth + 1)..self.end.depth + 1
+    }
 }
 
 impl SpanRow {
+    pub fn without_copy(key: SpanKey, links: Vec<Link>) -> Self {
+        SpanRow { key, links, place: None, shared: None }
+    }
+
+    /// From the root's side down. A hole has none.
+    pub fn copies(&self) -> impl DoubleEndedIterator<Item = SpanCopy> + use<> {
+        let top = self.links.last().copied();
+        let above =
+            self.shared.as_ref().map(|shared| SpanCopy { top, end: shared.fork, place: shared.place });
+        let top = above.map_or(top, |above| Some(above.end));
+        above.into_iter().chain(self.place.map(|place| SpanCopy { top, end: self.key.node, place }))
+    }
+
     pub fn depths(&self) -> Range<u32> {
         self.links.last().map_or(0, |top| top.depth + 1)..self.key.node.depth + 1
     }

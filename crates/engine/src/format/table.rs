@@ -280,7 +280,7 @@ mod tests {
     #[test]
     fn no_flipped_bit_gives_a_table_another_label() {
         let key = SpanKey { cell: 7, node: Link { depth: 3, id: 9 } };
-        let (segment, file) = encode_file(0, &[SpanRow { key, links: Vec::new(), place: None }], 4);
+        let (segment, file) = encode_file(0, &[SpanRow::without_copy(key, Vec::new())], 4);
         for object in [file, encode_list(1, &[segment]).1] {
             let sound = Label::read(&object);
             assert_eq!(sound, Some(Label::Table(plain(&key))));

@@ -36,6 +36,6 @@ mod span;
 pub use build::by_period;
 pub use builder::Builder;
 pub use progress::{behind_since_ms, cursor};
-pub use read::{Placed, Reach, Spans, files, rows};
+pub use read::{Longest, Placed, Reach, Spans, files, read_ahead, rows};
 pub use repair::Repairer;
 pub use span::{Span, SpanName, usable};

@@ -11,7 +11,7 @@ use super::span::{Span, SpanName, usable};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
-use crate::format::levels::{Place, SpanRow};
+use crate::format::levels::{Place, SpanCopy, SpanRow};
 use crate::format::names::Folder;
 use crate::format::span::SpanHead;
 use crate::format::table::{Row, Table};
@@ -29,12 +29,19 @@ pub struct Spans {
     heads: Cache<SpanName>,
 }
 
-/// A row that has a place.
-#[derive(Clone)]
-pub struct Placed {
-    pub level: usize,
+/// A span that is no hole.
+pub struct Longest {
+    level: usize,
     pub row: Arc<SpanRow>,
-    place: Place,
+}
+
+/// One of its copies.
+#[derive(Clone, Copy)]
+pub struct Placed {
+    level: usize,
+    /// The node whose row names it.
+    row: NodeId,
+    pub copy: SpanCopy,
 }
 
 pub fn files(tree: &Tree) -> Files {
@@ -79,6 +86,18 @@ pub async fn rows(
     Ok(usable(tree, find.await)?.unwrap_or_else(|| vec![None; keys.len()]))
 }
 
+/// Reads, on a node that has just met the tree, what any lookup starts with. Otherwise it does nothing.
+pub fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
+    if tree.levels_manifest.is_stale() {
+        let (runtime, tree, trace) = (&tree.storage.runtime, tree.clone(), trace.shared());
+        runtime.spawn(async move {
+            let (manifest, files) = (tree.levels_manifest.recent(&trace).await?, files(&tree));
+            let opened = manifest.levels.iter().map(|level| level.table.open_young(&files, &trace));
+            try_join_all(opened.collect_vec()).await
+        });
+    }
+}
+
 impl Spans {
     pub fn new(bytes: u64, runtime: &Runtime) -> Self {
         let rows = bytes / ROWS_SHARE;
@@ -86,7 +105,7 @@ impl Spans {
     }
 
     /// The longest span that ends at a node, given the node's key in the highest level that holds it.
-    pub async fn longest(&self, tree: &Tree, key: SpanKey, trace: &Trace) -> Result<Option<Placed>> {
+    pub async fn longest(&self, tree: &Tree, key: SpanKey, trace: &Trace) -> Result<Option<Longest>> {
         let highest = tree.stored_levels().highest(key.node.id);
         for level in (0..=highest).rev() {
             let name = (tree.id, level, key.node.id);
@@ -99,8 +118,8 @@ impl Spans {
                     row.filter(|row| row.place.is_some()).map(|row| self.rows.insert(name, row))
                 }
             };
-            if let Some((place, row)) = row.and_then(|row| Some((row.place?, row))) {
-                return Ok(Some(Placed { level, row, place }));
+            if let Some(row) = row {
+                return Ok(Some(Longest { level, row }));
             }
         }
         Ok(None)
@@ -110,7 +129,8 @@ impl Spans {
     pub async fn open(&self, tree: &Tree, rows: &[Placed], trace: &Trace) -> Result<Vec<Option<Arc<Span>>>> {
         let mut spans = rows.iter().map(|row| self.heads.get(&row.name(tree))).collect_vec();
         let unread = rows.iter().enumerate().filter(|(at, _)| spans[*at].is_none()).collect_vec();
-        let requests = store::neighbours(&unread, GAP_BYTES, |(_, row)| (row.place.file, row.place.head));
+        let requests =
+            store::neighbours(&unread, GAP_BYTES, |(_, row)| (row.copy.place.file, row.copy.place.head));
         let reads = requests.map(|rows| self.read_heads(tree, rows, trace.fork())).collect_vec();
         for ((at, _), span) in unread.iter().zip(try_join_all(reads).await?.into_iter().flatten()) {
             spans[*at] = span;
@@ -131,7 +151,7 @@ impl Spans {
         rows: &[(usize, &Placed)],
         trace: Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
-        let placed = rows.iter().map(|(_, row)| (row.name(tree), row.place)).collect_vec();
+        let placed = rows.iter().map(|(_, row)| (row.name(tree), row.copy.place)).collect_vec();
         let file = Folder::Levels(tree.id).data(placed[0].1.file).path();
         let (store, strand) = (tree.storage.store.clone(), trace.shared());
         let read = async move {
@@ -160,7 +180,7 @@ impl Spans {
             };
             let span = usable(tree, self.heads.get_or_load(row.name(tree), &trace.fork(), load).await)?;
             if span.is_none() {
-                self.forget(row.name(tree));
+                self.rows.remove(&(tree.id, row.level, row.row));
             }
             Ok(span)
         };
@@ -168,9 +188,15 @@ impl Spans {
     }
 }
 
+impl Longest {
+    pub fn copies(&self) -> impl Iterator<Item = Placed> {
+        self.row.copies().map(|copy| Placed { level: self.level, row: self.row.key.node.id, copy })
+    }
+}
+
 impl Placed {
     fn name(&self, tree: &Tree) -> SpanName {
-        let (id, depth) = (self.row.key.node.id, self.row.depths().start);
+        let (id, depth) = (self.copy.end.id, self.copy.depths().start);
         SpanName { tree: tree.id, level: self.level as u8, id, depth }
     }
 }

@@ -15,6 +15,7 @@ use super::resolve::{Found, Path, find};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
+use crate::levels;
 use crate::skiptree::Link;
 
 const PATHS_IN_FLIGHT: usize = 64;
@@ -30,6 +31,7 @@ pub async fn common_ancestor(
     }
     let (tree, admission) = (&tree, Arc::new(queries.long_paths.admission()));
     tree.renew_manifests(trace);
+    levels::read_ahead(tree, trace);
     let leaves = try_join_all(
         ids.iter()
             .map(|&id| (id, trace.fork()))

@@ -18,6 +18,7 @@ use super::step::Step;
 use super::{Queries, reply, segments};
 use crate::base::Trace;
 use crate::catalog::Tree;
+use crate::levels;
 use crate::skiptree::Link;
 
 /// The headers wait this long at most for the reads that have begun, so that they can count them all, and
@@ -116,6 +117,7 @@ async fn prove(
 ) -> Result<(Arc<Question>, Plan)> {
     let admission = Arc::new(lane.admission());
     tree.renew_manifests(trace);
+    levels::read_ahead(&tree, trace);
     let leaf = find(&tree, leaf, trace).await?;
     let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
     let selector = Selector::new(query.filter.clone(), query.matching_only);

@@ -18,7 +18,7 @@ use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
-use crate::levels::Placed;
+use crate::levels::{Longest, Placed};
 use crate::skiptree::{Coverage, Descent, Link, Lookup};
 
 /// A node that is known to exist.
@@ -65,7 +65,7 @@ impl<'a> Path<'a> {
 
 enum Answer {
     Block(Found),
-    Span(Link, Option<Placed>),
+    Span(Link, Option<Longest>),
 }
 
 struct Resolver<'a> {
@@ -137,11 +137,11 @@ impl<'a> Resolver<'a> {
         Ok(())
     }
 
-    fn take_span(&mut self, node: Link, span: Option<Placed>) {
+    fn take_span(&mut self, node: Link, span: Option<Longest>) {
         self.descent.answer_span(node, span.as_ref().map(|span| span.row.depths()));
         if let Some(span) = span {
             self.descent.learn_spans(self.path.tree.stored_levels().keys(&span.row.links));
-            self.spans.push(span);
+            self.spans.extend(span.copies());
         }
     }
 
@@ -149,10 +149,11 @@ impl<'a> Resolver<'a> {
     async fn finish(mut self) -> Result<Vec<Piece>> {
         let (Path { queries, tree, leaf, .. }, mut coverage) =
             (self.path, Coverage::new(self.depths.clone()));
-        self.spans.sort_unstable_by_key(|span| Reverse(span.row.depths().len()));
-        let parts = self.spans.iter().flat_map(|span| {
-            coverage.add(span.row.depths()).into_iter().map(move |depths| (depths, span.clone()))
-        });
+        self.spans.sort_unstable_by_key(|span| Reverse(span.copy.depths().len()));
+        let parts = self
+            .spans
+            .iter()
+            .flat_map(|span| coverage.add(span.copy.depths()).into_iter().map(move |depths| (depths, *span)));
         let (parts, rows): (Vec<_>, Vec<_>) =
             parts.sorted_unstable_by_key(|(depths, _)| depths.start).unzip();
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());

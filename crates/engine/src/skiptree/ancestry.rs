@@ -12,7 +12,7 @@ use crate::base::wire::{Reader, Writer};
 /// A trail starts again at this length, which keeps its average cost at half of it.
 const TRAIL_LINKS: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Link {
     pub depth: u32,
     pub id: NodeId,

@@ -315,6 +315,7 @@ impl Store {
             let fetched =
                 self.0.racer.run(lane, extent.map_or(0, |extent| extent.len as usize), attempt).await?;
             trace.add_rounds(1);
+            tracing::trace!(%path, ?extent, round = trace.rounds(), "read");
             match decode(fetched.ok_or_else(|| Fault::Missing(path.to_string()))?) {
                 Some(value) => return Ok(value),
                 None => self.0.metrics.store_damaged_reads.inc(),

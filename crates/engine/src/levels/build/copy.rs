@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads, Result, Rows};
 
+use super::forks::Part;
 use super::{Job, even_parts};
 use crate::format::levels::{Place, SpanRow};
 use crate::format::{span, span_file};
@@ -13,6 +14,7 @@ use crate::skiptree::STORED_LEVELS;
 
 /// A span that has no place yet.
 pub struct Draft<S> {
+    pub part: Part,
     pub row: SpanRow,
     /// About the memory of its nodes.
     pub weight: u64,
@@ -27,7 +29,7 @@ impl Job {
         level: usize,
         mut drafts: Vec<Draft<S>>,
         nodes: impl Fn(&S) -> Option<(Vec<NodeId>, Payloads)> + Send + Sync + 'static,
-    ) -> Result<()> {
+    ) -> Result<Vec<(Part, SpanRow)>> {
         let (settings, stored, nodes) = (&self.tree.storage.settings, self.stored, Arc::new(nodes));
         let largest = settings.largest_span_bytes as usize;
         // Side by side with the others that make up a span of the next level.
@@ -57,23 +59,22 @@ impl Job {
                         frames.push(span);
                         placed.push((rows.len(), weight));
                     }
-                    rows.push(draft.row);
+                    rows.push((draft.part, draft.row));
                 }
                 let (extents, bytes) = span_file::encode(stored.numbers[level], &frames);
                 for ((at, weight), [head, body]) in placed.into_iter().zip(extents) {
-                    rows[at].place = Some(Place { file, head, body, weight });
+                    rows[at].1.place = Some(Place { file, head, body, weight });
                 }
                 ((rows, bytes.len() as u64), bytes)
             };
             let (rows, bytes) = self.writer.value_file(work, encode_file).await?;
-            self.keep_rows(level, rows.into_iter());
             self.tree.storage.metrics.packed_bytes.inc_by(bytes);
             let added = &mut self.built.lock()[level];
             (added.span_files, added.span_bytes) = (added.span_files + 1, added.span_bytes + bytes);
-            Result::<()>::Ok(())
+            Result::<_>::Ok(rows)
         };
         let files = even_parts(drafts, settings.file_bytes as u64, |draft| draft.weight);
-        try_join_all(files.into_iter().map(write).collect_vec()).await.map(drop)
+        Ok(try_join_all(files.into_iter().map(write).collect_vec()).await?.into_iter().flatten().collect())
     }
 
     pub(super) fn keep_rows(&self, level: usize, rows: impl Iterator<Item = SpanRow>) {

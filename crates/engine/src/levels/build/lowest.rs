@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 
 use super::climb::{Climbed, UNKNOWN};
 use super::copy::Draft;
+use super::forks::{Part, shared_steps, split};
 use super::gather::{Chunk, Order};
 use super::stretches::{Above, Stretch};
 use super::{Job, even_parts};
@@ -24,6 +25,7 @@ const BUCKETS_IN_FLIGHT: usize = 2;
 
 /// A span, with where its ids are among those of all the stretches.
 struct Cut {
+    part: Part,
     row: SpanRow,
     ids: Range<u32>,
     guessed_bytes: u64,
@@ -71,20 +73,51 @@ impl Job {
         let cuts = self.unbuilt(0, cuts, |cut| (cut.row.key, cut.is_old)).await?;
         let (cuts, holes): (Vec<_>, Vec<_>) = cuts.into_iter().partition(|cut| cut.guessed_bytes <= largest);
         self.keep_rows(0, holes.into_iter().map(|cut| cut.row));
+        let cuts = self.share_trunks(&ids, cuts).await;
         let weight = |cut: &Cut| cut.guessed_bytes + 2 * NODE_BYTES * cut.ids.len() as u64;
         let buckets = even_parts(cuts, self.bucket_bytes(), weight);
         let indexes = buckets.iter().map(|cuts| cuts.iter().map(|cut| cut.ids.clone()).collect()).collect();
         let order = Order { ids: ids.clone(), buckets: indexes, is_compressed, room: guess + 2 * largest };
         let chunks = match self.gather(order).await {
             Err(error) if error.code == Code::TooLarge && stretches.len() == 1 => {
-                self.keep_rows(0, buckets.into_iter().flatten().map(|cut| cut.row));
+                self.keep_copies(0, buckets.into_iter().flatten().map(|cut| (cut.part, cut.row)).collect());
                 return Ok(());
             }
             chunks => chunks?,
         };
         let copies =
             buckets.into_iter().zip(chunks).map(|(cuts, chunks)| self.copy_bucket(&ids, cuts, chunks));
-        stream::iter(copies.collect_vec()).buffer_unordered(BUCKETS_IN_FLIGHT).try_collect().await
+        let copies =
+            stream::iter(copies.collect_vec()).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await?;
+        self.keep_copies(0, copies);
+        Ok(())
+    }
+
+    async fn share_trunks(&self, ids: &Arc<Vec<NodeId>>, cuts: Vec<Cut>) -> Vec<Cut> {
+        let (all, ranges) = (ids.clone(), cuts.iter().map(|cut| cut.ids.clone()).collect_vec());
+        let compare = move || {
+            shared_steps(&ranges.iter().map(|at| &all[at.start as usize..at.end as usize]).collect_vec())
+        };
+        let shared = self.runtime().compute(size_of_val(&cuts[..]), compare).await;
+        let (mut parts, mut seen) = (Vec::with_capacity(cuts.len()), FxHashSet::default());
+        for (cut, nodes) in cuts.into_iter().zip(shared.into_iter().map(|nodes| nodes as u32)) {
+            if !self.is_worth_sharing(0, nodes) {
+                parts.push(cut);
+                continue;
+            }
+            let (at, first) = (cut.ids.start + nodes, cut.row.depths().start);
+            let fork = Link { depth: first + nodes - 1, id: ids[at as usize - 1] };
+            let [above, below] = split(cut.row, fork);
+            let part = |part, row, ids: Range<u32>| {
+                let guessed_bytes = cut.guessed_bytes * ids.len() as u64 / cut.ids.len() as u64;
+                Cut { part, row, ids, guessed_bytes, is_old: cut.is_old }
+            };
+            parts.extend(
+                seen.insert((fork.id, first)).then(|| part(Part::AboveFork, above, cut.ids.start..at)),
+            );
+            parts.push(part(Part::BelowFork, below, at..cut.ids.end));
+        }
+        parts
     }
 
     /// The ids of the stretches, and their spans, each once.
@@ -105,7 +138,13 @@ impl Job {
                     let guessed_bytes = u64::from(nodes) * u64::from(stretch.sizes.plain);
                     let is_old = above.is_old && row.key.node != stretch.end;
                     if seen.insert(row.key.node.id) {
-                        cuts.push(Cut { row, ids: first..first + nodes, guessed_bytes, is_old });
+                        cuts.push(Cut {
+                            part: Part::Whole,
+                            row,
+                            ids: first..first + nodes,
+                            guessed_bytes,
+                            is_old,
+                        });
                     }
                 }
             }
@@ -114,12 +153,17 @@ impl Job {
         Ok(self.runtime().compute(work, cut).await)
     }
 
-    async fn copy_bucket(&self, ids: &Arc<Vec<NodeId>>, cuts: Vec<Cut>, chunks: Vec<Chunk>) -> Result<()> {
+    async fn copy_bucket(
+        &self,
+        ids: &Arc<Vec<NodeId>>,
+        cuts: Vec<Cut>,
+        chunks: Vec<Chunk>,
+    ) -> Result<Vec<(Part, SpanRow)>> {
         let (ids, bucket) =
             (ids.clone(), self.open_bucket(chunks, cuts[0].ids.start..cuts[cuts.len() - 1].ids.end).await);
         let draft = |cut: Cut| {
             let weight = cut.guessed_bytes + (cut.ids.len() * Rows::ROW_BYTES) as u64;
-            Draft { row: cut.row, weight, source: cut.ids }
+            Draft { part: cut.part, row: cut.row, weight, source: cut.ids }
         };
         let nodes = move |at: &Range<u32>| {
             Some((ids[at.start as usize..at.end as usize].to_vec(), bucket.payloads(at)?))

@@ -1,10 +1,12 @@
 //! One job that builds spans. `marks` reads a window's marks. `stretches`, `climb`, `gather` and `lowest` turn nodes
-//! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all.
+//! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all,
+//! with what many share above their `forks` only once.
 //!
 //! A job reads everything from the store and keeps nothing, so any node can run any job.
 
 mod climb;
 mod copy;
+mod forks;
 mod gather;
 mod lowest;
 mod marks;

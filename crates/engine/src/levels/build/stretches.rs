@@ -71,7 +71,7 @@ impl Stretch {
         for node in self.depths().zip(ids).map(|(depth, &id)| Link { depth, id }) {
             if stored.reaches(0, node.id) || node == self.end {
                 let (key, links) = (stored.key(0, node, &tower), stored.links(0, &tower, &anchors));
-                rows.push(SpanRow { key, links, place: None });
+                rows.push(SpanRow::without_copy(key, links));
                 pass(&mut tower, node);
             }
         }

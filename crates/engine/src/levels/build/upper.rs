@@ -9,10 +9,11 @@ use rootline_protocol::{NodeId, Payloads, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::copy::Draft;
+use super::forks::{Part, shared_steps, split};
 use super::{Job, even_parts};
 use crate::base::wire::unframe;
 use crate::format::file::Extent;
-use crate::format::levels::{Place, SpanRow};
+use crate::format::levels::{Place, SpanCopy, SpanRow};
 use crate::format::span::SpanHead;
 use crate::levels::usable;
 use crate::skiptree::{Link, SpanKey};
@@ -34,7 +35,7 @@ impl Job {
         let lift = |end: SpanRow| {
             let (key, links) =
                 (stored.key(level, end.key.node, &end.links), stored.links(level, &end.links, &[]));
-            (SpanRow { key, links, place: None }, end)
+            (SpanRow::without_copy(key, links), end)
         };
         let ends = self.find_or_build(level - 1, &keys.collect_vec()).await?.into_iter().map(lift).collect();
         let mut spans = self.unbuilt(level, ends, |(row, _)| (row.key, false)).await?;
@@ -50,17 +51,18 @@ impl Job {
     async fn join(&self, level: usize, spans: Vec<(SpanRow, SpanRow)>, room: u64) -> Result<()> {
         let (rows, ends): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
         let below = self.rows_up_to_cells(level - 1, ends).await?;
-        let (mut drafts, mut holes) = (Vec::new(), Vec::new());
+        let (mut joined, mut holes) = (Vec::new(), Vec::new());
         for row in rows {
-            let weight = |places: &Vec<Place>| places.iter().map(|place| u64::from(place.weight)).sum();
-            let places = places(&row, &below).map(|places| (weight(&places), places));
-            match places.filter(|(weight, _)| *weight <= self.tree.storage.settings.largest_span_bytes) {
-                Some((weight, source)) => drafts.push(Draft { row, weight, source }),
+            let is_small =
+                |copies: &Vec<SpanCopy>| weight(copies) <= self.tree.storage.settings.largest_span_bytes;
+            match copies_in(&row, &below).filter(is_small) {
+                Some(copies) => joined.push((row, copies)),
                 None => holes.push(row),
             }
         }
         drop(below);
         self.keep_rows(level, holes.into_iter());
+        let (drafts, mut copies) = (self.drafts(level, joined), Vec::new());
         for drafts in even_parts(drafts, 2 * room, |draft| draft.weight) {
             let _memory = self.memory.reserve(drafts.iter().map(|draft| draft.weight).sum()).await;
             let places = drafts.iter().flat_map(|draft| draft.source.iter().copied());
@@ -71,9 +73,35 @@ impl Job {
                 self.read(&places, |place| place.body)
             )?;
             let frames = Arc::new([heads, bodies]);
-            self.copy(level, drafts, move |places| concatenate(places, &frames)).await?;
+            copies.extend(self.copy(level, drafts, move |places| concatenate(places, &frames)).await?);
         }
+        self.keep_copies(level, copies);
         Ok(())
+    }
+
+    fn drafts(&self, level: usize, spans: Vec<(SpanRow, Vec<SpanCopy>)>) -> Vec<Draft<Vec<Place>>> {
+        let steps =
+            spans.iter().map(|(_, copies)| copies.iter().map(|copy| copy.end.id).collect_vec()).collect_vec();
+        let shared = shared_steps(&steps.iter().map(Vec::as_slice).collect_vec());
+        let draft = |part, row, copies: &[SpanCopy]| Draft {
+            part,
+            row,
+            weight: weight(copies),
+            source: copies.iter().map(|copy| copy.place).collect(),
+        };
+        let (mut drafts, mut seen) = (Vec::new(), FxHashSet::default());
+        for ((row, copies), steps) in spans.into_iter().zip(shared) {
+            let (upper, lower) = copies.split_at(steps);
+            let is_far = |fork: &Link| self.is_worth_sharing(level, fork.depth + 1 - row.depths().start);
+            let Some(fork) = upper.last().map(|copy| copy.end).filter(is_far) else {
+                drafts.push(draft(Part::Whole, row, &copies));
+                continue;
+            };
+            let [above, below] = split(row, fork);
+            drafts.extend(seen.insert(fork.id).then(|| draft(Part::AboveFork, above, upper)));
+            drafts.push(draft(Part::BelowFork, below, lower));
+        }
+        drafts
     }
 
     /// These rows, and all that are above them in their cells.
@@ -114,16 +142,20 @@ impl Job {
     }
 }
 
-/// Where the spans are that `row` joins, in order, unless one is a hole.
-fn places(row: &SpanRow, below: &FxHashMap<NodeId, SpanRow>) -> Option<Vec<Place>> {
-    let (mut places, mut next) = (Vec::new(), Some(&row.key.node));
+/// What `row` joins, in order, unless it meets a hole.
+fn copies_in(row: &SpanRow, below: &FxHashMap<NodeId, SpanRow>) -> Option<Vec<SpanCopy>> {
+    let (mut copies, mut next) = (Vec::new(), Some(&row.key.node));
     while next > row.links.last() {
-        let part = below.get(&next?.id)?;
-        places.push(part.place?);
+        let part = below.get(&next?.id).filter(|part| part.place.is_some())?;
+        copies.extend(part.copies().rev());
         next = part.links.last();
     }
-    places.reverse();
-    Some(places)
+    copies.reverse();
+    Some(copies)
+}
+
+fn weight(copies: &[SpanCopy]) -> u64 {
+    copies.iter().map(|copy| u64::from(copy.place.weight)).sum()
 }
 
 fn concatenate(places: &[Place], [heads, bodies]: &[Frames; 2]) -> Option<(Vec<NodeId>, Payloads)> {

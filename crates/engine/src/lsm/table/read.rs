@@ -53,6 +53,14 @@ impl<R: Row> Table<R> {
         Ok(rows)
     }
 
+    /// Reads the indexes of the runs that are one file, which every lookup asks.
+    pub async fn open_young(&self, files: &Files, trace: &Trace) -> Outcome<()> {
+        let lone =
+            self.young.iter().filter_map(|run| run.iter().exactly_one().ok().filter(|file| !file.is_list()));
+        let open = async |file| files.open(file, &trace.fork()).await;
+        try_join_all(lone.map(open).collect_vec()).await.map(drop)
+    }
+
     /// The rows in `range`, from up to `most_pages` pages of each run. Runs whose filters lack `hash` are skipped.
     pub async fn scan(
         &self,

@@ -159,7 +159,9 @@ async fn compare_with_parts(tree: &Arc<Tree>, level: usize, rows: &[SpanRow]) ->
     let compare = |row: &SpanRow| {
         let parts = parts(row, &below);
         if row.place.is_none() {
-            let weight = |part: &&SpanRow| part.place.map(|place| u64::from(place.weight));
+            let weight = |part: &&SpanRow| {
+                part.place.map(|_| part.copies().map(|copy| u64::from(copy.place.weight)).sum::<u64>())
+            };
             let weight = parts.map_or(Some(0), |parts| parts.iter().map(weight).sum::<Option<u64>>());
             return weight
                 .filter(|&weight| weight <= tree.storage.settings.largest_span_bytes)
@@ -172,11 +174,15 @@ async fn compare_with_parts(tree: &Arc<Tree>, level: usize, rows: &[SpanRow]) ->
 }
 
 fn judge(row: &SpanRow, read: &Read, expected: Option<Sum>) -> Option<Flaw> {
-    let Place { file, head, body, .. } = row.place?;
+    let own = row.place?;
     match &read[&row.key.node.id] {
-        Ok(span) if expected.is_none_or(|sum| sum == span.sum) => None,
-        Err(Fault::Missing(_)) => Some(Flaw::Lost { file, bytes: u64::from(head.len) + u64::from(body.len) }),
-        _ => Some(Flaw::Damaged { file }),
+        Ok(span) => expected.is_some_and(|sum| sum != span.sum).then_some(Flaw::Damaged { file: own.file }),
+        Err((Place { file, head, body, .. }, Fault::Missing(_))) => {
+            // Many rows name a shared copy, so its bytes are not counted off.
+            let bytes = if *head == own.head { u64::from(head.len) + u64::from(body.len) } else { 0 };
+            Some(Flaw::Lost { file: *file, bytes })
+        }
+        Err((place, _)) => Some(Flaw::Damaged { file: place.file }),
     }
 }
 

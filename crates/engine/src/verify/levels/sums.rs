@@ -20,7 +20,7 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::contents::decode_body;
 use crate::format::file::{BlockEntry, Extent};
-use crate::format::levels::{Place, SpanRow};
+use crate::format::levels::{Place, SpanCopy, SpanRow};
 use crate::format::names::Folder;
 use crate::format::span::SpanHead;
 use crate::format::tally::Sum;
@@ -36,55 +36,65 @@ pub struct Summary {
     pub sum: Sum,
 }
 
-/// By the span's last node.
-pub type Read = FxHashMap<NodeId, Outcome<Summary>>;
+/// By the span's last node. A fault comes with the copy that has it.
+pub type Read = FxHashMap<NodeId, Result<Summary, (Place, Fault)>>;
 
-/// Reads the copies of those rows that have one. A copy that disagrees with itself or its row is damaged.
+/// Reads the spans of those rows that are no holes. A copy that disagrees with itself or its row is damaged.
 pub async fn read(tree: &Arc<Tree>, rows: impl Iterator<Item = &SpanRow>) -> Result<Read> {
-    let placed = rows.filter_map(|row| Some((row.place?, row.clone())));
-    let placed = placed.sorted_unstable_by_key(|(place, _)| (place.file, place.body.start)).collect_vec();
-    let read = async |spans: &[(Place, SpanRow)]| {
-        let mut read = Read::default();
-        let mut pending = vec![spans];
-        while let Some(spans) = pending.pop() {
-            let ids = spans.iter().map(|(_, row)| row.key.node.id);
-            match damage(read_together(tree, spans.to_vec()).await)? {
-                Ok(summaries) => read.extend(ids.zip(summaries)),
-                Err(Fault::Damaged(_)) if spans.len() > 1 => {
-                    pending.extend(spans.chunks(spans.len().div_ceil(4)))
+    let (rows, at) = (rows.filter(|row| row.place.is_some()).collect_vec(), |copy: &SpanCopy| {
+        (copy.place.file, copy.place.body.start)
+    });
+    let copies = rows.iter().flat_map(|row| row.copies()).sorted_unstable_by_key(at).dedup().collect_vec();
+    let read = async |copies: &[SpanCopy]| {
+        let (mut read, mut pending) = (FxHashMap::default(), vec![copies]);
+        while let Some(copies) = pending.pop() {
+            match damage(read_together(tree, copies.to_vec()).await)? {
+                Ok(summaries) => read.extend(copies.iter().map(at).zip(summaries)),
+                Err(Fault::Damaged(_)) if copies.len() > 1 => {
+                    pending.extend(copies.chunks(copies.len().div_ceil(4)))
                 }
-                Err(fault) => read.extend(ids.map(|id| (id, Err(fault.clone())))),
+                Err(fault) => read.extend(copies.iter().map(|copy| (at(copy), Err(fault.clone())))),
             }
         }
-        Ok(read)
+        Result::<_>::Ok(read)
     };
-    let requests = store::neighbours(&placed, BULK_GAP_BYTES, |(place, _)| (place.file, place.body));
-    stream::iter(requests.map(read).collect_vec()).buffer_unordered(READS_IN_FLIGHT).try_concat().await
+    let requests = store::neighbours(&copies, BULK_GAP_BYTES, |copy| (copy.place.file, copy.place.body));
+    let read =
+        stream::iter(requests.map(read).collect_vec()).buffer_unordered(READS_IN_FLIGHT).try_concat().await?;
+    let join = |row: &SpanRow| {
+        row.copies().try_fold(Summary { ids: IdRuns::default(), sum: Sum::default() }, |mut whole, copy| {
+            let part = read[&at(&copy)].as_ref().map_err(|fault| (copy.place, fault.clone()))?;
+            whole.ids.0.extend(part.ids.0.iter().cloned());
+            whole.sum += part.sum;
+            Ok(whole)
+        })
+    };
+    Ok(rows.into_iter().map(|row| (row.key.node.id, join(row))).collect())
 }
 
-async fn read_together(tree: &Tree, spans: Vec<(Place, SpanRow)>) -> Outcome<Vec<Outcome<Summary>>> {
-    let file = Folder::Levels(tree.id).data(spans[0].0.file);
+async fn read_together(tree: &Tree, spans: Vec<SpanCopy>) -> Outcome<Vec<Outcome<Summary>>> {
+    let file = Folder::Levels(tree.id).data(spans[0].place.file);
     let read = |section: fn(&Place) -> Extent| {
-        let extents = spans.iter().map(|(place, _)| section(place)).collect();
+        let extents = spans.iter().map(|copy| section(&copy.place)).collect();
         tree.storage.store.read_frames(file, extents, |frame| unframe(&frame).is_some().then_some(frame))
     };
     let (heads, bodies) = tokio::try_join!(read(|place| place.head), read(|place| place.body))?;
-    let work = spans.iter().map(|(place, _)| place.weight as usize).sum();
+    let work = spans.iter().map(|copy| copy.place.weight as usize).sum();
     let summarise = move || {
         let summaries =
-            spans.iter().zip(heads).zip(bodies).map(|(((_, row), head), body)| summary(row, &head, &body));
+            spans.iter().zip(heads).zip(bodies).map(|((copy, head), body)| summary(copy, &head, &body));
         summaries.map(|summary| summary.ok_or_else(|| Fault::Damaged(file.path().into()))).collect()
     };
     Ok(tree.storage.runtime.compute(work, summarise).await)
 }
 
-fn summary(row: &SpanRow, head: &[u8], body: &Bytes) -> Option<Summary> {
+fn summary(copy: &SpanCopy, head: &[u8], body: &Bytes) -> Option<Summary> {
     let head = SpanHead::decode(head)?;
     let (ids, nodes) = (head.ids()?, head.rows(Some(body))?);
-    let is_right = nodes.depths.iter().copied().eq(row.depths())
-        && head.depths() == row.depths()
-        && head.parent == row.links.last().map(|top| top.id)
-        && [head.id_at(row.key.node.depth), nodes.ids.last().copied()] == [Some(row.key.node.id); 2]
+    let is_right = nodes.depths.iter().copied().eq(copy.depths())
+        && head.depths() == copy.depths()
+        && head.parent == copy.top.map(|top| top.id)
+        && [head.id_at(copy.end.depth), nodes.ids.last().copied()] == [Some(copy.end.id); 2]
         && ids.iter().eq(nodes.ids.iter().copied())
         && head_describes(&head, &nodes.payloads);
     let parents = [head.parent].into_iter().chain(ids.iter().map(Some));
