@@ -103,7 +103,10 @@ impl Schedule<'_> {
             }
         }
         let is_last = self.is_quiet && earliest.is_none() && !self.has_free_runs(manifest);
-        jobs.extend((is_last && !lists.is_empty()).then_some(lists));
+        // The lists above wait for these, and no window would come to add to them.
+        let is_in_the_way =
+            manifest.levels[level + 1..].iter().any(|above| above.waiting.len() >= MOST_WAITING);
+        jobs.extend(((is_last || is_in_the_way) && !lists.is_empty()).then_some(lists));
         jobs
     }
 
@@ -168,3 +171,6 @@ pub fn free_slots(manifest: &LevelsManifest, partition: usize) -> Range<u64> {
     }));
     busy.gaps(&(0..u64::MAX)).next().unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests;

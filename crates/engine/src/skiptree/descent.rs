@@ -144,3 +144,6 @@ impl Descent {
         self.blocks.remove(&depth).map(|id| Lookup::Block(Link { depth, id }))
     }
 }
+
+#[cfg(test)]
+mod tests;

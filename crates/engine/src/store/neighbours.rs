@@ -27,3 +27,37 @@ pub fn neighbours<T, F: PartialEq>(
         frames.split_off(..count)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+    use crate::base::id::mix;
+
+    #[test]
+    fn a_request_takes_every_next_frame_that_it_can_and_no_other() {
+        for seed in 0..200 {
+            let roll = |at: u64, below: u64| (mix(seed << 32 | at) % below) as u32;
+            let (gap, mut end) = (roll(0, 3) * 1000, 0u32);
+            let frame = |at: u64| {
+                let start = (end + roll(4 * at, 2500)).saturating_sub(200);
+                let extent = Extent { start, len: 1 + roll(4 * at + 1, 1 << roll(4 * at + 2, 23)) };
+                end = extent.end();
+                (roll(4 * at + 3, 20) / 19, extent)
+            };
+            let frames = (1..=u64::from(roll(1, 100))).map(frame).collect_vec();
+            let fit = |frames: &[(u32, Extent)]| {
+                let joins = |[a, b]: &[(u32, Extent); 2]| {
+                    a.0 == b.0 && (a.1.end()..=a.1.end() + gap).contains(&b.1.start)
+                };
+                let bytes = frames[0].1.through(frames[frames.len() - 1].1).len;
+                frames.array_windows().all(joins) && (frames.len() == 1 || bytes <= REQUEST_BYTES)
+            };
+            let requests = neighbours(&frames, gap, |frame| *frame).collect_vec();
+            assert_eq!(requests.concat(), frames);
+            assert!(requests.iter().all(|request| fit(request)));
+            assert!(requests.windows(2).all(|pair| !fit(&[pair[0], &pair[1][..1]].concat())));
+        }
+    }
+}

@@ -11,8 +11,10 @@ use std::time::Duration;
 use answers::check_answers;
 use cluster::Cluster;
 use model::{Model, SEALED_IN_A_RUN, SEALED_IN_THE_LOG, TREE, TRUNK};
-use rootline_engine::{VerifyOptions, inspect, verify};
-use rootline_protocol::{Code, Role};
+use prometheus_client::encoding::text;
+use prometheus_client::registry::Registry;
+use rootline_engine::{Settings, VerifyOptions, inspect, verify};
+use rootline_protocol::{Code, Format, PathQuery, Role};
 
 #[tokio::test(start_paused = true)]
 async fn every_query_gives_the_answer_that_was_appended() {
@@ -28,6 +30,35 @@ async fn verify_finds_nothing() {
         (found.nodes, found.problems, found.level_problems),
         (Model::new().nodes.len() as u64, vec![], vec![])
     );
+}
+
+/// Queries fall back on blocks when they cannot read a span, so right answers alone do not show this.
+#[tokio::test(start_paused = true)]
+async fn the_levels_are_built_in_the_background_and_then_used() {
+    let (cluster, model) = (Cluster::from_files().await, Model::new());
+    let cold_reads = async || {
+        let node = cluster.start(Role::Query).await;
+        let reply = node.path(TREE, model.leaves()[0], PathQuery::default(), Format::Arrow).await.unwrap();
+        let (mut registry, mut metrics) = (Registry::default(), String::new());
+        node.register_metrics(&mut registry);
+        text::encode(&mut metrics, &registry).unwrap();
+        assert!(metrics.contains("unusable_packs_total 0\n"), "{metrics}");
+        (node, reply.summary.cost.reads)
+    };
+    let (node, without) = cold_reads().await;
+    cluster.start(Role::Compact).await;
+    let mut rounds = 0;
+    while node.describe_tree(TREE).await.unwrap().pack_lag_s > 0.0 {
+        check_answers(&node, &model).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        rounds += 1;
+        assert!(rounds < 100, "the levels never catch up");
+    }
+    let (_, with_levels) = cold_reads().await;
+    assert!(rounds > 0 && with_levels < without, "{with_levels} reads with levels, and {without} without");
+    let options = VerifyOptions { settings: Settings::tiny(), ..VerifyOptions::default() };
+    let found = verify(cluster.environment(), TREE, options).await.unwrap();
+    assert!(found.spans > 0 && found.problems.is_empty() && found.level_problems.is_empty(), "{found:?}");
 }
 
 #[tokio::test]
