@@ -16,6 +16,7 @@ ENGINE = Path("crates/engine/src")
 SUITES = {
     "simulation": ["cargo", "test", "--package", "rootline-sim", "--test", "stories", "--test", "seeds"],
     "races": ["cargo", "test", "--package", "rootline-engine", "--lib", "races::"],
+    "units": ["cargo", "test", "--package", "rootline-engine", "--lib"],
 }
 # Tests that take this long are stuck.
 TIMEOUT_SECONDS = 1800

@@ -56,8 +56,12 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     /// Run one node of a cluster on an S3 bucket
     Serve(Box<rootline_server::Args>),
-    /// Check a tree's checksums, links and counts in the store, and name any damaged object
+    /// Check a tree's checksums, links, counts and levels in the store, and name any damaged object
     Verify(rootline_server::VerifyArgs),
+    /// Copy a snapshot of a tree to another bucket while appends go on; only what is new is copied
+    Backup(rootline_server::BackupArgs),
+    /// Put a tree's backup into a store that has never held that tree
+    Restore(rootline_server::BackupArgs),
     /// Describe one stored object
     Inspect(inspect::Args),
     /// Run the stand-in S3 object store
@@ -86,6 +90,8 @@ impl Command {
             Command::Completions { shell } => print_completions(shell),
             Command::Serve(args) => rootline_server::run(*args).await,
             Command::Verify(args) => rootline_server::run_verify(args).await,
+            Command::Backup(args) => rootline_server::run_backup(args).await,
+            Command::Restore(args) => rootline_server::run_restore(args).await,
             Command::Inspect(args) => inspect::run(args),
             Command::Store(args) => rootline_standin::run(args).await,
             Command::Bench(args) => rootline_bench::run(*args).await,

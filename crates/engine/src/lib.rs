@@ -18,8 +18,10 @@
 //! | `compact` | merging |
 //! | `query` | paths, search, keys, common ancestors and descriptions |
 //! | `verify` | checking a whole tree |
+//! | `backup` | copying a snapshot of a tree to another bucket, and back |
 //! | `node` | one of each, behind the engine's public face |
 
+mod backup;
 mod base;
 mod catalog;
 mod cluster;
@@ -35,6 +37,7 @@ mod skiptree;
 mod store;
 mod verify;
 
+pub use backup::{Copied, back_up, restore};
 pub use base::{Environment, Host, Peers, Settings, TableSettings};
 pub use format::inspect::inspect;
 pub use ingest::Routed;

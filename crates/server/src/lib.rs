@@ -5,6 +5,7 @@
 //! The engine reaches the world through `store`, `transport::peers` and `host`.
 
 mod admission;
+mod backup;
 mod health;
 mod host;
 mod memory;
@@ -20,6 +21,7 @@ mod transport;
 mod verify;
 
 pub use admission::Limits;
+pub use backup::{BackupArgs, run_backup, run_restore};
 pub use memory::cgroup_memory_limit;
 pub use serve::{Args, run};
 pub use server::{Config, Server};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rootline_engine::{Host, Node, Settings, Verification, VerifyOptions};
+use rootline_engine::{Copied, Environment, Host, Node, Settings, Verification, VerifyOptions};
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -176,12 +176,37 @@ impl Cluster {
             ..VerifyOptions::default().settings
         };
         let options = VerifyOptions { repair, levels_only: false, settings };
-        let (process, tree) = (Process::new(&self.world, "verify"), tree.to_owned());
-        let environment = process.environment();
-        let verification =
-            process.call(async move { rootline_engine::verify(environment, &tree, options).await }).await;
+        let tree = tree.to_owned();
+        self.command("verify", |environment| async move {
+            rootline_engine::verify(environment, &tree, options).await
+        })
+        .await
+    }
+
+    /// Runs `rootline backup` as a process of this name. Backups are kept in the cluster's own bucket.
+    pub async fn back_up(&self, process: &str, tree: &'static str) -> Result<Copied> {
+        self.command(process, |environment| {
+            rootline_engine::back_up(environment.clone(), environment.store, tree)
+        })
+        .await
+    }
+
+    pub async fn restore(&self, tree: &'static str) -> Result<Copied> {
+        self.command("restore", |environment| {
+            rootline_engine::restore(environment.clone(), environment.store, tree)
+        })
+        .await
+    }
+
+    async fn command<T, F>(&self, name: &str, run: impl FnOnce(Environment) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let process = Process::new(&self.world, name);
+        let outcome = process.call(run(process.environment())).await;
         process.kill();
-        verification
+        outcome
     }
 
     /// Tries again while the store is unreachable, as a service manager would.

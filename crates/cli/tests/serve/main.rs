@@ -1,5 +1,6 @@
 //! `rootline serve` and `rootline verify` as processes, against stores that are down, wrong or striped.
 
+mod backups;
 mod clouds;
 mod credentials;
 mod mock;

@@ -47,7 +47,7 @@ pub async fn search(partition: Arc<Partition>) -> Result<()> {
     Ok(())
 }
 
-async fn orphans_among(
+pub async fn orphans_among(
     partition: &Partition,
     listed: &[ObjectMeta],
     manifest: &Manifest,

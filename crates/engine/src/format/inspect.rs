@@ -4,6 +4,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rootline_protocol::{Code, Result};
 
+use super::backup::BackupRecord;
 use super::block::Block;
 use super::descriptor::Descriptor;
 use super::excerpt::Excerpt;
@@ -20,6 +21,15 @@ pub fn inspect(object: Bytes) -> Result<String> {
     let described = (Descriptor::decode(&object).map(|descriptor| format!("{descriptor:#?}\n")))
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| StreamName::decode(&object).map(|name| format!("{name:?}\n")))
+        .or_else(|| {
+            BackupRecord::decode(&object).map(|BackupRecord { nodes, unix_ms, partitions, .. }| {
+                format!(
+                    "a backup of {nodes} nodes in {} partitions, taken at Unix time {}\n",
+                    partitions.len(),
+                    unix_ms / 1000
+                )
+            })
+        })
         .or_else(|| Run::decode(&object).map(|run| format!("{run:#?}\n")))
         .or_else(|| StoredRoster::decode(&object).map(|roster| format!("{roster:#?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))

@@ -1,6 +1,7 @@
 //! The bytes of every stored object. `docs/formats.md` draws the layouts.
 
 pub mod archive;
+pub mod backup;
 pub mod block;
 pub mod contents;
 pub mod descriptor;

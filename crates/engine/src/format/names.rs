@@ -12,6 +12,7 @@ const FILE_NUMBER_BITS: u32 = 20;
 /// How many files a job may have numbered but not yet written.
 pub const FILES_IN_FLIGHT: usize = 8;
 
+pub const BACKUP_RECORD: &str = "snapshot";
 pub const CATALOG: &str = "catalog";
 pub const ROSTER: &str = "members/roster";
 pub const PROBES: &str = "probes";
@@ -23,7 +24,16 @@ pub fn descriptor(tree: &str) -> Path {
 
 /// A dropped tree's are collected with all else that is not in a partition's folder.
 pub fn stream_name(tree: u64, name: &str) -> Path {
-    tree_folder(tree).join("streams").join(name)
+    stream_names(tree).join(name)
+}
+
+pub fn stream_names(tree: u64) -> Path {
+    tree_folder(tree).join("streams")
+}
+
+/// It holds the backup's record, and the tree's files under their own keys.
+pub fn backup_folder(tree: &str) -> Path {
+    Path::from_iter(["backups", tree])
 }
 
 /// One partition of one incarnation of a tree.

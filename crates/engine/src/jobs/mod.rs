@@ -13,6 +13,6 @@ mod tests;
 mod worker;
 
 pub use chores::Chores;
-pub use nudger::{Nudger, Outbox};
+pub use nudger::{Nudger, Outbox, nudge_from_outside};
 pub use orphans::{Search, list_for_orphans};
 pub use worker::{Root, Worker, holder};

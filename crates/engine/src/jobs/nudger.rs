@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use rootline_protocol::Role;
+use rootline_protocol::{Result, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::base::sync::Mutex;
-use crate::base::{Backoff, Runtime};
+use crate::base::{Backoff, Peers, Runtime};
 use crate::catalog::Tree;
-use crate::cluster::{Membership, Nudge, Reply, Request};
+use crate::cluster::{Membership, Nudge, Reply, Request, Roster, ask_from_outside};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
@@ -121,4 +121,19 @@ impl Outbox {
             }
         }
     }
+}
+
+/// Nudges about all partitions from a program that is no member, and says whether a compact node accepted.
+pub async fn nudge_from_outside(tree: &Tree, peers: &dyn Peers) -> Result<bool> {
+    let roster = Roster::new(&tree.storage.store.load_roster().await?);
+    let nudge = |number| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(number) };
+    let request = Request::Nudges((0..tree.partition_count()).map(nudge).collect());
+    // Any compact node passes them on to the partitions' keepers.
+    for member in roster.serving().iter().filter(|member| member.role == Role::Compact) {
+        let reply = ask_from_outside(peers, &member.url, &request).await;
+        if matches!(reply, Ok(Reply::Accepted(each)) if !each.contains(&false)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -13,12 +13,11 @@ use super::builder::Output;
 use super::read::files;
 use crate::base::{Budget, Peers, Trace};
 use crate::catalog::Tree;
-use crate::cluster::{Nudge, Reply, Request, Roster, ask_from_outside};
 use crate::format::jobs::Claim;
 use crate::format::levels::{LevelsManifest, Work};
 use crate::format::names::Folder;
 use crate::format::table::Merge;
-use crate::jobs::Worker;
+use crate::jobs::{Worker, nudge_from_outside};
 use crate::lsm::table::{Files, Writer};
 use crate::skiptree::Link;
 
@@ -80,17 +79,7 @@ impl Repairer {
 
     /// Has the compact nodes take up what repairs leave: lists, merges and garbage. Says whether they will.
     pub async fn wake_builders(&self) -> Result<bool> {
-        let (tree, roster) = (&self.tree, Roster::new(&self.tree.storage.store.load_roster().await?));
-        let nudge = |number| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(number) };
-        let request = Request::Nudges((0..tree.partition_count()).map(nudge).collect());
-        // Any compact node passes them on to the partitions' keepers.
-        for member in roster.serving().iter().filter(|member| member.role == Role::Compact) {
-            let reply = ask_from_outside(&*self.peers, &member.url, &request).await;
-            if matches!(reply, Ok(Reply::Accepted(each)) if !each.contains(&false)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        nudge_from_outside(&self.tree, &*self.peers).await
     }
 
     async fn run<F: Future<Output = Result<Output>> + Send + 'static>(

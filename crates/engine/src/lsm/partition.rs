@@ -284,7 +284,7 @@ impl Partition {
 
     /// Reads a slot's index. A node that is looking for recent nodes also keeps the heads that come with
     /// it, which its next lookups are about to need. They are a tenth of the log, so others leave them.
-    pub(super) async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
+    pub async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
         let path = self.key.slot(number).path();
         let follows_heads = self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
         let prefix_bytes = &self.slot_prefix_bytes[usize::from(follows_heads)];

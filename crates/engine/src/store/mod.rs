@@ -139,6 +139,11 @@ impl Store {
         self.read_in(&self.0.bulk_reads, &file.path(), Some(whole), &Trace::default(), decode_all).await
     }
 
+    pub async fn read_whole<T>(&self, file: FileKey, decode: impl Fn(Bytes) -> Option<T>) -> Outcome<T> {
+        let decode = |read: Fetched| decode(read.bytes);
+        self.read_in(&self.0.bulk_reads, &file.path(), None, &Trace::default(), decode).await
+    }
+
     /// Reads a swapped record. One that was never written is the default.
     pub async fn load<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<T> {
         Ok(self.load_with_mode(&self.0.control, path, trace).await?.0)

@@ -17,7 +17,7 @@ pub enum Service {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Bucket {
-    pub(super) service: Service,
+    pub(crate) service: Service,
     pub(super) name: String,
     pub(super) prefix: Path,
 }

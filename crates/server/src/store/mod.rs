@@ -23,11 +23,13 @@ use rootline_engine::Environment;
 use crate::transport::peers::HttpPeers;
 use crate::transport::{is_exposed, parse_http_url};
 use crate::{TlsArgs, host};
-use bucket::{Bucket, Service};
+pub(crate) use bucket::Bucket;
+use bucket::Service;
 pub(crate) use checkup::Checkup;
 use connector::Connector;
 pub use marker::describe_marker;
-use services::{Client, Credentials, variable};
+pub(crate) use services::Credentials;
+use services::{Client, variable};
 pub(crate) use striped::Striped;
 
 /// How often a command that ends by itself tries a store that does not answer.
@@ -57,9 +59,22 @@ pub struct StoreArgs {
 impl StoreArgs {
     /// Opens the store to look at it. Writes nothing.
     pub async fn open(&self) -> anyhow::Result<Arc<dyn ObjectStore>> {
-        let store = Striped::new(self.connect()?);
+        self.open_with(async |store| store.check().await.map(drop)).await
+    }
+
+    /// Marks the stores as a node would, before anything is written to them.
+    pub(crate) async fn claim(&self) -> anyhow::Result<()> {
+        self.open_with(Striped::claim).await.map(drop)
+    }
+
+    async fn open_with(
+        &self,
+        prepare: impl AsyncFn(&Striped) -> rootline_protocol::Result<()>,
+    ) -> anyhow::Result<Arc<dyn ObjectStore>> {
+        let mut store = Striped::new(self.connect()?);
+        store.limit_rewrites = self.limits_rewrites();
         let mut attempts = 1;
-        while let Err(error) = store.check().await {
+        while let Err(error) = prepare(&store).await {
             ensure!(error.is_retryable() && attempts < OPEN_ATTEMPTS, error);
             attempts += 1;
             tokio::time::sleep(OPEN_PAUSE).await;

@@ -94,6 +94,16 @@ impl Model {
         assert!(earlier.is_none(), "stream {first_id} was handed out twice");
     }
 
+    /// Forgets the nodes that were not saved by then, as a restore does.
+    pub fn go_back_to(&mut self, moment: Moment) {
+        for (first, stream) in &mut self.streams {
+            stream.nodes.retain(|node| node.saved_as.is_some_and(|place| place < moment.0));
+            stream.batch_ends.retain(|end| end - first <= stream.nodes.len() as u64);
+        }
+        self.saved.truncate(moment.0);
+        self.deepest = self.saved.iter().map(|&id| (self[id].depth, id)).max();
+    }
+
     /// Numbers a stream's next node.
     pub fn add(&mut self, stream: NodeId, parent: Option<NodeId>, payload: Payloads) -> NodeId {
         let depth = parent.map_or(0, |parent| self.node(parent).expect("a numbered parent").depth + 1);

@@ -5,6 +5,7 @@
 mod across;
 mod admission;
 mod archive;
+mod backups;
 mod collection;
 mod commits;
 mod damage;

@@ -1,0 +1,68 @@
+//! `rootline backup`, `restore` and `verify --repair`, on stores of their own.
+
+use super::*;
+
+async fn success(command: &mut Command) -> String {
+    let output = timeout(GIVE_UP, command.output()).await.unwrap().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn keys(store: &Standin) -> Vec<String> {
+    let listing = http_client().get(format!("{}/bucket?list-type=2", store.url())).send().await.unwrap();
+    let listing = listing.text().await.unwrap();
+    listing.split("<Key>").skip(1).map(|rest| rest.split_once('<').unwrap().0.to_owned()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_a_running_cluster_is_restored_onto_striped_stores() {
+    let (first, backups, a, b) = &(store().await, store().await, store().await, store().await);
+    let words = |verb| format!("{verb} t --backups s3://bucket/kept --backups-endpoint {}", backups.url());
+    let node = Node::spawn(&mut serve(&[first])).await;
+    let leaf = node.save_path(30).await;
+    assert!(success(&mut rootline(&words("backup"), &[first])).await.contains("backed up t: 30 nodes"));
+    node.save_path(5).await;
+    assert!(success(&mut rootline(&words("backup"), &[first])).await.contains("backed up t: 35 nodes"));
+    assert!(keys(backups).await.iter().all(|key| key.starts_with("kept/backups/t/")));
+    node.save_path(1).await;
+
+    assert!(failure(&mut rootline(&words("restore"), &[first])).await.contains("another prefix"));
+    assert!(success(&mut rootline(&words("restore"), &[a, b])).await.contains("restored t: 35 nodes"));
+    assert!(failure(&mut serve(&[b, a])).await.contains("same --endpoint list"));
+    assert!(success(&mut rootline("verify t", &[a, b])).await.contains("t is sound: 35 nodes"));
+    let node = Node::spawn(&mut serve(&[a, b])).await;
+    let path = Client::new(&node.url).unwrap().path("t", leaf, &PathQuery::default()).await.unwrap();
+    assert_eq!(path.rows.len(), 30);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_changes_damaged_levels_only_when_it_is_asked_to() {
+    let store = &store().await;
+    let node = Node::spawn(&mut serve(&[store])).await;
+    let _compactor = Node::spawn(&mut rootline("serve --role compact --listen 127.0.0.1:0", &[store])).await;
+    node.save_path(120).await;
+    let client = Client::new(&node.url).unwrap();
+    eventually("the levels are built", async || client.describe_tree("t").await.unwrap().pack_lag_s == 0.0)
+        .await;
+    // A file of spans is numbered from 0x80000 within its job.
+    let is_of_spans = |key: &String| key.contains("/levels/data/") && key.ends_with("80000");
+    let key = keys(store).await.into_iter().find(is_of_spans).unwrap();
+    http_client()
+        .delete(format!("{}/bucket/{key}", store.url()))
+        .send()
+        .await
+        .unwrap()
+        .error_for_status()
+        .unwrap();
+
+    for _ in 0..2 {
+        let said = failure(&mut rootline("verify t --levels-only", &[store])).await;
+        assert!(
+            said.contains(key.strip_prefix("some/prefix/").unwrap()) && said.contains("--repair"),
+            "{said}"
+        );
+    }
+    let said = success(&mut rootline("verify t --repair", &[store])).await;
+    assert!(said.starts_with("repair: ") && !said.contains("note: "), "{said}");
+    assert!(success(&mut rootline("verify t", &[store])).await.starts_with("t is sound: 120 nodes"));
+}

@@ -1,0 +1,54 @@
+//! Copies one committed snapshot of a tree to another bucket while appends go on, and puts it back.
+//!
+//! A backup is the tree's immutable files under their own names, and one record with its descriptor, its
+//! manifests and where each log ends. `snapshot` picks those ends, `files` says what a snapshot needs and copies
+//! it, `save` commits the record, and `restore` turns it into a tree again. The levels are left out.
+//!
+//! What always holds:
+//! - The tree's store is only read, and nothing in it is pinned. If compaction collects a file before it is
+//!   copied, a later snapshot is taken, for which only what is new has to be copied.
+//! - The record is swapped once all that it names is there, and only then is anything deleted. So a backup
+//!   that dies leaves the one before it whole.
+//! - A restored tree appears with its descriptor, which is written last.
+
+mod files;
+mod restore;
+mod save;
+mod snapshot;
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use object_store::prefix::PrefixStore;
+pub use restore::restore;
+use rootline_protocol::{Result, Role, validate_tree_name};
+pub use save::back_up;
+
+use crate::base::{Environment, Settings};
+use crate::format::names;
+use crate::lsm::Storage;
+
+const MEMORY_BYTES: u64 = 1 << 30;
+
+/// What a backup or a restore has done.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Copied {
+    /// In the snapshot.
+    pub nodes: u64,
+    pub unix_ms: u64,
+    /// Only those that were not there yet.
+    pub files: u64,
+    pub bytes: u64,
+}
+
+/// The tree's store, and the folder of its backup.
+fn storages(
+    environment: &Environment,
+    backups: Arc<dyn ObjectStore>,
+    tree: &str,
+) -> Result<[Arc<Storage>; 2]> {
+    validate_tree_name(tree)?;
+    let store = Arc::new(PrefixStore::new(backups, names::backup_folder(tree)));
+    let both = [environment, &Environment { store, ..environment.clone() }];
+    Ok(both.map(|environment| Storage::new(environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest)))
+}

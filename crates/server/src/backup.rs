@@ -1,0 +1,67 @@
+//! `rootline backup` and `rootline restore`: copy one tree between its store and another bucket.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use object_store::ObjectStore;
+use reqwest::Url;
+use rootline_engine::Copied;
+
+use crate::StoreArgs;
+use crate::store::{Bucket, Credentials};
+use crate::transport::parse_http_url;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct BackupArgs {
+    pub tree: String,
+
+    /// Where backups are kept: s3://BUCKET, gs://BUCKET or az://CONTAINER, and perhaps /PREFIX
+    #[arg(long, env = "ROOTLINE_BACKUPS", value_name = "URL")]
+    pub backups: Bucket,
+
+    /// The server that keeps them [default: the store's first --endpoint if it is of the same kind, or the cloud's]
+    #[arg(long, value_name = "URL", value_parser = parse_http_url)]
+    pub backups_endpoint: Option<Url>,
+
+    /// Where its credentials come from [default: as --credentials]
+    #[arg(long, value_name = "SOURCE", value_enum)]
+    pub backups_credentials: Option<Credentials>,
+
+    #[command(flatten)]
+    pub store: StoreArgs,
+}
+
+impl BackupArgs {
+    async fn open_backups(&self) -> anyhow::Result<Arc<dyn ObjectStore>> {
+        let shared =
+            self.store.endpoints.first().filter(|_| self.backups.service == self.store.store.service);
+        let backups = StoreArgs {
+            store: self.backups.clone(),
+            credentials: self.backups_credentials.unwrap_or(self.store.credentials),
+            endpoints: self.backups_endpoint.as_ref().or(shared).into_iter().cloned().collect(),
+            ..self.store.clone()
+        };
+        backups.open().await
+    }
+}
+
+pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
+    let (environment, backups) = (args.store.environment().await?, args.open_backups().await?);
+    let copied = rootline_engine::back_up(environment, backups, &args.tree).await?;
+    report("backed up", &args.tree, copied)
+}
+
+pub async fn run_restore(args: BackupArgs) -> anyhow::Result<()> {
+    let backups = args.open_backups().await?;
+    args.store.claim().await?;
+    let copied = rootline_engine::restore(args.store.environment().await?, backups, &args.tree).await?;
+    report("restored", &args.tree, copied)
+}
+
+fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes }: Copied) -> anyhow::Result<()> {
+    let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
+    let age = taken.elapsed().unwrap_or_default().as_secs();
+    let line = format!("{done} {tree}: {nodes} nodes as of {age} s ago; copied {files} files, {bytes} bytes");
+    Ok(writeln!(std::io::stdout(), "{line}")?)
+}

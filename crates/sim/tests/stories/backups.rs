@@ -1,0 +1,326 @@
+//! Backups are taken while appends and compaction go on, and restored into an empty store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::{Copied, Settings};
+use rootline_protocol::{Code, Result};
+use rootline_sim::layout::Object;
+use rootline_sim::model::Moment;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::{Mishap, Request, Verb, World};
+use rootline_sim::{Cluster, Tree, persist};
+
+use crate::kit::*;
+
+fn is_in_backup(request: &Request) -> bool {
+    request.key.as_ref().starts_with("backups/")
+}
+
+fn commits_backup(request: &Request) -> bool {
+    request.is_write() && request.key.as_ref() == "backups/main/snapshot"
+}
+
+fn backed_up_files(world: &World) -> Vec<String> {
+    let bucket = world.store.bucket.lock();
+    bucket
+        .keys()
+        .filter_map(|key| key.strip_prefix("backups/main/"))
+        .filter(|key| key.contains("/data/"))
+        .map(String::from)
+        .collect()
+}
+
+async fn three_partitions(world: &Arc<World>, collection_grace: Duration) -> (Arc<Tree>, Vec<Pen>) {
+    let cluster = Cluster::start(world, Settings { collection_grace, ..Settings::tiny() }, [2, 1, 1]).await;
+    let (tree, mut pens) = (Tree::create(&cluster, "main", 3).await, Vec::new());
+    for partition in 0..3 {
+        pens.push(pen_in(&tree, partition).await);
+    }
+    (tree, pens)
+}
+
+/// Lengthens one path, which changes partition with every batch.
+async fn zigzag(pens: &mut [Pen], batches: usize) {
+    for _ in 0..batches {
+        let tip = pens[0].tip;
+        pens.rotate_left(1);
+        pens[0].tip = tip;
+        pens[0].write(3).await;
+    }
+}
+
+/// Every node ends, and all is lost but the backups.
+async fn lose_the_store(tree: &Tree) {
+    tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+    wait(1.0).await;
+    tree.world().store.all_writes_landed().await;
+    let mut bucket = tree.world().store.bucket.lock();
+    let lost: Vec<_> = bucket.keys().filter(|key| !key.starts_with("backups/")).map(String::from).collect();
+    lost.iter().for_each(|key| bucket.delete(key));
+}
+
+/// The tree is one path, so a snapshot without gaps is the first nodes that were saved.
+async fn assert_restores(tree: &Tree, backup: Copied, acknowledged: Moment) {
+    assert!(backup.nodes >= acknowledged.0 as u64, "{backup:?} lacks some of {acknowledged:?}");
+    lose_the_store(tree).await;
+    assert_eq!(persist(|| tree.cluster.restore("main")).await.unwrap().nodes, backup.nodes);
+    tree.model.lock().go_back_to(Moment(backup.nodes as usize));
+    assert_intact(tree).await;
+}
+
+async fn back_up(tree: &Tree) -> Result<(Copied, Moment)> {
+    let acknowledged = tree.model.lock().now();
+    Ok((tree.cluster.back_up("backup", "main").await?, acknowledged))
+}
+
+#[test]
+fn a_backup_beside_appends_and_faults_holds_all_that_was_acknowledged_and_no_orphan() {
+    stories(0..8, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::from_secs(3)).await;
+        zigzag(&mut pens, 60).await;
+        world.store.faults.lock().rates =
+            vec![(Mishap::CorruptRead, 0.05), (Mishap::LostReply, 0.03), (Mishap::Error, 0.03)];
+        let take_two = async {
+            persist(|| back_up(&tree)).await.unwrap();
+            wait(2.0).await;
+            persist(|| back_up(&tree)).await.unwrap()
+        };
+        let ((backup, acknowledged), ()) = futures::join!(take_two, zigzag(&mut pens, 200));
+        world.store.faults.lock().rates.clear();
+        assert!(backup.nodes < tree.model.lock().saved().len() as u64, "the appends ended first");
+        let is_write_to_tree =
+            |request: &Request| request.is_from("backup") && request.is_write() && !is_in_backup(request);
+        assert!(!world.store.history.lock().iter().any(is_write_to_tree));
+        assert_restores(&tree, backup, acknowledged).await;
+
+        let mut pen = Pen::open(&tree, "query-0").await;
+        pen.tip = tree.model.lock().deepest_saved();
+        pen.write(200).await;
+        fall_silent(&tree.cluster).await;
+        assert_served_by_levels(&tree, pen.leaf()).await;
+        let (again, acknowledged) = back_up(&tree).await.unwrap();
+        assert_restores(&tree, again, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_child_is_left_out_if_its_parents_log_was_read_before_the_parent_came() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::from_secs(60)).await;
+        zigzag(&mut pens, 6).await;
+        // Every reading of the second log ends long after that of the others.
+        let slow = async {
+            loop {
+                let read = hold(&world, "backup", |request| {
+                    request.reads(Object::Slot) && request.key.as_ref().contains("/1/")
+                });
+                zigzag(&mut pens, 3).await;
+                read.release();
+                wait(0.05).await;
+                if exists(&world, "backups/main/snapshot") {
+                    return;
+                }
+            }
+        };
+        let (taken, ()) = futures::join!(back_up(&tree), slow);
+        let (backup, acknowledged) = taken.unwrap();
+        assert_restores(&tree, backup, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_second_backup_copies_only_what_is_new_and_deletes_what_was_replaced() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 400).await;
+        fall_silent(&tree.cluster).await;
+        let (first, _) = back_up(&tree).await.unwrap();
+        let again =
+            world.store.requests_during(async { assert_eq!(back_up(&tree).await.unwrap().0.files, 0) }).await;
+        assert!(again.len() < first.files as usize * 2, "{} requests for {first:?}", again.len());
+
+        zigzag(&mut pens, 30).await;
+        fall_silent(&tree.cluster).await;
+        let (second, acknowledged) = back_up(&tree).await.unwrap();
+        assert!(second.files > 0 && second.bytes < first.bytes / 2, "{second:?} after {first:?}");
+        assert_eq!(backed_up_files(&world), world.stored(Object::Data));
+        assert_restores(&tree, second, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_backup_whose_files_are_collected_under_it_takes_a_later_snapshot() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 9).await;
+        let copy = hold(&world, "backup", |request| request.reads(Object::Slot) && request.range.is_none());
+        let overtake = async {
+            copy.sprung().await;
+            let slot = world.commits().remove(0);
+            while exists(&world, &slot) {
+                zigzag(&mut pens, 3).await;
+            }
+            copy.release();
+        };
+        let (taken, ()) = futures::join!(back_up(&tree), overtake);
+        let (backup, acknowledged) = taken.unwrap();
+        assert!(backup.nodes > acknowledged.0 as u64);
+        assert_restores(&tree, backup, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_backup_that_dies_leaves_the_last_one_whole_and_the_next_goes_on_from_it() {
+    for goes_on in [false, true] {
+        stories(0..2, |world| async move {
+            let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+            zigzag(&mut pens, 60).await;
+            let mut last = persist(|| back_up(&tree)).await.unwrap();
+            zigzag(&mut pens, 100).await;
+            fall_silent(&tree.cluster).await;
+            let commit = world.store.trap_all(Mishap::Error, commits_backup);
+            assert!(back_up(&tree).await.unwrap_err().is_retryable());
+            commit.release();
+            if goes_on {
+                last = back_up(&tree).await.unwrap();
+                assert_eq!(last.0.files, 0);
+            }
+            assert_restores(&tree, last.0, last.1).await;
+        });
+    }
+}
+
+#[test]
+fn of_two_backups_at_once_the_overtaken_one_does_not_commit() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 30).await;
+        fall_silent(&tree.cluster).await;
+        let listing = hold(&world, "slow", |request| {
+            request.verb == Verb::List && request.key.as_ref().contains("streams")
+        });
+        let overtake = async {
+            listing.sprung().await;
+            zigzag(&mut pens, 9).await;
+            let later = back_up(&tree).await.unwrap();
+            listing.release();
+            later
+        };
+        let (earlier, (backup, acknowledged)) =
+            futures::join!(tree.cluster.back_up("slow", "main"), overtake);
+        assert!(earlier.unwrap_err().message.contains("another backup"));
+        assert_restores(&tree, backup, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_backup_is_not_replaced_by_a_tree_that_lacks_its_appends() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 9).await;
+        fall_silent(&tree.cluster).await;
+        let older = world.store.bucket.lock().clone();
+        zigzag(&mut pens, 30).await;
+        let (backup, acknowledged) = back_up(&tree).await.unwrap();
+
+        lose_the_store(&tree).await;
+        for key in older.keys() {
+            world
+                .store
+                .bucket
+                .lock()
+                .put(&key.into(), older.get(key).unwrap().1, &Default::default(), 0)
+                .unwrap();
+        }
+        assert_eq!(back_up(&tree).await.unwrap_err().code, Code::Conflict);
+
+        lose_the_store(&tree).await;
+        tree.cluster.restart_all().await;
+        Tree::create(&tree.cluster, "main", 3).await;
+        assert_eq!(back_up(&tree).await.unwrap_err().code, Code::Conflict);
+        assert_restores(&tree, backup, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_damaged_file_stops_a_backup_or_a_restore_and_is_named() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 60).await;
+        fall_silent(&tree.cluster).await;
+        let key = world.dice.pick(&world.stored(Object::Data));
+        let flip = |key: &str| world.store.bucket.lock().damage(key, |bytes| *bytes.last_mut().unwrap() ^= 1);
+        let assert_names_it = |error: rootline_protocol::Error| {
+            assert!(error.code == Code::Corrupt && error.message.contains(&key), "{error}")
+        };
+        flip(&key);
+        assert_names_it(back_up(&tree).await.unwrap_err());
+        flip(&key);
+        let (backup, acknowledged) = back_up(&tree).await.unwrap();
+
+        lose_the_store(&tree).await;
+        flip(&format!("backups/main/{key}"));
+        assert_names_it(tree.cluster.restore("main").await.unwrap_err());
+        assert_eq!(world.stored(Object::Descriptor), [""; 0]);
+        flip(&format!("backups/main/{key}"));
+        assert_restores(&tree, backup, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_restore_goes_only_where_the_tree_has_never_been_and_may_be_cut_short() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        assert_eq!(tree.cluster.restore("main").await.unwrap_err().code, Code::UnknownTree);
+        zigzag(&mut pens, 90).await;
+        fall_silent(&tree.cluster).await;
+        back_up(&tree).await.unwrap();
+        assert_eq!(tree.cluster.restore("main").await.unwrap_err().code, Code::Conflict);
+        let drop = |node: rootline_engine::Node| async move { node.drop_tree("main", None).await };
+        tree.cluster.call("query-0", drop).await.unwrap();
+        fall_silent(&tree.cluster).await;
+        assert_eq!(tree.cluster.restore("main").await.unwrap_err().code, Code::Conflict);
+
+        // A cluster that is running on another store takes it up.
+        lose_the_store(&tree).await;
+        tree.cluster.restart_all().await;
+        fall_silent(&tree.cluster).await;
+        let last_step = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Descriptor));
+        assert!(tree.cluster.restore("main").await.unwrap_err().is_retryable());
+        last_step.release();
+        assert_eq!(tree.cluster.restore("main").await.unwrap().files, 0);
+        fall_silent(&tree.cluster).await;
+        assert_served_by_levels(&tree, pens[0].leaf()).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_streams_name_is_restored_only_with_its_stream() {
+    stories(0..2, |world| async move {
+        let (tree, _) = three_partitions(&world, Duration::ZERO).await;
+        let open = async |name: &'static str| {
+            let open = |node: rootline_engine::Node| async move {
+                Ok(node.open_named_stream("main", name).await?.value)
+            };
+            persist(|| tree.cluster.call("query-0", open)).await.unwrap()
+        };
+        let early = open("early").await;
+        fall_silent(&tree.cluster).await;
+        let listing = hold(&world, "backup", |request| {
+            request.verb == Verb::List && request.key.as_ref().contains("streams")
+        });
+        let open_late = async {
+            listing.sprung().await;
+            let late = open("late").await;
+            listing.release();
+            late
+        };
+        let (taken, late) = futures::join!(back_up(&tree), open_late);
+        let (backup, acknowledged) = taken.unwrap();
+        assert_restores(&tree, backup, acknowledged).await;
+        assert_eq!(open("early").await, early);
+        assert_ne!(open("late").await, late);
+    });
+}
