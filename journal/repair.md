@@ -47,4 +47,5 @@ milliseconds. That holds while a tree takes under 1,000 jobs a second.
 
 - Merges read the levels' manifest to learn which runs to hold. While it could not be read, the log filled and appends stopped.
 - A window that was cut into more than 64 lists could fill the highest level's queue, behind one list that waited for a window, which the full queue forbade.
+- The random simulation let a late copy of the write that created the manifest land after that was deleted, which brought its job numbers back. Creating and numbering are now two writes.
 - A query node kept the place of a span whose body was damaged, and of a hole, so a repair did not reach it.

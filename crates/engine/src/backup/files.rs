@@ -191,8 +191,15 @@ fn is_sound(file: &Bytes) -> bool {
     };
     let blocks =
         index.blocks.iter().filter(|block| !block.is_seal()).flat_map(|block| [block.head, block.body]);
-    let mut frames = blocks.chain(index.pages.iter().map(|page| page.extent));
-    frames.all(|frame| frame.within(file, 0).is_some_and(|frame| unframe(&frame).is_some()))
+    let pages = index.pages.iter().map(|page| page.extent);
+    let frames =
+        blocks.chain(pages).chain(index.excerpts.extents.iter().map(|(_, extent)| *extent)).collect_vec();
+    // Otherwise a section that a later format adds would go unchecked.
+    let checked = |prelude: Prelude| {
+        frames.iter().fold(prelude.index_end as usize, |sum, frame| sum + frame.len as usize)
+    };
+    Prelude::decode(file).map(checked) == Some(file.len())
+        && frames.iter().all(|frame| frame.within(file, 0).is_some_and(|frame| unframe(&frame).is_some()))
 }
 
 pub fn another_history() -> Error {

@@ -28,8 +28,12 @@ pub struct LevelsManifest {
 impl LevelsManifest {
     /// Caches are keyed by file name, so no number may come back when a lost manifest is begun again. Each
     /// starts at the store's time in milliseconds, which runs faster than jobs and swaps are counted.
+    ///
+    /// An absent one is first only created, since a copy of that write may land after it has been lost again.
     pub fn begin(&mut self, unix_ms: u64) {
-        if !self.has_begun() {
+        if self.version == 0 {
+            self.version = 1;
+        } else if !self.has_begun() {
             let first = unix_ms.max(1);
             (self.version, self.first_job, self.jobs.next, self.jobs.collected) =
                 (first, first, first, first);

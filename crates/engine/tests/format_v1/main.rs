@@ -13,7 +13,7 @@ use cluster::Cluster;
 use model::{Model, SEALED_IN_A_RUN, SEALED_IN_THE_LOG, TREE, TRUNK};
 use prometheus_client::encoding::text;
 use prometheus_client::registry::Registry;
-use rootline_engine::{Settings, VerifyOptions, inspect, verify};
+use rootline_engine::{Settings, VerifyOptions, back_up, inspect, restore, verify};
 use rootline_protocol::{Code, Format, PathQuery, Role};
 
 #[tokio::test(start_paused = true)]
@@ -59,6 +59,14 @@ async fn the_levels_are_built_in_the_background_and_then_used() {
     let options = VerifyOptions { settings: Settings::tiny(), ..VerifyOptions::default() };
     let found = verify(cluster.environment(), TREE, options).await.unwrap();
     assert!(found.spans > 0 && found.problems.is_empty() && found.level_problems.is_empty(), "{found:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn its_backup_is_restored_with_the_same_answers() {
+    let (backups, restored) = (Cluster::default().environment().store, Cluster::default());
+    back_up(Cluster::from_files().await.environment(), backups.clone(), TREE).await.unwrap();
+    restore(restored.environment(), backups, TREE).await.unwrap();
+    check_answers(&restored.start(Role::Query).await, &Model::new()).await;
 }
 
 #[tokio::test]

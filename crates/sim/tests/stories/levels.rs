@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootline_engine::Settings;
+use rootline_engine::{Settings, TableSettings};
 use rootline_protocol::NodeId;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
@@ -400,4 +400,53 @@ fn a_dropped_tree_leaves_no_level_even_if_a_builder_was_at_work() {
             }
         });
     }
+}
+
+/// The size of the levels' manifest, their requests for one more path, and the reads of a new and of an old one.
+async fn costs_at_age(tree: &Tree, pen: &mut Pen, leaves: &mut Vec<NodeId>, paths: usize) -> [usize; 4] {
+    const MEASURED: usize = 24;
+    let (world, mut manifest_bytes) = (tree.world(), 0);
+    while leaves.len() < paths {
+        if leaves.len() <= paths - MEASURED {
+            world.store.history.lock().clear();
+        }
+        pen.tip = None;
+        leaves.push(pen.write_alike(200, None, b"").await);
+        wait(0.5).await;
+        manifest_bytes = manifest_bytes.max(stored_bytes(world, Object::LevelsManifest));
+    }
+    let requests =
+        world.store.history.lock().iter().filter(|request| request.key.as_ref().contains("/levels")).count();
+    fall_silent(&tree.cluster).await;
+    let mut reads = [0; 2];
+    for (reads, leaves) in reads.iter_mut().zip([&leaves[paths - 8..], &leaves[..8]]) {
+        for &leaf in leaves {
+            let requests = cold_path(tree, leaf).await;
+            assert!(reads_of(&requests, Object::Spans) > 0);
+            *reads += reads_of(&requests, Object::Spans) + reads_of(&requests, Object::Rows);
+        }
+    }
+    [manifest_bytes, requests / MEASURED, reads[0] / 8, reads[1] / 8]
+}
+
+/// The tables are so small that their files go into lists, as a month's do in production.
+#[test]
+fn what_the_levels_cost_grows_only_with_the_logarithm_of_a_trees_age() {
+    stories(0..1, |world| async move {
+        let table = TableSettings {
+            page_rows: 16,
+            file_rows: 64,
+            list_entries: 32,
+            root_segments: 4,
+            ..Settings::tiny().table
+        };
+        let settings =
+            Settings { table, file_bytes: 64 << 10, stored_levels: [3, 5, 7, 9], ..Settings::tiny() };
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let (mut pen, mut leaves) = (Pen::open(&tree, "query-0").await, Vec::new());
+        let young = costs_at_age(&tree, &mut pen, &mut leaves, 50).await;
+        let old = costs_at_age(&tree, &mut pen, &mut leaves, 800).await;
+        println!("{young:?} at first, and {old:?} at 16 times the age");
+        assert!(young.iter().zip(old).all(|(young, old)| old <= 3 * young), "{young:?} have become {old:?}");
+    });
 }

@@ -230,7 +230,7 @@ fn spans_whose_blocks_were_unreadable_are_built_once_those_are_put_back() {
         let begin = hold(&world, "compact-0", |request| request.writes(Object::LevelsManifest));
         let leaf = Pen::start(&tree, 600).await.leaf();
         begin.sprung().await;
-        // A file of blocks alone ends with a body.
+
         let has_only_blocks = |key: &String| !world.inspect(key).contains("page ");
         let key = world
             .stored(Object::Data)
@@ -238,10 +238,16 @@ fn spans_whose_blocks_were_unreadable_are_built_once_those_are_put_back() {
             .filter(has_only_blocks)
             .min_by_key(|key| key[key.len() - 16..].to_owned())
             .unwrap();
-        spoil(&world, &key, false);
+        let listing = world.inspect(&key);
+        let numbers_after = |words| {
+            listing.split(words).skip(1).map(|rest| rest.split(' ').next().unwrap().parse::<usize>().unwrap())
+        };
+        let first_body: usize = numbers_after("index_end: ").chain(numbers_after(": head ")).sum();
+        let flip = || world.store.bucket.lock().damage(&key, |bytes| bytes[first_body] ^= 1);
+        flip();
         begin.release();
         fall_silent(&cluster).await;
-        spoil(&world, &key, false);
+        flip();
 
         assert_found_and_repaired(&tree, "rows are missing").await;
         fall_silent(&cluster).await;
@@ -313,6 +319,8 @@ fn levels_that_are_deleted_come_back_by_themselves_under_new_names() {
         story(|world| async move {
             let settings = Settings { orphan_search_objects: 8, ..Settings::tiny() };
             let (tree, mut pen) = built_trunk(&world, settings).await;
+            // Every node has the manifest in its memory when it goes.
+            pen.write_slowly(2).await;
             tree.path("query-0", pen.leaf()).await.unwrap();
             let is_file = |request: &&Request| request.writes(Object::Spans) || request.writes(Object::Rows);
             let written = |requests: &[Request]| -> BTreeSet<_> {
@@ -332,6 +340,24 @@ fn levels_that_are_deleted_come_back_by_themselves_under_new_names() {
             assert_verified(&tree).await;
         });
     }
+}
+
+#[test]
+fn a_late_copy_of_the_first_manifest_brings_back_no_job_number() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let late = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::LevelsManifest));
+        let mut pen = Pen::start(&tree, 400).await;
+        fall_silent(&cluster).await;
+        let old = world.stored(Object::Spans);
+        spoil(&world, late.sprung().await.key.as_ref(), true);
+        late.release();
+        world.store.all_writes_landed().await;
+        pen.write(10).await;
+        fall_silent(&cluster).await;
+        assert!(!old.is_empty() && old.iter().all(|key| !exists(&world, key)));
+        assert_intact(&tree).await;
+    });
 }
 
 #[test]
