@@ -97,7 +97,7 @@ impl Model {
                 file: data_file(claim.job, number),
                 bytes: 0,
                 gain: gain(),
-                nodes: 1,
+                nodes: 1000,
                 since_ms: None,
             };
             added.waiting = (0..lists).map(list).collect();
