@@ -1,9 +1,9 @@
 """Times the questions across a tree, each on a query node that was just started.
 
-    rootline bench --dir DIR --shape search --nodes 100M --crash-every 1009 --phases load
-    rootline up --dir DIR --port 0 --query 1 &
-    kill PID    # of the query node in DIR/cluster.json
-    python3 measure.py DIR bench-search [QUESTION...]
+rootline bench --dir DIR --shape search --nodes 100M --crash-every 1009 --phases load
+rootline up --dir DIR --port 0 --query 1 &
+kill PID    # of the query node in DIR/cluster.json
+python3 measure.py DIR bench-search [QUESTION...]
 """
 
 import json
@@ -120,6 +120,9 @@ try:
             except urllib.error.HTTPError as error:
                 answer = error.read()
             wall, cpu, reads, read = (now - then for now, then in zip(counters(), before, strict=True))
-            print(f"{name:18} {state} {wall:6.2f} s {cpu:6.2f} CPU-s {reads:6} reads {read:7.1f} MB  {answer}", flush=True)
+            print(
+                f"{name:18} {state} {wall:6.2f} s {cpu:6.2f} CPU-s {reads:6} reads {read:7.1f} MB  {answer}",
+                flush=True,
+            )
 finally:
     started.kill()

@@ -8,7 +8,9 @@ import urllib.request
 import duckdb
 import pyarrow as pa
 
-request = urllib.request.Request(sys.argv[1] + "/export", None, {"Accept": "application/vnd.apache.arrow.stream"})
+request = urllib.request.Request(
+    sys.argv[1] + "/export", None, {"Accept": "application/vnd.apache.arrow.stream"}
+)
 export = pa.ipc.open_stream(urllib.request.urlopen(request))
 db = duckdb.connect(config={"threads": 8})
 db.execute(

@@ -214,7 +214,7 @@ async fn search_pages_through_the_matches_before_and_after_a_merge() {
                 found.extend(page["nodes"].as_array().unwrap().clone());
                 cursor = page["cursor"].as_str().map(|cursor| format!("&cursor={cursor}"));
             }
-            let row = |depth: u64| json!({"depth": depth, "id": (trunk + depth).to_string(), "events": [event("fault", None, "link down")]});
+            let row = |depth: u64| json!({"depth": depth, "id": (trunk + depth).to_string(), "parent": (trunk + depth - 1).to_string(), "events": [event("fault", None, "link down")]});
             assert_eq!(found, [10, 30, 50, 70, 90].map(row));
             assert_eq!(http.get("t/events?kinds=fualt").await["unknown_kinds"], json!({"fualt": ["fault"]}));
         }

@@ -61,7 +61,8 @@ impl Cut {
     }
 }
 
-/// Holds every append that was acknowledged before it was taken, and every ancestor of what it holds.
+/// Holds every append that was acknowledged before it was taken, and every ancestor of what it holds. The tree
+/// knows the banks of all those nodes.
 pub struct Snapshot {
     pub cut: Cut,
     pub nodes: u64,
@@ -96,8 +97,9 @@ impl Tree {
             (Cut::of(&views), views.iter().map(|view| view.tallies().map(Tally::nodes).sum::<u64>()).sum());
         if cut != known {
             let later = async {
-                let ends = Cut::of(&self.prove_all(trace).await?);
-                self.commits(ends.regions_since(&cut, self), false).await
+                // The newest slots may have nodes of a bank that is newer than the last look at the descriptor.
+                let (later, _) = try_join(self.prove_all(trace), self.is_still_live()).await?;
+                self.commits(Cut::of(&later).regions_since(&cut, self), false).await
             };
             let (doubtful, out) =
                 try_join(self.commits(cut.regions_since(&known, self), true), later).await?;
