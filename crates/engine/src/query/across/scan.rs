@@ -200,6 +200,13 @@ impl Scan {
                 heads.iter().map(|block| self.decoded_bytes(block)).sum()
             }
         };
+        // A stream's few reads fit in its place, so it holds no shared memory while it waits for the store.
+        let read_first = match &group.events {
+            Events::Blocks(heads) if self.survey.is_stream => {
+                Some(self.read_events(&group.blocks, heads).await?)
+            }
+            _ => None,
+        };
         let mut memory = self.survey.room_to_decode(COPIES * bytes).await?;
         let (scan, blocks, file) = (self.clone(), group.blocks.clone(), group.blocks);
         let mut hits = match group.events {
@@ -207,7 +214,10 @@ impl Scan {
                 self.runtime().compute(bytes, move || scan.hits_of_excerpts(&blocks, &frames)).await?
             }
             Events::Blocks(heads) => {
-                let stored = self.read_events(&blocks, &heads).await?;
+                let stored = match read_first {
+                    Some(stored) => stored,
+                    None => self.read_events(&blocks, &heads).await?,
+                };
                 let decode =
                     move || heads.iter().zip(stored).map(|both| scan.hits_of_block(both)).try_collect();
                 self.runtime().compute(bytes, decode).await?

@@ -56,6 +56,8 @@ pub(super) struct Survey {
     pub tree: Arc<Tree>,
     pub admission: Arc<Admission>,
     pub read_ahead: Arc<ReadAhead>,
+    /// Its reply is sent as it is made.
+    pub is_stream: bool,
     pub paths_at_once: usize,
     pub path_turns: Semaphore,
     /// For a path that takes the whole place.
@@ -75,6 +77,7 @@ impl Survey {
             queries: queries.clone(),
             tree,
             admission,
+            is_stream,
             paths_at_once,
             path_turns: Semaphore::new(paths_at_once),
             long_path_turn: Semaphore::new(1),
