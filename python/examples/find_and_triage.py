@@ -1,6 +1,6 @@
-"""Fuzzes a small queue by branching search, records the search in Rootline, and triages the crash it finds.
+"""Fuzzes a small queue by branching search, records the search in Rootline, and triages the crashes.
 
-Start a cluster with `rootline up --dir data`, then run `python examples/find_and_triage.py [TREE]`.
+Start a cluster with `rootline up --dir data`, then run `python examples/find_and_triage.py [NEW_TREE]`.
 """
 
 import copy
@@ -11,12 +11,15 @@ from dataclasses import dataclass, field
 import rootline
 from rootline import Event
 
+RUN_STEPS = 40
+FAULT_CHANCE = 0.01
+
 
 @dataclass
 class RingBuffer:
-    """The system under test."""
+    """The system under test. It has two bugs."""
 
-    slots: list[int | None] = field(default_factory=lambda: [None] * 4)
+    slots: list[int | None] = field(default_factory=lambda: [None] * 8)
     head: int = 0
     size: int = 0
 
@@ -30,7 +33,12 @@ class RingBuffer:
         return item
 
     def grow(self) -> None:
-        self.slots += [None] * len(self.slots)  # The bug: items that wrapped around are left behind.
+        self.slots += [None] * len(self.slots)  # One bug: items that wrapped around are left behind.
+
+    def restart(self) -> None:
+        if self.size >= 6:  # The other: a long queue is restored with its last two items swapped.
+            a, b = ((self.head + self.size - back) % len(self.slots) for back in (1, 2))
+            self.slots[a], self.slots[b] = self.slots[b], self.slots[a]
 
 
 @dataclass
@@ -42,61 +50,85 @@ class State:
     def step(self, rng: random.Random) -> list[Event]:
         """Makes one random move, and reports what happened."""
         self.clock += 1
-        ring, events = self.ring, []
-        if not self.expected or rng.random() < 0.55:
-            if ring.size == len(ring.slots):
-                events.append(Event("grow", f"head={ring.head} size={ring.size}", self.clock))
-                ring.grow()
+        ring = self.ring
+        if rng.random() < FAULT_CHANCE:
+            name, fault = rng.choice([("resize", ring.grow), ("restart", ring.restart)])
+            fault()
+            return [Event("fault", f"{name} with head={ring.head} size={ring.size}", self.clock)]
+        if not self.expected or (ring.size < len(ring.slots) and rng.random() < 0.45):
             ring.push(self.clock)
             self.expected.append(self.clock)
-            return [*events, Event("op", f"push {self.clock}", self.clock)]
+            return [Event("op", f"push {self.clock}", self.clock)]
         item, expected = ring.pop(), self.expected.pop(0)
-        events.append(Event("op", f"pop {item}", self.clock))
+        events = [Event("op", f"pop {item}, expecting {expected}", self.clock)]
         if item != expected:
-            events.append(Event("crash", f"popped {item}, expected {expected}", self.clock))
+            events.append(
+                Event("crash", "an item is lost" if item is None else "items are out of order", self.clock)
+            )
         return events
 
 
+class Fuzzer:
+    def __init__(self, w: rootline.Writer, seed: int) -> None:
+        self.w, self.rng = w, random.Random(seed)
+        #: The root and the ends of the runs that passed, and the state at every node that did not crash.
+        self.checkpoints = [w.append(None, key="start")]
+        self.states = {self.checkpoints[0]: State()}
+
+    def run_from(self, node: int) -> None:
+        """One `append` for each step is all the instrumentation. Every run ends in a crash or a pass."""
+        state = self.states[node]
+        for _ in range(RUN_STEPS):
+            state = copy.deepcopy(state)
+            events = state.step(self.rng)
+            node = self.w.append(node, events)
+            if events[-1].kind == "crash":
+                return
+            self.states[node] = state
+        self.checkpoints.append(node)
+        self.w.append(node, [("pass", "passed")])
+
+
 def explore(tree: rootline.Tree, runs: int, seed: int) -> None:
-    """Each run resumes from a saved state. One `append` for each step is all the instrumentation."""
-    rng = random.Random(seed)
     with tree.writer() as w:
-        checkpoints = [(w.append(None, key="start"), State())]
-        for run in range(runs):
-            node, state = copy.deepcopy(rng.choice(checkpoints))
-            for _ in range(8):
-                events = state.step(rng)
-                node = w.append(node, events)
-                if events[-1].kind == "crash":
-                    break
-            else:
-                checkpoints.append((node, state))
-                w.append(node, [("pass", f"run {run}")], key=f"run-{run}")
+        fuzzer = Fuzzer(w, seed)
+        tried: set[int] = set()
+        for _ in range(runs):
+            fuzzer.run_from(fuzzer.rng.choice(fuzzer.checkpoints))
+        # Branches off each bug's shortest reproduction show from where on it is bound to crash.
+        while True:
+            w.wait_durable()
+            shortest = [bug.shallowest for bug in tree.counts("crash", group_by="body").groups]
+            if tried >= set(shortest):
+                return
+            for crash in (crash for crash in shortest if crash not in tried):
+                for row in tree.path(crash, last=25).to_pylist()[:-1] * 6:
+                    fuzzer.run_from(row["id"])
+            tried |= set(shortest)
 
 
 def triage(tree: rootline.Tree) -> None:
-    crashes = tree.search("crash").sort_by("depth")
-    crash = crashes.to_pylist()[0]
-    print(f"{crashes.num_rows} crashes in {tree.describe().nodes} nodes. The shortest ends like this:")
-    for event in rootline.events(tree.path(crash["id"], last=8), text=True).to_pylist():
-        print(f"  {event['depth']:>3}  {event['kind']:<5}  {event['body']}")
+    bugs = tree.counts("crash", group_by="body")
+    print(f"{bugs.total} crashes in {tree.describe().nodes} nodes are {bugs.total_groups} bugs.")
+    for bug in bugs.groups:
+        print(f"\n{bug.text}: {bug.count} crashes. The shortest has {bug.shallowest_depth} steps, and ends:")
+        for event in rootline.events(tree.path(bug.shallowest, last=4), text=True).to_pylist():
+            print(f"  {event['depth']:>3}  {event['kind']:<5}  {event['body']}")
 
-    def grew_while_wrapped(leaf: int) -> bool:
-        grows = rootline.events(tree.path(leaf, kinds="grow", matching_only=True), text=True)
-        return any(not event["body"].startswith("head=0 ") for event in grows.to_pylist())
-
-    suspects = sum(grew_while_wrapped(row["id"]) for row in crashes.to_pylist())
-    print(f"{suspects} of {crashes.num_rows} crashes follow a grow with the head away from slot 0")
-
-    passed = tree.search("pass", limit=1).to_pylist()[0]
-    diff = tree.diff(crash["id"], passed["id"], kinds=["grow", "crash", "pass"])
-    assert diff.ancestor is not None
-    print(f"The crash parts from {passed['key']} at depth {diff.ancestor.depth}. After that:")
-    for name, side in (("crash", diff.a), (passed["key"], diff.b)):
-        print(f"  {name} saw", rootline.events(side)["kind"].to_pylist())
+        outcomes = tree.outcomes(bug.shallowest, ["crash", "pass"], regex=f"{bug.text}|passed")
+        turn = outcomes.turning_point("crash")
+        assert turn is not None, "the crash's own subtree has nothing but crashes"
+        fork = outcomes.forks[turn]
+        before, after = (f.counts["crash"] / sum(f.counts.values()) for f in (outcomes.forks[0], fork))
+        faults = tree.path(bug.shallowest, kinds="fault", matching_only=True, to_depth=fork.depth, last=1)
+        (fault,) = rootline.events(faults, text=True).to_pylist()
+        print(f"Its share went from {before:.0%} to {after:.0%} at depth {fault['depth']}: {fault['body']}")
+        name = fault["body"].split()[0]
+        same = tree.counts("crash", contains=bug.body, preceded_by="fault", preceded_by_contains=name)
+        print(f"{same.total} of its {bug.count} crashes follow a {name}.")
 
 
 if __name__ == "__main__":
     campaign = rootline.Client().create_tree(sys.argv[1] if len(sys.argv) > 1 else "ring-buffer")
-    explore(campaign, runs=200, seed=1)
+    explore(campaign, runs=600, seed=1)
     triage(campaign)

@@ -2,8 +2,14 @@ import os
 import re
 import subprocess
 import sys
+from pathlib import Path
+from typing import Any
 
-from cluster import REPOSITORY, Cluster
+import duckdb
+import pytest
+from cluster import REPOSITORY, Cluster, program
+
+import rootline
 
 
 def run(cluster: Cluster, *arguments: str) -> str:
@@ -13,13 +19,49 @@ def run(cluster: Cluster, *arguments: str) -> str:
     )
 
 
-def test_the_example_finds_the_crash_and_its_cause(cluster: Cluster) -> None:
+def test_the_example_finds_both_bugs_and_their_causes(cluster: Cluster) -> None:
     report = run(cluster, str(REPOSITORY / "python/examples/find_and_triage.py"))
-    assert re.search(r"^ +\d+  crash  popped \w+, expected \d+$", report, re.MULTILINE)
-    assert re.search(r"^([1-9]\d*) of \1 crashes follow a grow", report, re.MULTILINE)
-    assert re.search(r"crash saw \[.*'crash'\]\n  run-\d+ saw \[.*'pass'\]", report)
+    summary, *bugs = report.split("\n\n")
+    assert summary.endswith("are 2 bugs.")
+    for message, cause in (("an item is lost", "resize"), ("items are out of order", "restart")):
+        (bug,) = (bug for bug in bugs if bug.startswith(message))
+        assert re.search(rf"has (\d+) steps.*\n +\1  crash  {message}\n", bug, re.DOTALL), report
+        assert re.search(rf"to (9\d|100)% at depth \d+: {cause} ", bug), report
+
+
+def blocks(page: str, language: str) -> list[str]:
+    return re.findall(rf"```{language}\n(.*?)```", (REPOSITORY / "docs" / page).read_text(), re.DOTALL)
+
+
+def test_the_tutorial_runs_and_its_sql_agrees(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    start, *commands = blocks("tutorial.md", "sh")
+    assert start.startswith("rootline up")
+    env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
+    script = ["bash", "-euo", "pipefail", "-c", "\n".join(commands)]
+    printed = subprocess.check_output(script, env=env, text=True, timeout=300)
+    assert re.search(r"The last fault by then, at depth \d+: \w+ restarts\n", printed)
+
+    tree = rootline.Client(cluster.url).tree("demo")
+    bugs = tree.counts("crash", group_by="body").groups
+    lost = next(bug for bug in bugs if bug.text == "lost writes")
+    assert rootline.Client(cluster.url).tree("open-bugs").counts("crash").total == 1
+    with duckdb.connect() as db:
+        db.execute(f"set variable crash = {lost.shallowest}")
+        _, groups, preceded, path = [db.execute(query).fetchall() for query in blocks("tutorial.md", "sql")]
+    assert groups == [(bug.text, bug.count, bug.shallowest_depth) for bug in bugs]
+    after_power_loss = tree.counts("crash", preceded_by="fault", preceded_by_contains="loses power").total
+    assert preceded == [(after_power_loss,)]
+    faults = rootline.events(tree.path(lost.shallowest, kinds="fault"), text=True).to_pylist()
+    assert path == [(fault["depth"], fault["body"]) for fault in faults]
+
+    (in_polars,) = blocks("tutorial.md", "python")
+    found: dict[str, Any] = {}
+    exec(in_polars, found)
+    assert sorted(found["bugs"].rows()) == sorted((bug.text, bug.count) for bug in bugs)
 
 
 def test_the_manual_runs_from_top_to_bottom(cluster: Cluster) -> None:
-    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python.md").read_text(), re.DOTALL)
-    assert "disk full" in run(cluster, "-c", "\n".join(blocks))
+    assert "disk full" in run(cluster, "-c", "\n".join(blocks("python.md", "python")))

@@ -36,7 +36,7 @@ def test_a_path_has_every_node_in_order_with_its_key_and_events(tree: Tree) -> N
         "body": ["bööt".encode(), b"\xff\x00", b""],
     }
     assert rootline.events(path, text=True)["body"].to_pylist() == ["bööt", "\\xff\x00", ""]
-    assert tree.search().slice(0, 1).to_pylist() == path.slice(0, 1).to_pylist()
+    assert tree.search().drop_columns("parent").slice(0, 1).to_pylist() == path.slice(0, 1).to_pylist()
     assert tree.path(leaf, contains=b"\xff", matching_only=True)["id"].to_pylist() == [root]
 
 
@@ -89,7 +89,7 @@ def test_search_follows_pages_to_its_limit_or_the_end(tree: Tree) -> None:
     assert tree.search("log", limit=10_500)["id"].to_pylist() == ids[:10_500]
     assert tree.search("log", limit=None)["id"].to_pylist() == ids
     assert tree.search(contains="packet 11900")["id"].to_pylist() == [ids[11_900]]
-    assert tree.search(contains="nowhere").schema == rootline.NODE_SCHEMA
+    assert tree.search(contains="nowhere").schema == rootline.FOREST_SCHEMA
 
     pages = [tree.search_page("fault", limit=50)]
     while pages[-1].cursor is not None:

@@ -13,7 +13,7 @@ use crate::output::note;
 #[derive(clap::Args)]
 pub struct Connected<A: clap::Args> {
     #[command(flatten)]
-    args: A,
+    pub args: A,
     #[command(flatten)]
     connection: Connection,
 }

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{EventFilter, Rows};
+use rootline_protocol::{EventFilter, NodeId, Pattern, Rows, Selection};
 
+use crate::nodes::{NumberArgs, with_ids};
 use crate::output::note;
 
 #[derive(clap::Args)]
@@ -18,18 +19,89 @@ pub struct FilterArgs {
     /// Keep only events whose body holds exactly this text
     #[arg(short, long, value_name = "TEXT", allow_hyphen_values = true)]
     contains: Option<OsString>,
+    /// Keep only events in whose body this regular expression matches
+    #[arg(short = 'e', long, value_name = "PATTERN", allow_hyphen_values = true)]
+    regex: Option<Pattern>,
+    /// Keep only events with this time or a later one
+    #[arg(long, value_name = "TIME", allow_negative_numbers = true)]
+    from_time: Option<i64>,
+    /// Keep only events with this time or an earlier one
+    #[arg(long, value_name = "TIME", allow_negative_numbers = true)]
+    to_time: Option<i64>,
 }
 
 impl FilterArgs {
-    pub fn filter(&self) -> EventFilter {
-        let named = |kinds: &Vec<String>| kinds.iter().filter(|kind| !kind.is_empty()).cloned().collect();
-        let contains = self.contains.as_ref().filter(|text| !text.is_empty());
-        EventFilter {
-            kinds: self.kinds.as_ref().map(named),
-            contains: contains.map(|text| text.as_bytes().into()),
-            ..EventFilter::default()
-        }
+    pub fn filter(&self) -> Result<EventFilter> {
+        let filter = EventFilter {
+            kinds: kind_set(&self.kinds),
+            contains: needle(&self.contains),
+            regex: self.regex.clone(),
+            from_time: self.from_time,
+            to_time: self.to_time,
+        };
+        ensure!(filter.times().is_none_or(|times| !times.is_empty()), "--from-time is past --to-time");
+        Ok(filter)
     }
+
+    /// As they were given, each once.
+    pub fn kinds_in_order(&self) -> Vec<&str> {
+        let mut seen = BTreeSet::from([""]);
+        self.kinds.iter().flatten().map(String::as_str).filter(|kind| seen.insert(kind)).collect()
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Selecting events by where they are")]
+#[command(group = clap::ArgGroup::new("earlier").args(["preceded_by", "not_preceded_by"]).multiple(true))]
+pub struct SelectionArgs {
+    /// In this node's subtree, the node included; an id or a key
+    #[arg(long, value_name = "NODE", allow_hyphen_values = true)]
+    under: Option<String>,
+    /// After an event of one of these kinds on their path
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    preceded_by: Option<Vec<String>>,
+    /// After no event of these kinds
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    not_preceded_by: Option<Vec<String>>,
+    /// For both: only earlier events whose body holds this text count
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "earlier")]
+    preceded_by_contains: Option<OsString>,
+    /// For both: only earlier events at most N depths above count
+    #[arg(long, value_name = "N", requires = "earlier")]
+    within: Option<u32>,
+    #[command(flatten)]
+    numbers: NumberArgs,
+}
+
+impl SelectionArgs {
+    /// Runs `query` on the ids of the command's other nodes, and the selection.
+    pub async fn with<T>(
+        &self,
+        client: &Client,
+        tree: &str,
+        nodes: &[String],
+        query: impl AsyncFnOnce(&[NodeId], Selection) -> Result<T>,
+    ) -> Result<T> {
+        let ask = async |ids: &[NodeId]| {
+            let selection = Selection {
+                under: ids.get(nodes.len()).copied(),
+                preceded_by: kind_set(&self.preceded_by),
+                not_preceded_by: kind_set(&self.not_preceded_by),
+                preceded_by_contains: needle(&self.preceded_by_contains),
+                within: self.within,
+            };
+            query(&ids[..nodes.len()], selection).await
+        };
+        with_ids(client, tree, &[nodes, self.under.as_slice()].concat(), self.numbers.numbers(), ask).await
+    }
+}
+
+fn kind_set(kinds: &Option<Vec<String>>) -> Option<BTreeSet<String>> {
+    Some(kinds.as_ref()?.iter().filter(|kind| !kind.is_empty()).cloned().collect())
+}
+
+fn needle(text: &Option<OsString>) -> Option<Vec<u8>> {
+    text.as_ref().filter(|text| !text.is_empty()).map(|text| text.as_bytes().into())
 }
 
 /// Asks the tree only about the kinds that the replies do not show.

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
-use commands::{compare, demo, find, inspect, path, status, trees, up};
+use commands::{compare, copy, counts, demo, export, find, inspect, outcomes, path, status, trees, up};
 use connection::{Connected, Leading};
 
 /// An event store for branching simulations: append a tree, read any root-to-leaf path.
@@ -28,16 +28,28 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a cluster, simulate until a run crashes, and print that crash's path
-    Demo,
+    /// Start a cluster, simulate a buggy system, and triage its crashes
+    Demo(Connected<demo::Args>),
     /// Run a local cluster until interrupted
     Up(up::Args),
     /// Import a tree from an edge list; running it again adds no duplicates
     Import(Connected<commands::import::Args>),
+    /// Write a whole tree or a subtree to a file, for DuckDB, Polars or `import`
+    Export(Connected<export::Args>),
+    /// Copy paths into another tree, and print each leaf's new id; running it again adds no duplicates
+    CopyPaths(Connected<copy::Args>),
     /// Print or export the events from the root to a node
     Path(Connected<path::Args>),
-    /// Find events anywhere in a tree
+    /// Print or export the union of many paths, each node once
+    Paths(Connected<path::UnionArgs>),
+    /// Find events anywhere in a tree, or follow them as they come
     Search(Connected<find::SearchArgs>),
+    /// List a node's children with their events
+    Children(Connected<find::ChildrenArgs>),
+    /// Count events by kind or by body, with each group's shallowest and newest node
+    Counts(Connected<counts::Args>),
+    /// Count how the runs below each fork of a path ended, and find where a crash became likely
+    Outcomes(Connected<outcomes::Args>),
     /// List the ids of the nodes that have a key
     Key(Connected<find::KeyArgs>),
     /// Find the deepest node that several paths share
@@ -75,11 +87,17 @@ enum Command {
 impl Command {
     async fn run(self, leading: Leading) -> anyhow::Result<()> {
         match self {
-            Command::Demo => demo::run().await,
+            Command::Demo(command) => demo::run(command, leading).await,
             Command::Up(args) => up::run(args).await,
             Command::Import(command) => command.run(leading, commands::import::run).await,
             Command::Path(command) => command.run(leading, path::run).await,
             Command::Search(command) => command.run(leading, find::search).await,
+            Command::Export(command) => command.run(leading, export::run).await,
+            Command::CopyPaths(command) => command.run(leading, copy::run).await,
+            Command::Paths(command) => command.run(leading, path::union).await,
+            Command::Children(command) => command.run(leading, find::children).await,
+            Command::Counts(command) => command.run(leading, counts::run).await,
+            Command::Outcomes(command) => command.run(leading, outcomes::run).await,
             Command::Key(command) => command.run(leading, find::key).await,
             Command::Ancestor(command) => command.run(leading, compare::ancestor).await,
             Command::Diff(command) => command.run(leading, compare::diff).await,

@@ -1,6 +1,6 @@
 //! Nodes as the user names them: by id or by key.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::{Code, EventFilter, NodeId, PathQuery, Rows};
@@ -20,7 +20,7 @@ pub enum Numbers {
     },
 }
 
-/// For a command that takes several nodes.
+/// For any command but `path`, whose `--ids` means something else.
 #[derive(clap::Args)]
 pub struct NumberArgs {
     /// Take numbers as keys too
@@ -38,6 +38,34 @@ impl NumberArgs {
             (_, true) => Numbers::Keys,
             _ => Numbers::Unsaid { for_id: "--ids", for_key: "--keys" },
         }
+    }
+}
+
+/// More nodes than a command line may have room for.
+#[derive(clap::Args)]
+pub struct ManyNodes {
+    /// The paths' last nodes: ids or keys. - reads them from standard input, one a line
+    #[arg(required = true, value_name = "NODE")]
+    leaves: Vec<String>,
+    #[command(flatten)]
+    numbers: NumberArgs,
+}
+
+impl ManyNodes {
+    pub fn names(&self) -> Result<Vec<String>> {
+        if self.leaves != ["-"] {
+            return Ok(self.leaves.clone());
+        }
+        let text =
+            std::io::read_to_string(std::io::stdin()).context("cannot read the nodes as UTF-8 text")?;
+        let lines = text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty());
+        let names: Vec<_> = lines.map(String::from).collect();
+        ensure!(!names.is_empty(), "standard input names no node");
+        Ok(names)
+    }
+
+    pub fn numbers(&self) -> Numbers {
+        self.numbers.numbers()
     }
 }
 

@@ -1,4 +1,5 @@
-//! The contract's calls, one method each. Path reads are in `path`, and a stream's calls in `streams`.
+//! The contract's calls, one method each. Path reads are in `path`, questions across the tree in `across`,
+//! and a stream's calls in `streams`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,13 +8,13 @@ use std::time::Duration;
 use http::Method;
 use rootline_protocol::identity::{Incarnation, TreeIncarnation};
 use rootline_protocol::{ClusterStatus, Code, CommonAncestor, NodeId, Result};
-use rootline_protocol::{SearchPage, SearchQuery, TreeDescription, TreeStatus};
+use rootline_protocol::{TreeDescription, TreeStatus};
 use rootline_protocol::{json, query_string, validate_tree_name};
 use serde::de::DeserializeOwned;
 
-use crate::Options;
 use crate::decoding::{BatchCache, DEFAULT_CACHE_BYTES};
 use crate::transport::{Outcome, Reply, Request, Transport, unreadable};
+use crate::{NodeName, Options};
 
 /// This many ids fit the 8 KB that proxies allow a URL.
 const ANCESTOR_GROUP: usize = 300;
@@ -129,21 +130,19 @@ impl Client {
         }
     }
 
-    /// One page. Ask again with its cursor until that is `None`.
-    pub async fn search(&self, tree: &str, query: &SearchQuery) -> Result<SearchPage> {
-        let request = on_tree(Method::GET, tree, "/events")?.with_query(&query.to_query_string());
-        let read = |reply: Reply| async { SearchPage::from_json(&reply.bytes().await?).map_err(unreadable) };
-        self.transport.call(&request, read).await.result
-    }
-
     /// `None` if the nodes share no root. There may be any number of them: many are asked about in groups, and
     /// then the groups' ancestors.
-    pub async fn common_ancestor(&self, tree: &str, ids: &[NodeId]) -> Result<Option<CommonAncestor>> {
+    pub async fn common_ancestor(
+        &self,
+        tree: &str,
+        nodes: &[impl Into<NodeName> + Clone],
+    ) -> Result<Option<CommonAncestor>> {
         let ask = async |ids: &[NodeId]| -> Result<Option<CommonAncestor>> {
             let request = on_tree(Method::GET, tree, "/common-ancestor")?;
             Ok(self.json::<json::Ancestor>(request.with_query(&query_string::format_ids(ids))).await?.into())
         };
-        let mut ids = ids.to_vec();
+        let names = nodes.iter().cloned().map(Into::into).collect();
+        let mut ids = self.resolve_all(tree, names).await?;
         while ids.len() > ANCESTOR_GROUP {
             // Every group is asked about, so that an unknown id is always an error.
             let mut ancestors = Vec::new();
@@ -170,7 +169,7 @@ impl Client {
         self.transport.call(&request, Reply::bytes).await
     }
 
-    async fn json<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+    pub(crate) async fn json<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let read = |reply: Reply| async { serde_json::from_slice(&reply.bytes().await?).map_err(unreadable) };
         self.transport.call(&request, read).await.result
     }

@@ -118,7 +118,7 @@ impl<'a> PathDecoder<'a> {
     }
 }
 
-fn append(rows: &mut Rows, more: &Rows) -> Result<()> {
+pub(crate) fn append(rows: &mut Rows, more: &Rows) -> Result<()> {
     if u32::try_from(rows.payloads.byte_len() + more.payloads.byte_len()).is_err() {
         return Err(Code::TooLarge.error("the reply is too large to decode at once; narrow it"));
     }

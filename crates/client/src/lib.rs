@@ -22,15 +22,19 @@
 //!
 //! Every error is the contract's [`protocol::Error`]. A failure to reach a node is `unavailable`.
 
+mod across;
 mod client;
 mod decoding;
+mod names;
 mod options;
 mod path;
 mod streams;
 mod transport;
 mod writer;
 
+pub use across::{Export, Follower};
 pub use client::Client;
+pub use names::NodeName;
 pub use options::Options;
 pub use path::{Path, RawPath, check_whole};
 pub use rootline_protocol as protocol;

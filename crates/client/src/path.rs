@@ -4,10 +4,10 @@ use bytes::Bytes;
 use http::Method;
 use rootline_protocol::{Code, Error, Format, NodeId, PathQuery, PathSummary, Result, Rows, reply};
 
-use crate::Client;
 use crate::client::on_tree;
 use crate::decoding::PathDecoder;
 use crate::transport::{Outcome, Reply, Request, unreadable};
+use crate::{Client, NodeName};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Path {
@@ -39,7 +39,8 @@ impl RawPath {
 
 impl Client {
     /// The nodes from the root to `leaf`, as narrowed by `query`. A reply that is not whole is retried.
-    pub async fn path(&self, tree: &str, leaf: NodeId, query: &PathQuery) -> Result<Path> {
+    pub async fn path(&self, tree: &str, leaf: impl Into<NodeName>, query: &PathQuery) -> Result<Path> {
+        let leaf = self.resolve(tree, leaf.into()).await?;
         let read = |mut reply: Reply| async move {
             let format = Format::from_content_type(&reply.head.headers);
             let mut decoder = PathDecoder::new(format, self.batches.as_deref());
@@ -58,7 +59,7 @@ impl Client {
     pub async fn path_raw(
         &self,
         tree: &str,
-        leaf: NodeId,
+        leaf: impl Into<NodeName>,
         query: &PathQuery,
         format: Format,
     ) -> Result<RawPath> {
@@ -69,11 +70,12 @@ impl Client {
     pub async fn path_raw_into<Sink: Extend<Bytes>>(
         &self,
         tree: &str,
-        leaf: NodeId,
+        leaf: impl Into<NodeName>,
         query: &PathQuery,
         format: Format,
         new_sink: impl Fn() -> Sink,
     ) -> Result<RawPath<Sink>> {
+        let leaf = self.resolve(tree, leaf.into()).await?;
         let read = |mut reply: Reply| {
             let mut chunks = new_sink();
             async move {
@@ -92,10 +94,10 @@ impl Client {
 
 fn request(tree: &str, leaf: NodeId, query: &PathQuery, format: Format) -> Result<Request> {
     let request = on_tree(Method::GET, tree, &format!("/nodes/{leaf}/path"))?;
-    Ok(Request { format, ..request.with_query(&query.to_query_string()) })
+    Ok(Request { accepted: format, ..request.with_query(&query.to_query_string()) })
 }
 
-fn undecodable(error: Error) -> Error {
+pub(crate) fn undecodable(error: Error) -> Error {
     if error.code == Code::TooLarge { error } else { unreadable(error) }
 }
 

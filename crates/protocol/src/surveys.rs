@@ -66,6 +66,19 @@ pub struct Outcomes {
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }
 
+impl Outcomes {
+    /// Where events of `kind` became likely: the deepest of the forks below which they outnumber the other kinds
+    /// by most, as an index. The branches that leave the path above it mostly end otherwise.
+    pub fn turning_point(&self, kind: &str) -> Option<usize> {
+        let lead = |fork: &Fork| {
+            2 * i128::from(*fork.counts.get(kind).unwrap_or(&0))
+                - i128::from(fork.counts.values().sum::<u64>())
+        };
+        let (index, best) = self.forks.iter().map(lead).enumerate().max_by_key(|&(_, lead)| lead)?;
+        (best > 0).then_some(index)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fork {
     pub depth: u32,

@@ -32,26 +32,32 @@ from rootline.errors import (
     UnknownParent,
     UnknownTree,
 )
+from rootline.pages import Follower
 from rootline.reports import (
     CommonAncestor,
+    Counts,
     Diff,
+    Fork,
+    Group,
     LevelStatus,
     MemberStatus,
+    Outcomes,
     PartitionStatus,
     PathSummary,
     SearchPage,
     TreeDescription,
     TreeStatus,
 )
-from rootline.tables import NODE_SCHEMA, events, summary
+from rootline.tables import FOREST_SCHEMA, NODE_SCHEMA, events, since, summary
 from rootline.tree import Tree
 from rootline.writer import Writer
 
 __all__ = [
-    "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Client", "CommonAncestor", "Conflict", "Corrupt", "Diff",
-    "Durable", "Event", "EventLike", "FinalError", "Forbidden", "IncompleteReply", "LevelStatus",
-    "MemberStatus", "Overloaded", "PartitionStatus", "PathSummary", "RetryableError", "RootlineError",
-    "SearchPage", "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus",
-    "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent",
-    "UnknownTree", "Writer", "events", "summary",
+    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Client", "CommonAncestor", "Conflict",
+    "Corrupt", "Counts", "Diff", "Durable", "Event", "EventLike", "FinalError", "Follower", "Forbidden",
+    "Fork", "Group", "IncompleteReply", "LevelStatus", "MemberStatus", "Outcomes", "Overloaded",
+    "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage", "SequenceGap",
+    "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "Unauthorized", "Unavailable",
+    "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent", "UnknownTree", "Writer",
+    "events", "since", "summary",
 ]  # fmt: skip

@@ -14,10 +14,15 @@ NodeName = SupportsIndex | str
 RECENT_KEYS = 65_536
 
 
-def resolve(name: NodeName, look_up: Callable[[str], int]) -> int:
+def plain(name: NodeName) -> int | str:
     if isinstance(name, pa.StringScalar) and name.is_valid:
         name = name.as_py()
-    return look_up(name) if isinstance(name, str) else check_id(name)
+    return name if isinstance(name, str) else check_id(name)
+
+
+def resolve(name: NodeName, look_up: Callable[[str], int]) -> int:
+    name = plain(name)
+    return look_up(name) if isinstance(name, str) else name
 
 
 class RecentKeys:

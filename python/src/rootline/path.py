@@ -8,31 +8,35 @@ import pyarrow.compute as pc
 from rootline import compact, tables
 from rootline.decoding import Decoder
 from rootline.errors import IncompleteReply, UnexpectedReply
+from rootline.filters import Parameters
 from rootline.reports import PathSummary
 from rootline.transport import ARROW, Reply, Request
+
+
+def narrowing(
+    matching_only: bool, from_depth: int | None, to_depth: int | None, last: int | None
+) -> Parameters:
+    return {
+        "nodes": "matching" if matching_only else None,
+        "from_depth": from_depth,
+        "to_depth": to_depth,
+        "last": last,
+    }
 
 
 @dataclass(frozen=True)
 class PathQuery:
     leaf: int
-    kinds: list[str] | None
-    contains: str | bytes | None
+    filter: Parameters
     matching_only: bool
     from_depth: int | None
     to_depth: int | None
     last: int | None
 
     def request(self, tree_path: str) -> Request:
-        query = {
-            "kinds": None if self.kinds is None else ",".join(self.kinds),
-            "contains": self.contains,
-            "nodes": "matching" if self.matching_only else None,
-            "from_depth": self.from_depth,
-            "to_depth": self.to_depth,
-            "last": self.last,
-        }
+        query = {**self.filter, **narrowing(self.matching_only, self.from_depth, self.to_depth, self.last)}
         # The compact format saves only where most nodes of the reply have nothing to say.
-        has_bare_nodes = (self.kinds is not None or self.contains is not None) and not self.matching_only
+        has_bare_nodes = any(value is not None for value in self.filter.values()) and not self.matching_only
         headers = {"Accept": f"{compact.MEDIA_TYPE}, {ARROW}" if has_bare_nodes else ARROW}
         return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, headers, streams=True)
 

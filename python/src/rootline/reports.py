@@ -90,6 +90,59 @@ class SearchPage:
     cursor: str | None
     #: Each kind that was asked for but that the tree has never seen, with the nearest ones it has.
     unknown_kinds: dict[str, list[str]]
+    #: On a search's last page: asks for what is committed after this search.
+    since: str | None = None
+
+
+@dataclass(frozen=True)
+class Group:
+    kind: str
+    #: `None` if events are grouped by kind.
+    body: bytes | None
+    count: int
+    #: The node of least depth with such an event: the shortest reproduction.
+    shallowest: int
+    shallowest_depth: int
+    #: The one that was committed last, and when, in milliseconds since 1970.
+    newest: int
+    newest_ms: int
+
+    @property
+    def text(self) -> str:
+        """The body, in which bytes that are not UTF-8 appear as `\\xNN`."""
+        return (self.body or b"").decode(errors="backslashreplace")
+
+
+@dataclass(frozen=True)
+class Counts:
+    #: All the selected events, and all their groups, whatever `limit` leaves out.
+    total: int
+    total_groups: int
+    #: Largest first.
+    groups: list[Group]
+
+
+@dataclass(frozen=True)
+class Fork:
+    depth: int
+    id: int
+    #: The selected events of each kind in this node's subtree, its own included.
+    counts: dict[str, int]
+
+
+@dataclass(frozen=True)
+class Outcomes:
+    #: The root, then each node of the path whose counts differ from its parent's.
+    forks: list[Fork]
+
+    def turning_point(self, kind: str) -> int | None:
+        """Where `kind` became likely, as an index into `forks`.
+
+        That is the deepest of the forks below which it outnumbers the other kinds by most.
+        """
+        leads = (2 * fork.counts.get(kind, 0) - sum(fork.counts.values()) for fork in self.forks)
+        lead, index = max(((lead, index) for index, lead in enumerate(leads)), default=(0, 0))
+        return index if lead > 0 else None
 
 
 @dataclass(frozen=True)

@@ -13,14 +13,18 @@ from rootline.errors import BadRequest
 from rootline.reports import PathSummary
 
 EVENTS = pa.list_(pa.struct({"kind": pa.string(), "time": pa.int64(), "body": pa.binary()}))
-#: One row for each node, in paths, diffs and search results.
+#: One row for each node, in paths and diffs.
 NODE_SCHEMA = pa.schema({"depth": pa.uint32(), "id": pa.uint64(), "key": pa.string(), "events": EVENTS})
 
+#: The same for nodes that are not one path. A root's parent is null.
+FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64()))
+
 _SUMMARY = b"rootline.summary"
+_SINCE = b"rootline.since"
 
 
 def events(nodes: pa.Table, *, text: bool = False) -> pa.Table:
-    """One row for each event, in order: `depth`, `id`, `key`, `kind`, `time` and `body`.
+    """One row for each event, in order: the node's columns, then `kind`, `time` and `body`.
 
     With `text`, bodies are strings, in which bytes that are not UTF-8 appear as `\\xNN`.
     """
@@ -39,6 +43,18 @@ def summary(path: pa.Table) -> PathSummary:
     return PathSummary(**json.loads(stored))
 
 
+def since(nodes: pa.Table | pa.RecordBatchReader) -> str:
+    """The token that asks for what was committed after this search or export."""
+    stored = (nodes.schema.metadata or {}).get(_SINCE)
+    if stored is None:
+        raise BadRequest("only an export, or a search that its limit did not cut short, has a since")
+    return stored.decode()
+
+
+def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
+    return nodes if token is None else nodes.replace_schema_metadata({_SINCE: token.encode()})
+
+
 def with_summary(path: pa.Table, summary: PathSummary) -> pa.Table:
     return path.replace_schema_metadata({_SUMMARY: json.dumps(dataclasses.asdict(summary)).encode()})
 
@@ -54,13 +70,18 @@ def kinds_not_in(nodes: pa.Table, kinds: Iterable[str]) -> set[str]:
 
 def from_json(nodes: Iterable[Mapping[str, Any]]) -> pa.Table:
     rows = [
-        {**node, "id": int(node["id"]), "events": [{**e, "body": _json_body(e)} for e in node["events"]]}
+        {
+            **node,
+            "id": int(node["id"]),
+            "parent": node["parent"] and int(node["parent"]),
+            "events": [{**e, "body": json_body(e)} for e in node["events"]],
+        }
         for node in nodes
     ]
-    return pa.Table.from_pylist(rows, NODE_SCHEMA)
+    return pa.Table.from_pylist(rows, FOREST_SCHEMA)
 
 
-def _json_body(event: Mapping[str, str]) -> bytes:
+def json_body(event: Mapping[str, str]) -> bytes:
     return base64.b64decode(event["body_base64"]) if "body_base64" in event else event["body"].encode()
 
 

@@ -4,22 +4,29 @@ import re
 import warnings
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from types import EllipsisType
-from typing import SupportsIndex
+from typing import Literal, SupportsIndex, Unpack
 
 import pyarrow as pa
 
-from rootline import limits, streams, tables
-from rootline.batch import check_id, check_kind
+from rootline import forest, limits, streams, tables
+from rootline.batch import check_id
 from rootline.decoding import Decoder
-from rootline.errors import AmbiguousKey, BadRequest, TooLarge, UnknownKindWarning, UnknownNode
-from rootline.keys import NodeName, resolve
+from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
+from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of_selection
+from rootline.keys import NodeName, plain, resolve
 from rootline.outbox import Outbox
-from rootline.path import PathQuery
+from rootline.pages import Follower, Pages
+from rootline.path import PathQuery, narrowing
 from rootline.reports import (
     CommonAncestor,
+    Counts,
     Diff,
+    Fork,
+    Group,
     LevelStatus,
+    Outcomes,
     PartitionStatus,
     SearchPage,
     TreeDescription,
@@ -29,8 +36,6 @@ from rootline.reports import (
 from rootline.transport import Transport
 from rootline.writer import Writer
 
-#: One kind, several joined by commas, or a collection. `None` keeps every event, an empty list none.
-Kinds = str | Iterable[str] | None
 #: A search without a `limit` is refused past this many nodes, before it fills the caller's memory.
 SEARCH_NODES = 1_000_000
 #: This many ids fit the 8 KB that proxies allow a URL.
@@ -76,26 +81,48 @@ class Tree:
         leaf: NodeName,
         *,
         kinds: Kinds = None,
-        contains: str | bytes | None = None,
         matching_only: bool = False,
         from_depth: int | None = None,
         to_depth: int | None = None,
         last: int | None = None,
+        **where: Unpack[Filter],
     ) -> pa.Table:
         """Every node from the root to `leaf`, in order and checked to be whole, as `NODE_SCHEMA`.
 
         Args:
             kinds: Keeps the events of these kinds.
-            contains: Keeps the events whose body holds this exact text, or these bytes.
             matching_only: Leaves out the nodes with no event left.
             from_depth: The first depth to keep; the root has depth 0.
             to_depth: The last depth to keep.
             last: Keeps the last N nodes of what remains.
+            where: `contains`, `regex`, `from_time` and `to_time`, which keep fewer events.
         """
-        names, contains = _kind_names(kinds), _needle(contains)
+        names = kind_names(kinds)
+        events = of_filter(names, where)
         table = self._fetch(
-            PathQuery(resolve(leaf, self.node), names, contains, matching_only, from_depth, to_depth, last)
+            PathQuery(resolve(leaf, self.node), events, matching_only, from_depth, to_depth, last)
         )
+        self._warn(self._unknown_among(names, table))
+        return table
+
+    def paths(
+        self,
+        leaves: Iterable[NodeName],
+        *,
+        kinds: Kinds = None,
+        matching_only: bool = False,
+        from_depth: int | None = None,
+        to_depth: int | None = None,
+        last: int | None = None,
+        **where: Unpack[Filter],
+    ) -> pa.Table:
+        """The union of the paths to `leaves`, each narrowed as in `path`: every node once, after its parent.
+
+        Here a key stands for all the nodes that have it.
+        """
+        names = kind_names(kinds)
+        query = {**of_filter(names, where), **narrowing(matching_only, from_depth, to_depth, last)}
+        table = forest.union(self._transport, self._path, self._ids_or_keys(leaves), query)
         self._warn(self._unknown_among(names, table))
         return table
 
@@ -103,51 +130,98 @@ class Tree:
         self,
         kinds: Kinds = None,
         *,
-        contains: str | bytes | None = None,
         limit: int | EllipsisType | None = ...,
+        since: str | None = None,
+        **where: Unpack[Selection],
     ) -> pa.Table:
-        """Every node of the whole tree with a matching event, in id order.
+        """Every node of the whole tree with a selected event, in id order, as `FOREST_SCHEMA`.
 
         Args:
             limit: Keeps only the first so many. Left out, more than a million raise `TooLarge`; `None`
                 takes any number.
+            since: Keeps what was committed after an earlier search or export; see `rootline.since`.
+            where: As for `path`, and `under`, `preceded_by`, `not_preceded_by`, `preceded_by_contains`
+                and `within`.
         """
-        most = SEARCH_NODES + 1 if limit is ... else limit
-        names, pages, found, cursor = _kind_names(kinds), [], 0, None
-        while True:
-            wanted = limits.SEARCH_PAGE_NODES if most is None else min(most - found, limits.SEARCH_PAGE_NODES)
-            page = self.search_page(names, contains=contains, limit=wanted, cursor=cursor)
-            if cursor is None:
-                self._warn(page.unknown_kinds)
-            pages.append(page.nodes)
-            found, cursor = found + page.nodes.num_rows, page.cursor
-            if found == most and limit is ...:
-                raise TooLarge(
-                    f"over {SEARCH_NODES:,} nodes match: narrow the search, or pass a limit (None for all)"
-                )
-            if cursor is None or found == most:
-                return pa.concat_tables(pages)
+        found = self._search(kinds, where, since).join(limit, SEARCH_NODES)
+        self._warn(found.unknown_kinds)
+        return tables.with_since(found.nodes, found.since)
 
     def search_page(
         self,
         kinds: Kinds = None,
         *,
-        contains: str | bytes | None = None,
         limit: int = 100,
         cursor: str | None = None,
+        since: str | None = None,
+        **where: Unpack[Selection],
     ) -> SearchPage:
         """One page of a search. Pass its `cursor` to get the next."""
-        names = _kind_names(kinds)
-        joined = None if names is None else ",".join(names)
-        page = self._transport.json(
-            "GET",
-            f"{self._path}/events",
-            kinds=joined,
-            contains=_needle(contains),
-            limit=limit,
-            cursor=cursor,
+        return self._search(kinds, where, since).page(limit, cursor)
+
+    def follow(
+        self,
+        kinds: Kinds = None,
+        *,
+        since: str | None = None,
+        cursor: str | None = None,
+        **where: Unpack[Selection],
+    ) -> Follower:
+        """The nodes that `search` finds, and then those that it would as they are committed, each once.
+
+        With `since="now"`, only those committed after this call.
+        """
+        pages = self._search(kinds, where, "now")
+        now = pages.page(1, None)
+        self._warn(now.unknown_kinds)
+        return Follower(replace(pages, since=now.since if since == "now" else since), cursor)
+
+    def children(
+        self,
+        parent: NodeName,
+        *,
+        kinds: Kinds = None,
+        limit: int | EllipsisType | None = ...,
+        **where: Unpack[Filter],
+    ) -> pa.Table:
+        """The children of `parent` in id order. The filter narrows their events, and leaves out no child."""
+        path = f"{self._path}/nodes/{resolve(parent, self.node)}/children"
+        found = Pages(self._transport, path, of_filter(kinds, where)).join(limit, SEARCH_NODES)
+        self._warn(found.unknown_kinds)
+        return found.nodes
+
+    def counts(
+        self,
+        kinds: Kinds = None,
+        *,
+        group_by: Literal["kind", "body"] = "kind",
+        limit: int | None = None,
+        **where: Unpack[Selection],
+    ) -> Counts:
+        """The selected events of the whole tree, counted in groups. `limit` keeps the largest groups."""
+        query = of_selection(kinds, where, self.node)
+        reply = self._transport.json("GET", f"{self._path}/counts", group_by=group_by, limit=limit, **query)
+        self._warn(reply["unknown_kinds"])
+        for group in reply["groups"]:
+            group["body"] = tables.json_body(group) if group_by == "body" else None
+            group["shallowest"], group["newest"] = int(group["shallowest"]), int(group["newest"])
+        return from_json(Counts, {**reply, "groups": [from_json(Group, group) for group in reply["groups"]]})
+
+    def outcomes(self, leaf: NodeName, kinds: str | Iterable[str], **where: Unpack[Selection]) -> Outcomes:
+        """The selected events of each kind below the root, and below each fork of the path to `leaf`."""
+        path = f"{self._path}/nodes/{resolve(leaf, self.node)}/outcomes"
+        reply = self._transport.json("GET", path, **of_selection(kinds, where, self.node))
+        self._warn(reply["unknown_kinds"])
+        return Outcomes([Fork(fork["depth"], int(fork["id"]), fork["counts"]) for fork in reply["forks"]])
+
+    def export(self, *, under: NodeName | None = None) -> pa.RecordBatchReader:
+        """Streams every node of one snapshot, in no order, as `FOREST_SCHEMA`.
+
+        With `under`, that node's subtree, in which it has no parent.
+        """
+        return forest.export(
+            self._transport, self._path, None if under is None else resolve(under, self.node)
         )
-        return SearchPage(tables.from_json(page["nodes"]), page["cursor"], page.get("unknown_kinds", {}))
 
     def find_key(self, key: str) -> list[int]:
         """The ids of all nodes with this key."""
@@ -185,15 +259,16 @@ class Tree:
         b: NodeName,
         *,
         kinds: Kinds = None,
-        contains: str | bytes | None = None,
         matching_only: bool = False,
+        **where: Unpack[Filter],
     ) -> Diff:
         """Where the paths to `a` and `b` part, and what each saw after that, filtered as in `path`."""
-        names, contains = _kind_names(kinds), _needle(contains)
+        names = kind_names(kinds)
+        events = of_filter(names, where)
         leaves = [resolve(leaf, self.node) for leaf in (a, b)]
         ancestor = self.common_ancestor(leaves)
         start = 0 if ancestor is None else ancestor.depth + 1
-        queries = [PathQuery(leaf, names, contains, matching_only, start, None, None) for leaf in leaves]
+        queries = [PathQuery(leaf, events, matching_only, start, None, None) for leaf in leaves]
         with ThreadPoolExecutor(2) as threads:
             sides = list(threads.map(self._fetch, queries))
         self._warn(self._unknown_among(names, pa.concat_tables(sides)))
@@ -201,7 +276,7 @@ class Tree:
 
     def unknown_kinds(self, kinds: str | Iterable[str]) -> dict[str, list[str]]:
         """Those of `kinds` that the tree has never seen, each with the nearest ones that it has."""
-        joined = ",".join(_kind_names(kinds) or [])
+        joined = ",".join(kind_names(kinds) or [])
         return dict(self._transport.json("GET", f"{self._path}/kinds", kinds=joined)["unknown_kinds"])
 
     def describe(self) -> TreeDescription:
@@ -213,6 +288,24 @@ class Tree:
         partitions = [from_json(PartitionStatus, partition) for partition in status["partitions"]]
         levels = [from_json(LevelStatus, level) for level in status["levels"]]
         return from_json(TreeStatus, {**status, "partitions": partitions, "levels": levels})
+
+    def _search(self, kinds: Kinds, where: Selection, since: str | None) -> Pages:
+        return Pages(self._transport, f"{self._path}/events", of_selection(kinds, where, self.node), since)
+
+    def _ids_or_keys(self, leaves: Iterable[NodeName]) -> list[int] | list[str]:
+        if isinstance(leaves, str | bytes):
+            raise TypeError(f"leaves is a list of ids or keys, not {leaves!r:.80}")
+        names = [plain(leaf) for leaf in leaves]
+        keys, ids = (
+            [name for name in names if isinstance(name, str)],
+            [name for name in names if isinstance(name, int)],
+        )
+        # `node` raises for a key that no node has.
+        return (
+            keys
+            if not ids
+            else ids + [node for key in keys for node in self.find_key(key) or [self.node(key)]]
+        )
 
     def _fetch(self, query: PathQuery) -> pa.Table:
         return self._transport.call(query.request(self._path), lambda reply: query.read(reply, self._decoder))
@@ -227,18 +320,3 @@ class Tree:
             warnings.warn(
                 f"{self.name} has no event of kind {kind!r}{advice}", UnknownKindWarning, stacklevel=3
             )
-
-
-def _needle(contains: str | bytes | None) -> str | bytes | None:
-    if not isinstance(contains, str | bytes | bytearray | memoryview | None):
-        raise TypeError(f"contains is one exact text or bytes, not {contains!r:.80}")
-    return contains
-
-
-def _kind_names(kinds: Kinds) -> list[str] | None:
-    if kinds is None:
-        return None
-    names = [name for name in kinds.split(",") if name] if isinstance(kinds, str) else list(kinds)
-    for name in names:
-        check_kind(name)
-    return names

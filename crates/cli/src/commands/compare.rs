@@ -61,7 +61,7 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
     let (ids, fork) = with_ids(&client, tree, &names, args.numbers.numbers(), find).await?;
     let shared = fork.map_or(0, |fork| fork.depth + 1);
     let query = PathQuery {
-        filter: args.events.filter(),
+        filter: args.events.filter()?,
         matching_only: args.format == ReportFormat::Text,
         from_depth: Some(shared),
         to_depth: None,

@@ -1,57 +1,126 @@
-//! `rootline search` and `rootline key`
+//! `rootline search`, `rootline children` and `rootline key`
 
 use anyhow::Result;
 use rootline_client::Client;
 use rootline_protocol::json::{Id, KeyMatches};
-use rootline_protocol::{SearchPage, SearchQuery, limits};
+use rootline_protocol::{ChildrenQuery, NodeId, SearchPage, SearchQuery, limits};
 
-use crate::filter::{FilterArgs, warn_of_kinds};
-use crate::nodes::with_key;
-use crate::output::{NodeFormat, OutputArgs, ReportFormat, note, print, print_json};
+use super::follow::follow;
+use crate::filter::{FilterArgs, SelectionArgs, warn_of_kinds};
+use crate::nodes::{NumberArgs, with_ids, with_key};
+use crate::output::{NodeFormat, OutputArgs, ReportFormat, Shape, note, print, print_json};
+
+const DEFAULT_LIMIT: u32 = 100;
 
 #[derive(clap::Args)]
 pub struct SearchArgs {
     tree: String,
     #[command(flatten)]
     events: FilterArgs,
-    /// Stop after this many nodes
-    #[arg(short = 'n', long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
-    limit: u32,
-    /// Go on where an earlier search stopped
+    /// Only what was committed after an earlier search or export, which gave this token; or `now`
+    #[arg(long, value_name = "TOKEN")]
+    since: Option<String>,
+    /// Go on printing matches as they are committed, each once, until interrupted
+    #[arg(short = 'F', long)]
+    follow: bool,
+    #[command(flatten)]
+    pages: PageArgs,
+    #[command(flatten)]
+    selection: SelectionArgs,
+}
+
+#[derive(clap::Args)]
+struct PageArgs {
+    /// Stop after this many nodes [default: 100, except when following]
+    #[arg(short = 'n', long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    limit: Option<u32>,
+    /// Go on where an earlier run stopped
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
     #[command(flatten)]
     output: OutputArgs,
 }
 
-pub async fn search(client: Client, args: SearchArgs) -> Result<()> {
-    let mut found = SearchPage { cursor: args.cursor, ..SearchPage::default() };
-    loop {
-        let limit = limits::SEARCH_PAGE_NODES.min(args.limit as usize - found.rows.len());
-        let query = SearchQuery {
-            filter: args.events.filter(),
-            limit,
-            cursor: found.cursor,
-            ..SearchQuery::default()
-        };
-        let SearchPage { rows, cursor, unknown_kinds, .. } = client.search(&args.tree, &query).await?;
-        found.rows.extend_from(&rows, 0..rows.len());
-        (found.cursor, found.unknown_kinds) = (cursor, unknown_kinds);
-        if found.cursor.is_none() || found.rows.len() >= args.limit as usize {
-            break;
+impl PageArgs {
+    /// Joins pages, which `ask` gets by their limit and cursor.
+    async fn gather(
+        &self,
+        ask: impl AsyncFn(usize, Option<String>) -> rootline_protocol::Result<SearchPage>,
+    ) -> Result<SearchPage> {
+        let most = self.limit.unwrap_or(DEFAULT_LIMIT) as usize;
+        let mut found = SearchPage { cursor: self.cursor.clone(), ..SearchPage::default() };
+        loop {
+            let page = ask(limits::SEARCH_PAGE_NODES.min(most - found.rows.len()), found.cursor).await?;
+            found.rows.extend_from(&page.rows, 0..page.rows.len());
+            found = SearchPage { rows: found.rows, ..page };
+            if found.cursor.is_none() || found.rows.len() >= most {
+                return Ok(found);
+            }
         }
     }
-    warn_of_kinds(&args.tree, &found.unknown_kinds);
-    if args.output.format() == NodeFormat::Json {
-        return args.output.write(|out| Ok(out.write_all(&found.to_json()).and_then(|()| writeln!(out))?));
+
+    fn write(&self, tree: &str, found: &SearchPage, if_none: &str) -> Result<()> {
+        warn_of_kinds(tree, &found.unknown_kinds);
+        if self.output.format() == NodeFormat::Json {
+            return self
+                .output
+                .write(|out| Ok(out.write_all(&found.to_json()).and_then(|()| writeln!(out))?));
+        }
+        self.output.write_nodes(&found.rows, Shape::Forest, true)?;
+        match &found.cursor {
+            Some(cursor) => {
+                note(format!("There may be more: raise --limit, or go on with --cursor {cursor}"))
+            }
+            None if found.rows.is_empty() => note(if_none),
+            None => {}
+        }
+        Ok(())
     }
-    args.output.write_nodes(&found.rows, true)?;
-    match found.cursor {
-        Some(cursor) => note(format!("There may be more: raise --limit, or go on with --cursor {cursor}")),
-        None if found.rows.is_empty() => note("No event matches."),
-        None => {}
+}
+
+pub async fn search(client: Client, args: SearchArgs) -> Result<()> {
+    let SearchArgs { tree, pages, since, .. } = args;
+    let query = SearchQuery { filter: args.events.filter()?, since, ..SearchQuery::default() };
+    if args.follow {
+        let selection = args.selection.with(&client, &tree, &[], async |_, selection| Ok(selection)).await?;
+        let query = SearchQuery { selection, cursor: pages.cursor, ..query };
+        return follow(&client, &tree, query, pages.limit, &pages.output).await;
+    }
+    let gather = async |_: &[NodeId], selection| {
+        let query = SearchQuery { selection, ..query.clone() };
+        let ask =
+            async |limit, cursor| client.search(&tree, &SearchQuery { limit, cursor, ..query.clone() }).await;
+        pages.gather(ask).await
+    };
+    let found = args.selection.with(&client, &tree, &[], gather).await?;
+    pages.write(&tree, &found, "No event matches.")?;
+    if let Some(since) = query.since.and(found.since).filter(|_| pages.output.format() != NodeFormat::Json) {
+        note(format!("Go on from here with --since {since}"));
     }
     Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct ChildrenArgs {
+    tree: String,
+    /// The parent: an id or a key
+    node: String,
+    #[command(flatten)]
+    numbers: NumberArgs,
+    #[command(flatten)]
+    events: FilterArgs,
+    #[command(flatten)]
+    pages: PageArgs,
+}
+
+pub async fn children(client: Client, args: ChildrenArgs) -> Result<()> {
+    let (ChildrenArgs { tree, node, numbers, pages, .. }, filter) = (&args, args.events.filter()?);
+    let gather = async |ids: &[NodeId]| {
+        let query = |limit, cursor| ChildrenQuery { filter: filter.clone(), limit, cursor };
+        pages.gather(async |limit, cursor| client.children(tree, ids[0], &query(limit, cursor)).await).await
+    };
+    let found = with_ids(&client, tree, std::slice::from_ref(node), numbers.numbers(), gather).await?;
+    pages.write(tree, &found, "The node has no children.")
 }
 
 #[derive(clap::Args)]

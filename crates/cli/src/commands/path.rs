@@ -1,14 +1,14 @@
-//! `rootline path`
+//! `rootline path` and `rootline paths`
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{NodeId, PathQuery};
+use rootline_protocol::{Leaves, NodeId, PathQuery, PathsQuery};
 
 use crate::filter::{FilterArgs, check_kinds};
-use crate::nodes::{Numbers, with_ids};
-use crate::output::{NodeFormat, OutputArgs, count, note};
+use crate::nodes::{ManyNodes, Numbers, with_ids};
+use crate::output::{NodeFormat, OutputArgs, Shape, count, note};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +23,28 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["node", "key"])]
     id: Option<NodeId>,
     #[command(flatten)]
+    narrowing: Narrowing,
+    /// In text, also show each node's id and key
+    #[arg(long)]
+    ids: bool,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+#[derive(clap::Args)]
+pub struct UnionArgs {
+    tree: String,
+    #[command(flatten)]
+    leaves: ManyNodes,
+    #[command(flatten)]
+    narrowing: Narrowing,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+#[derive(clap::Args)]
+struct Narrowing {
+    #[command(flatten)]
     events: FilterArgs,
     /// Which nodes to keep [default: matching for text, all for the other formats]
     #[arg(long)]
@@ -33,14 +55,9 @@ pub struct Args {
     /// Leave out the nodes below this depth
     #[arg(long, value_name = "DEPTH")]
     to_depth: Option<u32>,
-    /// Keep the last N nodes of what remains
+    /// Keep the last N nodes of what remains of a path
     #[arg(short = 'n', long, value_name = "N")]
     last: Option<u32>,
-    /// In text, also show each node's id and key
-    #[arg(long)]
-    ids: bool,
-    #[command(flatten)]
-    output: OutputArgs,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -50,14 +67,21 @@ enum Nodes {
     Matching,
 }
 
-pub async fn run(client: Client, args: Args) -> Result<()> {
-    let Args { tree, from_depth, to_depth, last, output, .. } = args;
-    ensure!(from_depth.unwrap_or(0) <= to_depth.unwrap_or(u32::MAX), "--from-depth is past --to-depth");
-    let (filter, is_text) = (args.events.filter(), output.format() == NodeFormat::Text);
-    let shows_events = is_text && !filter.kinds.as_ref().is_some_and(BTreeSet::is_empty);
-    let matching_only = args.nodes.map_or(shows_events, |nodes| nodes == Nodes::Matching);
-    let query = PathQuery { filter, matching_only, from_depth, to_depth, last };
+impl Narrowing {
+    fn query(&self, format: NodeFormat) -> Result<PathQuery> {
+        let Narrowing { from_depth, to_depth, last, .. } = *self;
+        let filter = self.events.filter()?;
+        ensure!(from_depth.unwrap_or(0) <= to_depth.unwrap_or(u32::MAX), "--from-depth is past --to-depth");
+        let shows_events =
+            format == NodeFormat::Text && !filter.kinds.as_ref().is_some_and(BTreeSet::is_empty);
+        let matching_only = self.nodes.map_or(shows_events, |nodes| nodes == Nodes::Matching);
+        Ok(PathQuery { filter, matching_only, from_depth, to_depth, last })
+    }
+}
 
+pub async fn run(client: Client, args: Args) -> Result<()> {
+    let Args { tree, output, .. } = args;
+    let (query, is_text) = (args.narrowing.query(output.format())?, output.format() == NodeFormat::Text);
     let (leaf, numbers) = match (args.key, args.id) {
         (Some(key), _) => (key, Numbers::Keys),
         (_, Some(id)) => (id.to_string(), Numbers::Ids),
@@ -66,7 +90,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let read = async |ids: &[NodeId]| Ok(client.path(&tree, ids[0], &query).await?);
     let path = with_ids(&client, &tree, &[leaf], numbers, read).await?;
     check_kinds(&client, &tree, &query.filter, &[&path.rows]).await?;
-    output.write_nodes(&path.rows, args.ids || !matching_only)?;
+    output.write_nodes(&path.rows, Shape::Path, args.ids || !query.matching_only)?;
     if is_text && (output.is_terminal() || path.rows.is_empty()) {
         let events = path.rows.payloads.iter().flat_map(|payload| payload.events()).count();
         note(format!(
@@ -76,4 +100,17 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+pub async fn union(client: Client, UnionArgs { tree, leaves, narrowing, output }: UnionArgs) -> Result<()> {
+    let (path, names) = (narrowing.query(output.format())?, leaves.names()?);
+    let read = async |leaves| Ok(client.paths(&tree, &PathsQuery { leaves, path: path.clone() }).await?);
+    let rows = match leaves.numbers() {
+        Numbers::Keys => read(Leaves::Keys(names)).await?,
+        numbers => {
+            with_ids(&client, &tree, &names, numbers, async |ids| read(Leaves::Ids(ids.into())).await).await?
+        }
+    };
+    check_kinds(&client, &tree, &path.filter, &[&rows]).await?;
+    output.write_nodes(&rows, Shape::Forest, true)
 }

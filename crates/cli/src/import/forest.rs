@@ -32,6 +32,11 @@ pub struct Nodes {
 }
 
 impl Nodes {
+    /// Nodes that need no names, since their parents are known by number.
+    pub fn numbered(count: u32, largest: usize, payloads: Records) -> Nodes {
+        Nodes { count, largest, payloads, unlisted: None, place: "node" }
+    }
+
     /// Also gives the children: from parent's name and child number to the child's place in the file.
     pub fn gather(
         rows: Sorter,

@@ -1,6 +1,7 @@
 //! Imports an edge list: [`source`] reads its rows, [`Plan`] checks them and orders the nodes, and [`upload`]
 //! sends them. Nothing is sent until the whole file is known to be good.
 
+mod copy;
 mod forest;
 mod memory;
 mod options;
@@ -12,6 +13,7 @@ mod spelling;
 mod spill;
 mod upload;
 
+pub use copy::plan_copy;
 pub use memory::Memory;
 pub use options::Options;
 pub use plan::Plan;

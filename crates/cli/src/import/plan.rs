@@ -65,9 +65,19 @@ impl Plan {
             Ok(positions) => positions,
             Err(fault) => bail!(nodes.explain(fault)?),
         };
+        Ok(Plan { events, ..Plan::of_nodes(&nodes, &parents, &positions, progress)? })
+    }
+
+    /// Its events are not counted.
+    pub(super) fn of_nodes(
+        nodes: &Nodes,
+        parents: &[u32],
+        positions: &[u32],
+        progress: &Progress,
+    ) -> Result<Plan> {
         progress.begin("Ordering", nodes.count.into());
-        let (placed, digest) = nodes.place(&parents, &positions, progress)?;
-        Ok(Plan { nodes: nodes.count, events, largest_node: nodes.largest, digest, placed })
+        let (placed, digest) = nodes.place(parents, positions, progress)?;
+        Ok(Plan { nodes: nodes.count, events: 0, largest_node: nodes.largest, digest, placed })
     }
 
     /// The nodes at `positions`, for a stream that begins at `first_id`.

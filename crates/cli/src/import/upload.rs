@@ -18,6 +18,8 @@ const BATCHES_IN_FLIGHT: usize = 8;
 const BYTES_IN_FLIGHT: usize = 32 << 20;
 
 pub struct Uploaded {
+    /// The id of the node at position 0.
+    pub first_id: NodeId,
     /// How many of the nodes an earlier import had saved.
     pub saved_before: u32,
     /// The first key also names nodes that are not from this file.
@@ -43,14 +45,18 @@ pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progres
     if saved == 0 {
         for &other in &others {
             if upload.is_whole_copy(other).await? {
-                return Ok(Uploaded { saved_before: plan.nodes, shares_keys: others.len() > 1 });
+                return Ok(Uploaded {
+                    first_id: other,
+                    saved_before: plan.nodes,
+                    shares_keys: others.len() > 1,
+                });
             }
         }
     }
     progress.begin("Sending", plan.nodes.into());
     progress.bar.set_position(saved.into());
     upload.send(first_id, saved..plan.nodes).await?;
-    Ok(Uploaded { saved_before: saved, shares_keys: !others.is_empty() })
+    Ok(Uploaded { first_id, saved_before: saved, shares_keys: !others.is_empty() })
 }
 
 impl Upload<'_> {

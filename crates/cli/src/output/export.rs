@@ -2,21 +2,20 @@
 
 use std::borrow::Cow;
 use std::io::{self, Write};
+use std::path::Path;
 
-use anyhow::Result;
+use arrow_array::RecordBatch;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use parquet::arrow::ArrowWriter;
-use parquet::basic::{Compression, ZstdLevel};
-use parquet::file::properties::WriterProperties;
+use clap::ValueEnum;
 use rootline_protocol::{Format, Rows, reply};
 
 use super::escape::{Escaped, spreadsheet_text};
 
-const PART_NODES: usize = 16_384;
+pub(super) const PART_NODES: usize = 16_384;
 const PART_BYTES: usize = 8 << 20;
 
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum NodeFormat {
     /// One line for each event
     #[value(alias = "txt")]
@@ -30,6 +29,28 @@ pub enum NodeFormat {
     Csv,
     /// One row for each node, with the columns of the Arrow reply
     Parquet,
+}
+
+impl NodeFormat {
+    pub fn of_name(file: &Path) -> Option<NodeFormat> {
+        NodeFormat::from_str(file.extension()?.to_str()?, true).ok()
+    }
+}
+
+/// Whether rows are one path, or each names its parent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shape {
+    Path,
+    Forest,
+}
+
+impl Shape {
+    pub(super) fn record_batch(self, rows: &Rows) -> RecordBatch {
+        match self {
+            Shape::Path => rows.to_record_batch(),
+            Shape::Forest => rows.to_forest_record_batch(),
+        }
+    }
 }
 
 /// `{"nodes": [...]}`, from the encoder that servers use.
@@ -51,10 +72,20 @@ pub fn write_json_lines(out: &mut dyn Write, rows: &Rows) -> io::Result<()> {
     })
 }
 
-pub fn write_csv(out: &mut dyn Write, rows: &Rows, is_terminal: bool) -> io::Result<()> {
+/// `parent` is last, so that the other columns are where a path has them.
+pub fn write_csv_heading(out: &mut dyn Write, shape: Shape) -> io::Result<()> {
+    writeln!(
+        out,
+        "depth,id,key,kind,time,body,body_base64{}",
+        if shape == Shape::Forest { ",parent" } else { "" }
+    )
+}
+
+pub fn write_csv_rows(out: &mut dyn Write, rows: &Rows, shape: Shape, is_terminal: bool) -> io::Result<()> {
     let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Never).from_writer(out);
     // The plain conversion would hide that the cause is a closed pipe.
-    let mut write = |cells: [&str; 7]| {
+    let mut write = |cells: [&str; 8]| {
+        let cells = cells.into_iter().take(if shape == Shape::Forest { 8 } else { 7 });
         let written = if is_terminal {
             csv.write_record(cells.map(|cell| quoted(&Escaped(cell.as_bytes()).to_string()).into_owned()))
         } else {
@@ -65,12 +96,12 @@ pub fn write_csv(out: &mut dyn Write, rows: &Rows, is_terminal: bool) -> io::Res
             _ => error.into(),
         })
     };
-    write(["depth", "id", "key", "kind", "time", "body", "body_base64"])?;
     for (node, payload) in rows.payloads.iter().enumerate() {
         let (depth, id) = (rows.depths[node].to_string(), rows.ids[node].to_string());
+        let parent = rows.parents.get(node).copied().flatten().map(|id| id.to_string()).unwrap_or_default();
         let key = spreadsheet_text(payload.key().unwrap_or_default());
         if payload.events().next().is_none() {
-            write([&depth, &id, &key, "", "", "", ""])?;
+            write([&depth, &id, &key, "", "", "", "", &parent])?;
         }
         for event in payload.events() {
             let time = event.time.map(|time| time.to_string()).unwrap_or_default();
@@ -79,7 +110,7 @@ pub fn write_csv(out: &mut dyn Write, rows: &Rows, is_terminal: bool) -> io::Res
                 Err(_) => ("", BASE64_STANDARD.encode(event.body)),
             };
             let [kind, text, encoded] = [event.kind, text, &encoded].map(spreadsheet_text);
-            write([&depth, &id, &key, &kind, &time, &text, &encoded])?;
+            write([&depth, &id, &key, &kind, &time, &text, &encoded, &parent])?;
         }
     }
     csv.flush()
@@ -94,25 +125,20 @@ fn quoted(cell: &str) -> Cow<'_, [u8]> {
     }
 }
 
-pub fn write_parquet(out: &mut dyn Write, rows: &Rows) -> Result<()> {
-    let schema = Rows::default().to_record_batch().schema();
-    let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-    let mut parquet = ArrowWriter::try_new(Vec::new(), schema, Some(properties.build()))?;
-    parts(rows, PART_NODES).try_for_each(|part| parquet.write(&part.to_record_batch()))?;
-    Ok(out.write_all(&parquet.into_inner()?)?)
-}
-
-/// Copies of the rows, at most `nodes` at a time.
-fn parts(rows: &Rows, nodes: usize) -> impl Iterator<Item = Rows> {
+/// The rows, at most `nodes` at a time.
+pub(super) fn parts(rows: &Rows, nodes: usize) -> impl Iterator<Item = Cow<'_, Rows>> {
     let mut next = 0;
     std::iter::from_fn(move || {
         let start = next;
         while next < rows.len().min(start + nodes) && rows.payloads.bytes_of(start..next).len() < PART_BYTES {
             next += 1;
         }
+        if !rows.is_empty() && next - start == rows.len() {
+            return Some(Cow::Borrowed(rows));
+        }
         let mut part = Rows::default();
         part.extend_from(rows, start..next);
-        (!part.is_empty()).then_some(part)
+        (!part.is_empty()).then_some(Cow::Owned(part))
     })
 }
 
@@ -128,7 +154,7 @@ mod tests {
         rows.payloads.push(Some("a\x07"), [Event { kind: "log", time: None, body: b"\x1b[2J" }]);
         let row = |is_terminal| {
             let mut out = Vec::new();
-            write_csv(&mut out, &rows, is_terminal).unwrap();
+            write_csv_rows(&mut out, &rows, Shape::Path, is_terminal).unwrap();
             String::from_utf8(out).unwrap().lines().last().unwrap().to_owned()
         };
         assert_eq!(row(false), "0,7,a\x07,log,,\x1b[2J,");

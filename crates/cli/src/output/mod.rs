@@ -1,8 +1,10 @@
 //! What the client commands print, and where it goes.
 
 mod destination;
+mod draft;
 mod escape;
-mod export;
+pub mod export;
+pub mod parquet;
 mod text;
 
 use std::fmt::Display;
@@ -12,8 +14,9 @@ use anyhow::Result;
 use serde::Serialize;
 
 pub use destination::OutputArgs;
+pub use draft::Draft;
 pub use escape::{Escaped, from_spreadsheet_text};
-pub use export::{NodeFormat, write_json_nodes};
+pub use export::{NodeFormat, Shape, write_json_nodes};
 pub use text::EventLines;
 
 /// For results other than a list of nodes.

@@ -1,4 +1,6 @@
-//! What `rootline path` exports, `rootline import` reads back.
+//! What `rootline path` and `rootline export` write, `rootline import` reads back.
+
+use std::collections::BTreeMap;
 
 use serde_json::json;
 
@@ -41,4 +43,91 @@ async fn rows_that_carry_their_parent_need_not_be_one_path() {
     world.write("file", "depth,id,parent,key\n0,5,,r\n1,6,5,a\n2,8,7,c\n1,7,5,\n");
     world.program().ok(&["import", "t", "file"]).await;
     assert_eq!(world.program().content("t", "c").await, json!([["r", []], [null, []], ["c", []]]));
+}
+
+#[tokio::test]
+async fn what_a_search_found_is_not_taken_for_a_path() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), world.http().open("t").await);
+    // The search finds one node at each depth from 0, but the last is not a child of the one before.
+    let nodes = [(None, "hit"), (Some(0), "hit"), (Some(0), "log"), (Some(2), "hit")];
+    let build = |(id, (parent, kind)): (u64, (Option<u64>, &str))| {
+        node(id, parent.map(|parent| first + parent), &[event(kind, None, "")])
+    };
+    world.http().append("t", &Vec::from_iter((first..).zip(nodes).map(build))).await.assert_ok();
+    for format in ["csv", "jsonl", "parquet"] {
+        program.ok(&["search", "t", "--kinds", "hit", "--format", format, "--output", "file"]).await;
+        program.fails(&["import", "found", "file"], 1, &[&format!("\"{}\"", first + 2), "is missing"]).await;
+    }
+}
+
+/// For each node, in an order that does not depend on ids, a text that holds all of it and of its ancestors.
+async fn lineages(world: &World, tree: &str) -> Vec<String> {
+    let mut nodes = world.http().get(&format!("{tree}/export")).await["nodes"].as_array().unwrap().clone();
+    nodes.sort_by_key(|node| node["depth"].as_u64());
+    let mut by_id = BTreeMap::<String, String>::new();
+    for node in nodes {
+        let above = node["parent"].as_str().map_or("", |parent| &by_id[parent]);
+        let lineage = format!("{above}/{}{}", node["key"], node["events"]);
+        by_id.insert(node["id"].as_str().unwrap().into(), lineage);
+    }
+    let mut all: Vec<_> = by_id.into_values().collect();
+    all.sort();
+    all
+}
+
+#[tokio::test]
+async fn an_exported_tree_imports_unchanged() {
+    let world = World::start().await;
+    let (program, http, mut ids) = (world.program(), world.http(), Vec::new());
+    let events = [
+        event("log", Some(i64::MAX), "=a,\"b\"\n"),
+        json!({"kind": "raw", "body_base64": "/wA="}),
+        event(" ", None, ""),
+    ];
+    for _ in 0..12 {
+        let first = http.open("t").await;
+        let mut nodes = Vec::new();
+        for id in first..first + 20 {
+            let number = ids.len();
+            let mut node = node(id, (number % 100 > 0).then(|| ids[number * 7 / 10]), &events[number % 4..]);
+            node["key"] = json!([None, Some("twin".into()), Some(format!("k{number}"))][number % 3]);
+            ids.push(id);
+            nodes.push(node);
+        }
+        http.append("t", &nodes).await.assert_ok();
+    }
+    let original = lineages(&world, "t").await;
+    for format in ["parquet", "csv", "jsonl", "json"] {
+        let file = format!("tree.{format}");
+        program.ok(&["export", "t", "-o", &file]).await;
+        program.ok(&["import", format, &file]).await;
+        assert_eq!(lineages(&world, format).await, original, "{format}");
+    }
+
+    program.ok(&["export", "t", "--under", "k8", "-o", "subtree"]).await;
+    program.ok(&["import", "subtree", "subtree"]).await;
+    let mut below: Vec<_> = original.iter().filter_map(|path| Some(&path[path.find("/\"k8\"")?..])).collect();
+    below.sort();
+    assert!(below.len() > 10);
+    assert_eq!(lineages(&world, "subtree").await, below);
+
+    world.write("old", "kept");
+    program.fails(&["export", "absent", "-o", "old"], 1, &["absent"]).await;
+    program.fails(&["export", "t", "-o", "tree.csv.gz"], 1, &["compressor"]).await;
+    assert_eq!(std::fs::read(world.dir.path().join("old")).unwrap(), b"kept");
+}
+
+#[tokio::test]
+async fn an_empty_key_is_not_a_missing_one() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), world.http().open("t").await);
+    let mut nodes = [node(first, None, &[]), node(first + 1, Some(first), &[])];
+    nodes[0]["key"] = json!("");
+    world.http().append("t", &nodes).await.assert_ok();
+    for format in ["parquet", "jsonl"] {
+        program.ok(&["export", "t", "--format", format, "-o", "file"]).await;
+        program.ok(&["import", format, "file"]).await;
+        assert_eq!(lineages(&world, format).await, lineages(&world, "t").await, "{format}");
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! With `ROOTLINE_TEST_MINIO` set to MinIO's executable, the tests that use `on_each_store` also run on MinIO.
 
+mod across;
 mod appends;
 mod commands;
 mod failures;

@@ -168,7 +168,7 @@ async fn the_given_port_serves_clients_and_a_taken_one_is_named() {
 }
 
 #[tokio::test]
-async fn the_demo_prints_the_path_to_a_crash_and_cleans_up() {
+async fn the_demo_triages_both_bugs_and_cleans_up() {
     let dir = tempfile::tempdir().unwrap();
     let child = Program::new("", dir.path()).command(&["demo"]).process_group(0).spawn().unwrap();
     let group = Pid::from_raw(child.id().unwrap() as i32);
@@ -176,13 +176,21 @@ async fn the_demo_prints_the_path_to_a_crash_and_cleans_up() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 
     let text = String::from_utf8(output.stdout).unwrap();
-    let path = text.split("\n$ rootline path").nth(1).unwrap().lines();
-    let rows = path.map(|line| line.split_whitespace().collect::<Vec<_>>());
-    let events: Vec<(u32, &str)> =
-        rows.filter_map(|row| Some((row.first()?.parse().ok()?, row[2]))).collect();
-    assert!(events.is_sorted_by_key(|(depth, _)| depth), "{text}");
-    let kinds: Vec<_> = events.iter().map(|&(_, kind)| kind).collect();
-    assert!(kinds.len() >= 5 && kinds.ends_with(&["fault", "election", "crash"]), "{text}");
+    assert!(text.contains(": 2 bugs.\n"), "{text}");
+    for (message, cause) in [("lost writes", " restarts"), ("torn snapshot", " loses power")] {
+        let bug = text.split("\nBug ").find(|bug| bug[3..].starts_with(message)).unwrap();
+        let path = bug.split("\n$ rootline ").nth(1).unwrap().lines();
+        let rows = path.map(|line| line.split_whitespace().collect::<Vec<_>>());
+        let events: Vec<(u32, &str)> =
+            rows.filter_map(|row| Some((row.first()?.parse().ok()?, row[2]))).collect();
+        assert!(events.is_sorted_by_key(|(depth, _)| depth), "{text}");
+        let [(_, "fault"), .., (depth, "crash")] = events[..] else { panic!("{text}") };
+        assert!(bug.contains(&format!("has {depth} steps")), "{text}");
+        assert!(
+            bug.lines().any(|line| line.starts_with("The last fault") && line.ends_with(cause)),
+            "{text}"
+        );
+    }
     assert!(killpg(group, None).is_err(), "a process is left");
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }

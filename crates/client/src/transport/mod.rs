@@ -33,8 +33,10 @@ pub(crate) struct Request {
     pub method: Method,
     /// The path and the query.
     pub target: String,
-    /// Of the body if there is one, otherwise of the reply.
+    /// Of the body, if there is one.
     pub format: Format,
+    /// Of the reply.
+    pub accepted: Format,
     pub body: Bytes,
     /// Goes to the stream's owner, if one is known.
     pub follows_hint: bool,
@@ -48,6 +50,7 @@ impl Request {
             method,
             target: target.into(),
             format: Format::Json,
+            accepted: Format::Json,
             body: Bytes::new(),
             follows_hint: false,
             retries_gaps: true,
@@ -115,6 +118,11 @@ impl Transport {
         }
     }
 
+    /// How many were given.
+    pub fn urls(&self) -> usize {
+        self.router.cluster.given.len()
+    }
+
     pub fn set_caller(&mut self, caller: &str) -> Result<()> {
         Arc::make_mut(&mut self.headers).insert(headers::CALLER, header_value("caller's name", caller)?);
         Ok(())
@@ -171,10 +179,11 @@ impl Transport {
             .try_into()
             .map_err(|cause| Code::TooLarge.error(format!("the query does not fit in a URL: {cause}")))?;
         *sent.headers_mut() = HeaderMap::clone(&self.headers);
-        let names_format = if request.body.is_empty() { ACCEPT } else { CONTENT_TYPE };
-        sent.headers_mut().insert(names_format, HeaderValue::from_static(request.format.accepted()));
+        sent.headers_mut().insert(ACCEPT, HeaderValue::from_static(request.accepted.accepted()));
         if request.body.is_empty() {
             sent.headers_mut().insert(http::header::TE, HeaderValue::from_static("trailers"));
+        } else {
+            sent.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(request.format.accepted()));
         }
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);

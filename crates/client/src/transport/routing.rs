@@ -24,7 +24,7 @@ const REMEMBERED_NODES: usize = 1024;
 pub(super) struct Cluster {
     pub connector: Connector,
     probes: Pool,
-    given: Vec<Arc<Node>>,
+    pub given: Vec<Arc<Node>>,
     /// The given nodes, and those named by `Rootline-Route`.
     known: Mutex<HashMap<String, Arc<Node>>>,
     routers: AtomicUsize,

@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 
 use self::ledger::Ledger;
 use self::sender::Sender;
-use crate::Client;
 use crate::streams::Destination;
+use crate::{Client, NodeName};
 
 /// Values past the contract's limits are lowered to them.
 #[derive(Clone, Copy, Debug)]
@@ -154,6 +154,22 @@ impl Writer {
             self.shared.news.notify_one();
         }
         Ok(id)
+    }
+
+    /// As [`Writer::append`], below a node that is named by its id or its key. A key is looked up in the tree, once
+    /// all that this writer holds is durable.
+    pub async fn append_below(
+        &self,
+        parent: impl Into<NodeName>,
+        key: Option<&str>,
+        events: &[Event<'_>],
+    ) -> Result<NodeId> {
+        let parent = parent.into();
+        if let NodeName::Key(_) = parent {
+            self.flush().await?;
+        }
+        let parent = self.shared.client.resolve(&self.shared.tree, parent).await?;
+        self.append(Some(parent), key, events).await
     }
 
     /// Waits until this node, and so every earlier one of the writer, is durable.

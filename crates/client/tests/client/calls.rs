@@ -34,7 +34,7 @@ async fn each_call_speaks_the_contract() {
         "GET /v1/trees/t/common-ancestor?ids=1,3" => ok(r#"{"id": null, "depth": null}"#),
         "GET /v1/trees/t/kinds?kinds=fualt" => ok(r#"{"unknown_kinds": {"fualt": ["fault"]}}"#),
         "GET /v1/trees/t/events?limit=100" => {
-            ok(r#"{"nodes": [{"depth": 1, "id": "2", "events": []}], "cursor": "c"}"#)
+            ok(r#"{"nodes": [{"depth": 1, "id": "2", "parent": "1", "events": []}], "cursor": "c"}"#)
         }
         other => refuse(Code::BadRequest.error(other)),
     })

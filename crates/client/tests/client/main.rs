@@ -1,5 +1,6 @@
 //! The client against small mock nodes on real sockets.
 
+mod across;
 mod calls;
 mod failover;
 mod hints;

@@ -1,41 +1,37 @@
-//! `rootline demo`: the whole job in small. Workers explore a buggy system by forking one another's states,
-//! until a run crashes; then the cluster alone tells how it came to that.
+//! `rootline demo`: the whole job in small. Workers explore a buggy system by forking one another's states. Then the
+//! cluster alone tells how many bugs there are, the shortest way to each, and the fault at which it became likely.
 
+mod fuzzer;
 mod replicas;
 
 use std::io;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
-use futures::future::try_join_all;
-use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
 use rootline_local::{Cluster, Config};
-use rootline_protocol::{Event, EventFilter, NodeId, PathQuery, SearchQuery};
+use rootline_protocol::{EventFilter, Group, OutcomesQuery, PathQuery};
 
+use self::fuzzer::{PASSED, WORKERS, crashes_by_message, fuzz};
+use super::counts::print_groups;
+use super::outcomes::Report;
+use crate::connection::{Connected, Leading};
 use crate::exit::interruption;
 use crate::output::{EventLines, count, print};
-use replicas::Replicas;
 
-const TREE: &str = "demo";
-const WORKERS: usize = 4;
-const ROLLOUT_STEPS: usize = 150;
-/// A rollout starts from one of the latest states.
-const RECENT_STATES: usize = 8;
+/// Those shown before and after the one at which a bug became likely.
+const NEARBY_FORKS: usize = 2;
 
-/// What the workers share.
-#[derive(Default)]
-struct Search {
-    /// States whose nodes are durable, so that any worker may fork them.
-    frontier: Mutex<Vec<(NodeId, Replicas)>>,
-    crashed: AtomicBool,
+#[derive(clap::Args)]
+pub struct Args {
+    /// Start no cluster, and keep the runs as this new tree of the one at --url
+    #[arg(long, value_name = "TREE")]
+    into: Option<String>,
 }
 
-pub async fn run() -> Result<()> {
+pub async fn run(command: Connected<Args>, leading: Leading) -> Result<()> {
+    if let Some(tree) = command.args.into.clone() {
+        return command.run(leading, async |client, _| show(&client, &tree).await).await;
+    }
     let interrupted = interruption()?;
     let dir = tempfile::Builder::new().prefix("rootline-demo-").tempdir()?;
     let config = Config {
@@ -44,93 +40,70 @@ pub async fn run() -> Result<()> {
         memory: Some("1GiB".into()),
         ..Config::new(std::env::current_exe()?, dir.path())
     };
+    let on_own_cluster = async {
+        print(
+            "Starting an object store, 2 ingest nodes, a query node and a compact node, each as a process...",
+        )?;
+        let cluster = Cluster::start(config).await?;
+        show(&Client::new(cluster.url())?, "demo").await?;
+        print(
+            "\nTo ask more, keep a cluster with `rootline up --dir data`, and run `rootline demo --into demo`.",
+        )
+    };
     // Either way the cluster is dropped, which ends its processes, before its folder is removed.
     tokio::select! {
         biased;
         () = interrupted => bail!("interrupted"),
-        done = show(config) => done,
+        done = on_own_cluster => done,
     }
 }
 
-async fn show(config: Config) -> Result<()> {
-    print("Starting an object store, 2 ingest nodes, a query node and a compact node, each as a process...")?;
-    let cluster = Cluster::start(config).await?;
-    let client = Client::new(cluster.url())?;
-    client.create_tree(TREE, None).await?;
-
+async fn show(client: &Client, tree: &str) -> Result<()> {
+    client.create_tree(tree, None).await?;
+    ensure!(client.describe_tree(tree).await?.nodes == 0, "{tree} has nodes already; name a new tree");
     print(format!("{WORKERS} workers simulate a replicated log under faults, forking each other's runs..."))?;
-    let search = Search::default();
-    try_join_all((0..WORKERS).map(|_| explore(&client, &search))).await?;
+    fuzz(client, tree).await?;
 
-    let query = SearchQuery { filter: kinds(&["crash"]), limit: 1, ..SearchQuery::default() };
-    let crash = first_match(&client, query).await?;
-    let tree = client.describe_tree(TREE).await?;
-    print(format!("A run crashed at node {crash}, in a tree of {}.", count(tree.nodes, "node")))?;
-
-    let (started, filter) = (Instant::now(), kinds(&["fault", "election", "crash"]));
-    let path =
-        client.path(TREE, crash, &PathQuery { filter, matching_only: true, ..PathQuery::default() }).await?;
-    let (nodes, elapsed) = (count(path.summary.nodes, "node"), started.elapsed().as_millis());
-    print(format!("\n$ rootline path {TREE} {crash} --kinds fault,election,crash"))?;
-    let lines = EventLines { heading: true, ..EventLines::for_stdout() };
-    lines.write(&mut io::stdout(), &path.rows)?;
-    print(format!("A path of {nodes}, read in {elapsed} ms."))?;
-
-    print(format!("\n$ rootline path {TREE} {crash} --last 5"))?;
-    let end = client.path(TREE, crash, &PathQuery { last: Some(5), ..PathQuery::default() }).await?;
-    lines.write(&mut io::stdout(), &end.rows)?;
-    print(
-        "\nThe bug: a replica that is behind can win the election. Keep a cluster with: rootline up --dir data",
-    )
-}
-
-/// One worker: forks a recent state, runs on from it, and offers where it got to.
-async fn explore(client: &Client, search: &Search) -> Result<()> {
-    let (writer, mut random) = (client.writer(TREE).await?, SmallRng::from_os_rng());
-    while !search.crashed.load(Ordering::Relaxed) {
-        let (mut node, mut state) = search.pick(&mut random);
-        for _ in 0..ROLLOUT_STEPS {
-            let seen = state.step(&mut random);
-            let time = Some(state.clock_ms);
-            let events: Vec<_> =
-                seen.iter().map(|(kind, text)| Event { kind, time, body: text.as_bytes() }).collect();
-            node = Some(writer.append(node, None, &events).await?);
-            if state.crashed {
-                search.crashed.store(true, Ordering::Relaxed);
-                break;
-            }
-        }
-        writer.flush().await?;
-        if let Some(node) = node.filter(|_| !state.crashed) {
-            search.frontier.lock().expect("no worker panics").push((node, state));
-        }
+    let (bugs, nodes) =
+        (client.counts(tree, &crashes_by_message()).await?, client.describe_tree(tree).await?.nodes);
+    print(format!("\n$ rootline counts {tree} --kinds crash --group-by body"))?;
+    print_groups(&bugs)?;
+    print(format!(
+        "{} crashed in a tree of {}: {}.",
+        count(bugs.total, "run"),
+        count(nodes, "node"),
+        count(bugs.total_groups, "bug")
+    ))?;
+    for (number, bug) in (1..).zip(&bugs.groups) {
+        explain(client, tree, number, bug).await?;
     }
-    writer.close().await?;
     Ok(())
 }
 
-impl Search {
-    fn pick(&self, random: &mut impl Rng) -> (Option<NodeId>, Replicas) {
-        let frontier = self.frontier.lock().expect("no worker panics");
-        let recent = &frontier[frontier.len().saturating_sub(RECENT_STATES)..];
-        recent.choose(random).map_or_else(Default::default, |(node, state)| (Some(*node), state.clone()))
-    }
-}
+async fn explain(client: &Client, tree: &str, number: u32, bug: &Group) -> Result<()> {
+    let (message, crash) = (bug.body.as_deref().unwrap_or_default(), bug.shallowest);
+    let events_of = async |kinds: &[&str]| {
+        let filter = EventFilter::of_kinds(kinds.iter().copied());
+        client.path(tree, crash, &PathQuery { filter, matching_only: true, ..PathQuery::default() }).await
+    };
+    print(format!(
+        "\nBug {number}: {message}. Its shortest reproduction has {}.",
+        count(bug.shallowest_depth.into(), "step")
+    ))?;
+    print(format!("\n$ rootline path {tree} {crash} --kinds fault,election,crash"))?;
+    let lines = EventLines { heading: true, ..EventLines::for_stdout() };
+    lines.write(&mut io::stdout(), &events_of(&["fault", "election", "crash"]).await?.rows)?;
 
-async fn first_match(client: &Client, mut query: SearchQuery) -> Result<NodeId> {
-    loop {
-        let page = client.search(TREE, &query).await?;
-        if let Some(&id) = page.rows.ids.first() {
-            return Ok(id);
-        }
-        query.cursor = Some(page.cursor.context("the search did not find the crash")?);
-    }
-}
-
-fn kinds(kinds: &[&str]) -> EventFilter {
-    EventFilter {
-        kinds: Some(kinds.iter().map(|kind| kind.to_string()).collect()),
-        contains: None,
-        ..EventFilter::default()
-    }
+    let (kinds, pattern) = (["crash", "pass"], format!("{message}|{PASSED}"));
+    let filter = EventFilter { regex: Some(pattern.parse()?), ..EventFilter::of_kinds(kinds) };
+    let outcomes =
+        client.outcomes(tree, crash, &OutcomesQuery { filter, ..OutcomesQuery::default() }).await?;
+    let report = Report { outcomes: &outcomes, kinds: &kinds, events: &events_of(&["fault"]).await?.rows };
+    let turn = outcomes.turning_point("crash").unwrap_or(0);
+    print(format!(
+        "\n$ rootline outcomes {tree} {crash} --kinds crash,pass --regex '{pattern}' --show fault   # in part"
+    ))?;
+    report
+        .print_forks(turn.saturating_sub(NEARBY_FORKS)..outcomes.forks.len().min(turn + NEARBY_FORKS + 1))?;
+    print(report.verdict())
 }

@@ -1,11 +1,15 @@
-//! The system under test in the demo: a log on three replicas, with a bug in its election.
+//! The system under test in the demo: a log on three replicas, with two bugs. Neither shows until a client reads.
 
 use rand::Rng;
 
 const NAMES: [&str; 3] = ["alpha", "beta", "gamma"];
-/// Each fault's chance at each step.
-const FAULT_CHANCE: f64 = 1.0 / 400.0;
-const HEAL_CHANCE: f64 = 1.0 / 30.0;
+/// Chances at each step.
+const FAULT_CHANCE: f64 = 1.0 / 80.0;
+const HEAL_CHANCE: f64 = 1.0 / 10.0;
+const READ_CHANCE: f64 = 1.0 / 8.0;
+/// The leader writes a snapshot during the last few of so many entries.
+const SNAPSHOT_EVERY: u32 = 50;
+const SNAPSHOT_TAKES: u32 = 3;
 
 #[derive(Clone, Default)]
 pub struct Replicas {
@@ -16,6 +20,8 @@ pub struct Replicas {
     lengths: [u32; 3],
     acknowledged: u32,
     cut_off: Option<usize>,
+    /// What the next read will run into.
+    damage: Option<&'static str>,
 }
 
 impl Replicas {
@@ -23,13 +29,10 @@ impl Replicas {
     pub fn step(&mut self, random: &mut impl Rng) -> Vec<(&'static str, String)> {
         self.clock_ms += random.random_range(1..20);
         let (leader, follower) = (NAMES[self.leader], (self.leader + random.random_range(1..3)) % 3);
-        if self.lengths[self.leader] < self.acknowledged {
-            self.crashed = true;
-            let (held, acknowledged) = (self.lengths[self.leader], self.acknowledged);
-            return vec![(
-                "crash",
-                format!("lost writes: {acknowledged} were acknowledged, and {leader} leads with {held}"),
-            )];
+        if random.random_bool(READ_CHANCE) {
+            self.crashed = self.damage.is_some();
+            let read = ("log", format!("a client reads entry {} from {leader}", self.acknowledged));
+            return [read].into_iter().chain(self.damage.map(|damage| ("crash", damage.into()))).collect();
         }
         match self.cut_off {
             Some(replica) if random.random_bool(HEAL_CHANCE) => {
@@ -42,13 +45,27 @@ impl Replicas {
                 vec![("fault", format!("the network cuts off {}", NAMES[follower]))]
             }
             None if random.random_bool(FAULT_CHANCE) => {
-                // The bug: whoever asks first wins, however short its log.
+                // One bug: whoever asks first wins, however short its log.
                 self.leader = follower;
+                if self.lengths[follower] < self.acknowledged {
+                    self.damage.get_or_insert("lost writes");
+                }
                 let elected = format!("{} wins with {} entries", NAMES[follower], self.lengths[follower]);
                 vec![("fault", format!("{leader} restarts")), ("election", elected)]
             }
+            None if random.random_bool(FAULT_CHANCE) => {
+                // The other: a snapshot is written over the old one.
+                if self.is_writing_snapshot() {
+                    self.damage.get_or_insert("torn snapshot");
+                }
+                vec![("fault", format!("the disk of {leader} loses power"))]
+            }
             _ => vec![("log", self.write())],
         }
+    }
+
+    fn is_writing_snapshot(&self) -> bool {
+        self.acknowledged % SNAPSHOT_EVERY >= SNAPSHOT_EVERY - SNAPSHOT_TAKES
     }
 
     /// Appends an entry. A replica that is behind also gets one of those it missed.
@@ -57,6 +74,10 @@ impl Replicas {
         for replica in (0..3).filter(|&replica| Some(replica) != self.cut_off) {
             self.lengths[replica] = self.acknowledged.min(self.lengths[replica] + 2);
         }
-        format!("{} commits entry {}; log lengths {:?}", NAMES[self.leader], self.acknowledged, self.lengths)
+        let snapshot = if self.is_writing_snapshot() { " while writing a snapshot" } else { "" };
+        format!(
+            "{} commits entry {}{snapshot}; log lengths {:?}",
+            NAMES[self.leader], self.acknowledged, self.lengths
+        )
     }
 }

@@ -113,7 +113,10 @@ impl Objects {
 
         let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
         let own = values(&header, &fields)?;
-        let node = with(Cells::default(), &own);
+        let mut node = with(Cells::default(), &own);
+        let mut columns = header.columns.iter().zip(fields.values());
+        node.has_key =
+            columns.any(|(column, value)| *column == Some(Column::Key) && value.get().starts_with('"'));
         let events =
             header.columns.iter().zip(fields.values()).find(|(column, _)| **column == Some(Column::Events));
         let events: Option<Vec<Fields<'_>>> = match events {

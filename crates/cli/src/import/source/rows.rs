@@ -11,11 +11,15 @@ use crate::import::{Memory, Options, spelling};
 
 /// One row as written. A null or absent cell is empty.
 #[derive(Clone, Copy, Default)]
-pub struct Cells<'a>([&'a [u8]; Column::ALL.len()]);
+pub struct Cells<'a> {
+    cells: [&'a [u8]; Column::ALL.len()],
+    /// The format tells an empty key from a null, and this is not a null.
+    pub has_key: bool,
+}
 
 impl<'a> Cells<'a> {
     pub fn set(&mut self, column: Column, cell: &'a [u8]) {
-        self.0[column as usize] = cell;
+        self.cells[column as usize] = cell;
     }
 
     pub fn has_event(&self) -> bool {
@@ -23,7 +27,7 @@ impl<'a> Cells<'a> {
     }
 
     fn get(&self, column: Column) -> &'a [u8] {
-        self.0[column as usize]
+        self.cells[column as usize]
     }
 
     fn text(&self, column: Column, limit: usize) -> Result<&'a str> {
@@ -42,17 +46,27 @@ pub struct Row<'a> {
     pub name: &'a str,
     /// The parent's name; empty for a root.
     pub parent: &'a str,
-    /// In an export; empty if the node has no key.
-    exported_key: Option<&'a str>,
+    #[serde(borrow)]
+    key: RowKey<'a>,
     kind: &'a str,
     time: Option<i64>,
     #[serde(with = "serde_bytes")]
     body: &'a [u8],
 }
 
+#[derive(Serialize, Deserialize)]
+enum RowKey<'a> {
+    /// In an edge list.
+    SameAsName,
+    Exported(Option<&'a str>),
+}
+
 impl<'a> Row<'a> {
     pub fn key(&self) -> Option<&'a str> {
-        Some(self.exported_key.unwrap_or(self.name)).filter(|key| !key.is_empty())
+        match self.key {
+            RowKey::SameAsName => Some(self.name),
+            RowKey::Exported(key) => key,
+        }
     }
 
     pub fn event(&self) -> Option<Event<'a>> {
@@ -98,7 +112,7 @@ impl<'a> Rows<'a> {
 
     /// Checks the row and passes it on, unless it is blank.
     pub fn emit(&mut self, cells: &Cells<'_>, links: Links, place: u64) -> Result<()> {
-        if cells.0.iter().all(|cell| cell.trim_ascii().is_empty()) {
+        if cells.cells.iter().all(|cell| cell.trim_ascii().is_empty()) {
             return Ok(());
         }
         let text = |column| cells.text(column, limits::KEY_BYTES);
@@ -111,12 +125,11 @@ impl<'a> Rows<'a> {
                 (text(Column::Id)?, self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?)
             }
         };
-        let exported_key = (links != Links::Keys).then_some(key);
-        ensure!(
-            !name.is_empty(),
-            "the {} is empty; every row names its node",
-            exported_key.map_or("key", |_| "id")
-        );
+        let (key, naming) = match links {
+            Links::Keys => (RowKey::SameAsName, "key"),
+            _ => (RowKey::Exported((cells.has_key || !key.is_empty()).then_some(key)), "id"),
+        };
+        ensure!(!name.is_empty(), "the {naming} is empty; every row names its node");
 
         let time = spelling::time(text(Column::Time)?.trim(), self.options.time_unit)?;
         let decoded =
@@ -138,7 +151,7 @@ impl<'a> Rows<'a> {
         let limit = limits::KIND_BYTES;
         ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
         ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
-        (self.sink)(Row { place, name, parent, exported_key, kind, time, body })
+        (self.sink)(Row { place, name, parent, key, kind, time, body })
     }
 }
 

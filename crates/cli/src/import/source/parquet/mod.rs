@@ -103,6 +103,7 @@ fn names(fields: &Fields) -> Vec<&str> {
 fn with<'a>(mut cells: Cells<'a>, columns: &'a [Texts], index: usize) -> Result<Cells<'a>> {
     for texts in columns {
         cells.set(texts.column, texts.get(index)?);
+        cells.has_key |= texts.column == Column::Key && texts.is_valid(index);
     }
     Ok(cells)
 }

@@ -40,6 +40,10 @@ impl Texts {
         }
     }
 
+    pub fn is_valid(&self, index: usize) -> bool {
+        index < self.cells.len() && self.cells.is_valid(index)
+    }
+
     fn convert(column: Column, array: &ArrayRef, is_uuid: bool, options: &Options) -> Result<Texts> {
         let plain = |cells| Texts { column, cells, fault: None };
         let as_json = |cell: &[u8]| Ok(json::cell(column, utf8(cell)?, options)?.into_owned());

@@ -1,0 +1,175 @@
+//! `rootline export`: the parts are fetched and encoded side by side, and each goes to the file once it is whole.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Seek, Write};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::TryStreamExt;
+use parquet::errors::ParquetError;
+use rootline_client::{Client, Export};
+use rootline_protocol::{Format, NodeId, Rows, reply};
+use tokio::task::block_in_place;
+
+use crate::exit::interruption;
+use crate::import::Progress;
+use crate::nodes::{NumberArgs, with_ids};
+use crate::output::parquet::ParquetFile;
+use crate::output::{Draft, NodeFormat, Shape, count, export, note, seconds};
+
+#[derive(clap::Args)]
+pub struct Args {
+    tree: String,
+    /// Only this node's subtree, in which it becomes the root; an id or a key
+    #[arg(long, value_name = "NODE", allow_hyphen_values = true)]
+    under: Option<String>,
+    #[command(flatten)]
+    numbers: NumberArgs,
+    /// Write to this file, which appears whole or not at all; - is standard output
+    #[arg(short, long, value_name = "FILE")]
+    output: PathBuf,
+    /// [default: what the file's name ends in, or parquet]
+    #[arg(short, long)]
+    format: Option<NodeFormat>,
+    /// How many parts to read at once [default: 8 for each URL]
+    #[arg(short, long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+}
+
+pub async fn run(client: Client, args: Args) -> Result<()> {
+    let (format, tree, started) = (args.format()?, &args.tree, Instant::now());
+    let plan = async |top: &[NodeId]| match top {
+        &[top] => Ok(client.export_under(tree, top).await?),
+        _ => Ok(client.export(tree).await?),
+    };
+    let mut export = with_ids(&client, tree, args.under.as_slice(), args.numbers.numbers(), plan).await?;
+    export.in_flight = args.jobs.map_or(export.in_flight, NonZeroUsize::get);
+    let (since, name, interrupted) = (export.plan.since.clone(), args.output.display(), interruption()?);
+
+    let write = async {
+        let mut draft = if args.is_piped() { Draft::of_stdout() } else { Draft::create(&args.output) }?;
+        let nodes = match format {
+            NodeFormat::Parquet => write_parquet(export, &mut draft).await.map_err(with_io_cause)?,
+            _ => write_text(export, format, &mut draft).await?,
+        };
+        draft.commit().map(|()| nodes)
+    };
+    let nodes = tokio::select! {
+        () = interrupted => bail!("interrupted; the export is not whole"),
+        nodes = write => nodes.with_context(|| format!("cannot export to {name}"))?,
+    };
+    note(format!("Exported {} in {}.", count(nodes, "node"), seconds(started.elapsed().as_secs_f64())));
+    note(format!("`rootline search {tree} --since {since}` finds what came later."));
+    Ok(())
+}
+
+impl Args {
+    fn is_piped(&self) -> bool {
+        self.output == Path::new("-")
+    }
+
+    fn format(&self) -> Result<NodeFormat> {
+        let is_compressed = self.output.extension().is_some_and(|end| end == "gz" || end == "zst");
+        ensure!(
+            !is_compressed,
+            "exports are not compressed as a whole: write Parquet, or pipe `-o -` to a compressor"
+        );
+        let format = self.format.or(NodeFormat::of_name(&self.output)).unwrap_or(NodeFormat::Parquet);
+        ensure!(format != NodeFormat::Text, "text cannot be imported; export as parquet, csv, jsonl or json");
+        let is_shown = self.is_piped() && io::IsTerminal::is_terminal(&io::stdout());
+        ensure!(!is_shown, "an export is not for a terminal; name a file with --output");
+        Ok(format)
+    }
+}
+
+async fn write_parquet(export: Export, out: &mut Draft) -> Result<u64> {
+    let mut file = ParquetFile::new(BufWriter::with_capacity(1 << 20, out), Shape::Forest)?;
+    let columns = file.columns();
+    let begin = move || Ok(columns.row_groups());
+    let nodes =
+        each_part(export, begin, |groups, rows| groups.write(rows), |groups| file.append(groups)).await?;
+    file.finish()?.flush()?;
+    Ok(nodes)
+}
+
+/// A part in text is many times its stored size, so it waits on disk.
+async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Result<u64> {
+    let folder = out.folder().map_or_else(std::env::temp_dir, Path::to_owned);
+    let begin = move || Ok(BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&folder)?));
+    let add = move |part: &mut BufWriter<File>, rows: &Rows| match format {
+        NodeFormat::Csv => Ok(export::write_csv_rows(part, rows, Shape::Forest, false)?),
+        NodeFormat::Jsonl => Ok(export::write_json_lines(part, rows)?),
+        _ => Ok(part
+            .write_all(&[reply::separator(Format::Json), reply::encode_part(Format::Json, rows)].concat())?),
+    };
+    let (mut skipped, mut closing) = (0, Vec::new());
+    match format {
+        NodeFormat::Csv => export::write_csv_heading(out, Shape::Forest)?,
+        NodeFormat::Json => {
+            out.write_all(&reply::opening(Format::Json))?;
+            (skipped, closing) = (reply::separator(Format::Json).len(), reply::closing(Format::Json).into());
+        }
+        _ => {}
+    }
+    let copy = |part: BufWriter<File>| {
+        let mut part = part.into_inner()?;
+        // The first node has no separator before it.
+        part.seek(io::SeekFrom::Start(std::mem::take(&mut skipped) as u64))?;
+        Ok(io::copy(&mut io::BufReader::with_capacity(1 << 20, part), out).map(drop)?)
+    };
+    let nodes = each_part(export, begin, add, copy).await?;
+    out.write_all(&closing)?;
+    Ok(nodes)
+}
+
+/// Encodes each part as it arrives, and passes the whole ones that have nodes to `keep`. Returns the nodes' number.
+async fn each_part<T: Send + 'static>(
+    export: Export,
+    begin: impl Fn() -> Result<T> + Send + Sync + 'static,
+    add: impl Fn(&mut T, &Rows) -> Result<()> + Copy + Send + Sync + 'static,
+    mut keep: impl FnMut(T) -> Result<()>,
+) -> Result<u64> {
+    let (progress, mut nodes) = (Progress::new(), 0);
+    progress.begin("Exporting", export.plan.parts.len() as u64);
+    let mut parts = pin!(export.parts_into(move || Part { encoded: begin(), nodes: 0, add }));
+    while let Some(part) = parts.try_next().await? {
+        let encoded = part.encoded?;
+        if part.nodes > 0 {
+            block_in_place(|| keep(encoded))?;
+        }
+        nodes += part.nodes;
+        progress.bar.inc(1);
+    }
+    Ok(nodes)
+}
+
+struct Part<T, Add> {
+    encoded: Result<T>,
+    nodes: u64,
+    add: Add,
+}
+
+impl<T, Add: Fn(&mut T, &Rows) -> Result<()>> Extend<Rows> for Part<T, Add> {
+    fn extend<All: IntoIterator<Item = Rows>>(&mut self, all: All) {
+        for rows in all {
+            self.nodes += rows.len() as u64;
+            if let Ok(Err(error)) = self.encoded.as_mut().map(|encoded| (self.add)(encoded, &rows)) {
+                self.encoded = Err(error);
+            }
+        }
+    }
+}
+
+/// A closed pipe is told by its `io::Error`, which the Parquet writer wraps.
+fn with_io_cause(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast() {
+        Ok(ParquetError::External(cause)) => {
+            cause.downcast::<io::Error>().map_or_else(anyhow::Error::from_boxed, |cause| (*cause).into())
+        }
+        Ok(other) => other.into(),
+        Err(error) => error,
+    }
+}

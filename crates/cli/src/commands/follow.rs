@@ -1,0 +1,99 @@
+//! `rootline search --follow`
+
+use std::io::{self, BufWriter, Write};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rootline_client::{Client, Follower};
+use rootline_protocol::{SearchQuery, limits};
+
+use crate::exit::interruption;
+use crate::filter::warn_of_kinds;
+use crate::output::{EventLines, NodeFormat, OutputArgs, Shape, export, note};
+
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// Prints matches until it is interrupted or has printed `limit` nodes. However it ends, it says how to go on.
+pub async fn follow(
+    client: &Client,
+    tree: &str,
+    query: SearchQuery,
+    limit: Option<u32>,
+    output: &OutputArgs,
+) -> Result<()> {
+    let is_stream =
+        output.file().is_none() && !matches!(output.format(), NodeFormat::Json | NodeFormat::Parquet);
+    ensure!(is_stream, "--follow prints text, jsonl or csv as it comes; to keep it, redirect it to a file");
+    let mut follower = client.follow(tree, query).await?;
+    let mut printer =
+        Printer { tree, output, left: limit.map_or(usize::MAX, |limit| limit as usize), pages: 0 };
+    let ended = printer.run(&mut follower).await?;
+    let SearchQuery { since, cursor, .. } = follower.query();
+    let option = |(name, token): (&str, &Option<String>)| Some(format!(" --{name} {}", token.as_ref()?));
+    let options: String = [("since", since), ("cursor", cursor)].into_iter().filter_map(option).collect();
+    if !options.is_empty() {
+        note(format!("Go on from here with{options}"));
+    }
+    Ok(ended?)
+}
+
+struct Printer<'a> {
+    tree: &'a str,
+    output: &'a OutputArgs,
+    left: usize,
+    pages: u64,
+}
+
+impl Printer<'_> {
+    /// The outer error is the output's, after which the follower is ahead of what was printed.
+    async fn run(&mut self, follower: &mut Follower) -> Result<rootline_protocol::Result<()>> {
+        let (mut interrupted, mut is_failing) = (pin!(interruption()?), false);
+        let (mut out, mut lines) =
+            (BufWriter::new(io::stdout()), EventLines { ids: true, ..EventLines::for_stdout() });
+        while self.left > 0 {
+            let next = async {
+                if is_failing {
+                    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                }
+                follower.page(self.left.min(limits::SEARCH_PAGE_NODES)).await
+            };
+            let page = tokio::select! {
+                biased;
+                () = &mut interrupted => break,
+                page = next => page,
+            };
+            let page = match page {
+                Ok(page) => page,
+                // A cluster that has never answered is more likely a wrong URL than an outage.
+                Err(error) if error.is_retryable() && self.pages > 0 => {
+                    if !std::mem::replace(&mut is_failing, true) {
+                        note(format!("warning: {error}; still following, and nothing will be missed"));
+                    }
+                    continue;
+                }
+                Err(error) => return Ok(Err(error)),
+            };
+            if std::mem::take(&mut is_failing) {
+                note("The cluster answers again.");
+            }
+            if self.pages == 0 {
+                warn_of_kinds(self.tree, &page.unknown_kinds);
+            }
+            match self.output.format() {
+                NodeFormat::Jsonl => export::write_json_lines(&mut out, &page.rows)?,
+                NodeFormat::Csv => {
+                    if self.pages == 0 {
+                        export::write_csv_heading(&mut out, Shape::Forest)?;
+                    }
+                    export::write_csv_rows(&mut out, &page.rows, Shape::Forest, self.output.is_terminal())?;
+                }
+                _ => lines.write(&mut out, &page.rows)?,
+            }
+            out.flush()?;
+            lines.heading &= page.rows.is_empty();
+            (self.left, self.pages) = (self.left - page.rows.len(), self.pages + 1);
+        }
+        Ok(Ok(()))
+    }
+}

@@ -1,0 +1,131 @@
+//! A Parquet file of nodes, whose row groups can be encoded on several threads.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::{
+    ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves,
+};
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::ColumnPath;
+use rootline_protocol::Rows;
+
+use super::export::{PART_NODES, Shape, parts};
+
+/// Readers share a file out among their threads by row groups.
+const GROUP_NODES: usize = 512 << 10;
+const GROUP_BYTES: usize = 128 << 20;
+
+pub struct ParquetFile<W: Write + Send> {
+    file: SerializedFileWriter<W>,
+    columns: Columns,
+}
+
+/// Makes the encoders of one file.
+#[derive(Clone)]
+pub struct Columns {
+    factory: Arc<ArrowRowGroupWriterFactory>,
+    shape: Shape,
+}
+
+/// Holds rows as compressed row groups, until the file takes them.
+pub struct RowGroups {
+    columns: Columns,
+    closed: Vec<Vec<ArrowColumnChunk>>,
+    /// Empty between groups.
+    open: Vec<ArrowColumnWriter>,
+    nodes: usize,
+    bytes: usize,
+}
+
+impl<W: Write + Send> ParquetFile<W> {
+    pub fn new(out: W, shape: Shape) -> Result<Self> {
+        let schema = shape.record_batch(&Rows::default()).schema();
+        let (file, factory) =
+            ArrowWriter::try_new(out, schema, Some(properties()))?.into_serialized_writer()?;
+        Ok(ParquetFile { file, columns: Columns { factory: factory.into(), shape } })
+    }
+
+    pub fn columns(&self) -> Columns {
+        self.columns.clone()
+    }
+
+    pub fn append(&mut self, groups: RowGroups) -> Result<()> {
+        for chunks in groups.finish()? {
+            let mut group = self.file.next_row_group()?;
+            chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
+            group.close()?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<W> {
+        Ok(self.file.into_inner()?)
+    }
+}
+
+/// Numbers mostly rise in small steps, and only kinds repeat enough to pay for a dictionary.
+fn properties() -> WriterProperties {
+    let of_event = |field: &str| ColumnPath::new(["events", "list", "item", field].map(String::from).into());
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_column_dictionary_enabled(of_event("kind"), true)
+        .set_column_statistics_enabled(of_event("body"), EnabledStatistics::None);
+    let numbers = ["depth", "id", "parent"].map(ColumnPath::from).into_iter();
+    numbers
+        .fold(properties, |all, column| all.set_column_encoding(column, Encoding::DELTA_BINARY_PACKED))
+        .build()
+}
+
+impl Columns {
+    pub fn row_groups(&self) -> RowGroups {
+        RowGroups { columns: self.clone(), closed: Vec::new(), open: Vec::new(), nodes: 0, bytes: 0 }
+    }
+}
+
+impl RowGroups {
+    pub fn write(&mut self, rows: &Rows) -> Result<()> {
+        for part in parts(rows, PART_NODES) {
+            if self.open.is_empty() {
+                // The group's number matters only to encrypted files.
+                self.open = self.columns.factory.create_column_writers(0)?;
+            }
+            let (batch, mut leaves) = (self.columns.shape.record_batch(&part), Vec::new());
+            for (field, array) in batch.schema().fields().iter().zip(batch.columns()) {
+                leaves.extend(compute_leaves(field, array)?);
+            }
+            self.open.iter_mut().zip(&leaves).try_for_each(|(column, leaf)| column.write(leaf))?;
+            (self.nodes, self.bytes) = (self.nodes + part.len(), self.bytes + part.payloads.byte_len());
+            if self.nodes >= GROUP_NODES || self.bytes >= GROUP_BYTES {
+                self.close_group()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn close_group(&mut self) -> Result<()> {
+        if !self.open.is_empty() {
+            self.closed.push(self.open.drain(..).map(ArrowColumnWriter::close).collect::<Result<_, _>>()?);
+            (self.nodes, self.bytes) = (0, 0);
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Vec<Vec<ArrowColumnChunk>>> {
+        self.close_group().map(|()| self.closed)
+    }
+}
+
+pub fn write_parquet(out: &mut dyn Write, rows: &Rows, shape: Shape) -> Result<()> {
+    let mut file = ParquetFile::new(Vec::new(), shape)?;
+    let mut groups = file.columns().row_groups();
+    groups.write(rows)?;
+    file.append(groups)?;
+    Ok(out.write_all(&file.finish()?)?)
+}

@@ -1,0 +1,114 @@
+"""The streamed replies whose rows have parents: a union of paths, and an export."""
+
+import json
+from collections.abc import Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import replace
+from itertools import islice
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from rootline.errors import IncompleteReply, RetryableError
+from rootline.filters import Parameters
+from rootline.tables import FOREST_SCHEMA
+from rootline.transport import ARROW, Reply, Request, Transport
+
+END_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"
+#: A node streams at most 16 replies of this sort, and others may want some.
+PARTS_IN_FLIGHT = 8
+
+
+def union(transport: Transport, path: str, leaves: list[int] | list[str], query: Parameters) -> pa.Table:
+    """`leaves` are all ids or all keys."""
+    ids = [leaf for leaf in leaves if not isinstance(leaf, str)]
+    body = json.dumps({"ids" if len(ids) == len(leaves) else "keys": list(map(str, leaves))}).encode()
+    headers = {"Accept": ARROW, "Content-Type": "application/json"}
+
+    def read(reply: Reply) -> pa.Table:
+        nodes = _read(reply)
+        if flaw := _flaw(nodes, ids, query):
+            raise IncompleteReply(f"the paths from {reply.url} {flaw}")
+        return nodes
+
+    return transport.call(Request("POST", f"{path}/paths", query, headers, body, streams=True), read)
+
+
+def _flaw(nodes: pa.Table, leaves: list[int], query: Parameters) -> str | None:
+    ids = nodes["id"].combine_chunks()
+    if len(ids.unique()) < len(ids):
+        return "repeat a node"
+    if query["nodes"] == "matching" or query["last"] is not None:
+        return None
+    below_top = pc.greater(nodes["depth"], pa.scalar(int(query["from_depth"] or 0)))
+    if pc.index_in(nodes["parent"].filter(below_top), ids).null_count:
+        return "lack a node's parent"
+    keeps_leaves = query["from_depth"] is None and query["to_depth"] is None
+    if keeps_leaves and pc.index_in(pa.array(leaves, pa.uint64()), ids).null_count:
+        return "lack a leaf"
+    return None
+
+
+def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchReader:
+    """Takes the snapshot now. The parts are read as the reader is."""
+    plan = transport.json("GET", f"{path}/export/plan", under=top)
+    request = Request("GET", f"{path}/export", headers={"Accept": ARROW}, streams=True)
+    parts_read = [0]
+
+    def read_part(part: str) -> pa.Table:
+        while True:
+            read_before = parts_read[0]
+            try:
+                nodes = transport.call(replace(request, query={"part": part}), _read)
+            except RetryableError:
+                # It may have been refused only because the export's other parts had the node's places.
+                if parts_read[0] == read_before or not transport.retry_for:
+                    raise
+            else:
+                parts_read[0] += 1
+                return nodes
+
+    def batches() -> Iterator[pa.RecordBatch]:
+        parts, count, tops = iter(plan["parts"]), 0, 0
+        running: set[Future[pa.Table]] = set()
+        with ThreadPoolExecutor(PARTS_IN_FLIGHT) as threads:
+            while True:
+                running |= {
+                    threads.submit(read_part, part) for part in islice(parts, PARTS_IN_FLIGHT - len(running))
+                }
+                if not running:
+                    break
+                ended = wait(running, return_when=FIRST_COMPLETED).done.pop()
+                running.remove(ended)
+                nodes = ended.result()
+                if top is not None:
+                    nodes = _as_root(nodes, top)
+                    tops += nodes["parent"].null_count
+                count += nodes.num_rows
+                yield from nodes.to_batches()
+        if (count != plan["nodes"]) if top is None else (tops != 1):
+            raise IncompleteReply(f"the export's {count:,} nodes do not fit its plan")
+
+    return pa.RecordBatchReader.from_batches(
+        FOREST_SCHEMA.with_metadata({"rootline.since": plan["since"]}), batches()
+    )
+
+
+def _as_root(nodes: pa.Table, top: int) -> pa.Table:
+    is_top = pc.equal(nodes["id"], pa.scalar(top, pa.uint64()))
+    parents: Any = pc.if_else(is_top, pa.scalar(None, pa.uint64()), nodes["parent"])
+    return nodes.set_column(FOREST_SCHEMA.get_field_index("parent"), "parent", parents)
+
+
+def _read(reply: Reply) -> pa.Table:
+    body = b"".join(reply.chunks())
+    try:
+        source = pa.BufferReader(body)
+        nodes = pa.ipc.open_stream(source).read_all()
+        # pyarrow accepts a stream that is cut between its batches.
+        if not body.endswith(END_MARKER) or source.tell() != len(body):
+            raise IncompleteReply(f"the reply from {reply.url} is cut short")
+        return nodes.select(FOREST_SCHEMA.names).cast(FOREST_SCHEMA)
+    except (pa.ArrowException, OSError, KeyError) as cause:
+        raise IncompleteReply(f"the reply from {reply.url} cannot be decoded: {cause}") from cause

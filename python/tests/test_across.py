@@ -1,0 +1,201 @@
+"""The questions across a tree, each against a plain walk."""
+
+import pickle
+import random
+import re
+from collections import Counter
+from dataclasses import dataclass
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+import pytest
+from proxy import Answer, Call, Proxy, refusal
+
+import rootline
+from rootline import Event, Tree
+
+
+@dataclass
+class Grown:
+    tree: Tree
+    parents: dict[int, int | None]
+    events: dict[int, list[Event]]
+
+    def path(self, leaf: int) -> list[int]:
+        parent = self.parents[leaf]
+        return [leaf] if parent is None else [*self.path(parent), leaf]
+
+    def having(self, kind: str) -> list[int]:
+        return [node for node, events in self.events.items() if events[0].kind == kind]
+
+
+@pytest.fixture(scope="module")
+def grown(client: rootline.Client) -> Grown:
+    """Node N has the key `nN`, the time N, and one event."""
+    grown, rng = Grown(client.create_tree("across"), {}, {}), random.Random(5)
+    with grown.tree.writer() as w:
+        for number in range(600):
+            parent = rng.choice(list(grown.parents)[-12:]) if number else None
+            kind = rng.choice(["log", "log", "log", "fault", "crash", "pass"])
+            events = [Event(kind, rng.choice([b"disk 1", b"disk 22", b"net \xff"]), number)]
+            node = w.append(parent, events, key=f"n{number}")
+            grown.parents[node], grown.events[node] = parent, events
+    return grown
+
+
+def ids(nodes: pa.Table) -> list[Any]:
+    return nodes["id"].to_pylist()
+
+
+def links(nodes: pa.Table) -> list[tuple[Any, Any]]:
+    return sorted(zip(ids(nodes), nodes["parent"].to_pylist(), strict=True))
+
+
+def test_filters_and_selections_apply(grown: Grown) -> None:
+    tree, crashes, leaf = grown.tree, grown.having("crash"), max(grown.parents)
+    top = grown.path(leaf)[40]
+    assert links(tree.search("crash")) == [(node, grown.parents[node]) for node in crashes]
+    key = f"n{top - min(grown.parents)}"
+    assert ids(tree.search("crash", under=key)) == [node for node in crashes if top in grown.path(node)]
+
+    def is_net_fault(node: int) -> bool:
+        return (grown.events[node][0].kind, grown.events[node][0].body) == ("fault", b"net \xff")
+
+    near: dict[str, Any] = {"preceded_by_contains": b"\xff", "within": 3}
+    after = [node for node in crashes if any(map(is_net_fault, grown.path(node)[-4:]))]
+    assert ids(tree.search("crash", preceded_by=["fault"], **near)) == after != []
+    assert tree.counts("crash", not_preceded_by="fault", **near).total == len(crashes) - len(after)
+
+    where: dict[str, Any] = {"regex": r"\d\d$", "from_time": 100, "to_time": 400}
+    kept = [node for node in list(grown.events)[100:401] if grown.events[node][0].body == b"disk 22"]
+    on_path = [node for node in grown.path(leaf) if node in kept]
+    assert ids(tree.search(**where)) == kept
+    assert ids(rootline.events(tree.path(leaf, **where))) == on_path != []
+    assert ids(tree.paths([leaf], matching_only=True, **where)) == on_path
+    assert ids(tree.diff("n0", leaf, matching_only=True, **where).b) == on_path
+
+
+def test_wrong_filters_are_refused(grown: Grown) -> None:
+    wrong: list[dict[str, Any]] = [
+        {"regex": re.compile("a")},
+        {"contain": "a"},
+        {"under": "n0"},
+        {"from_time": 1.5},
+    ]
+    for where in wrong:
+        with pytest.raises(TypeError):
+            grown.tree.path("n0", **where)
+    with pytest.raises(rootline.BadRequest, match="regular expression"):
+        grown.tree.search(regex="(")
+    with pytest.warns(rootline.UnknownKindWarning, match="fault"):
+        grown.tree.counts("crash", preceded_by="fualt")
+
+
+def test_children_counts_and_outcomes(grown: Grown) -> None:
+    tree, crashes = grown.tree, grown.having("crash")
+    root = min(grown.parents)
+    assert links(tree.children("n0")) == [link for link in grown.parents.items() if link[1] == root]
+
+    counts = tree.counts("crash", group_by="body")
+    assert {group.body: group.count for group in counts.groups} == Counter(
+        grown.events[n][0].body for n in crashes
+    )
+    for group in counts.groups:
+        members = [(len(grown.path(n)) - 1, n) for n in crashes if grown.events[n][0].body == group.body]
+        assert (group.shallowest_depth, group.shallowest) == min(members)
+    assert "net \\xff" in [group.text for group in counts.groups]
+    assert [(group.kind, group.body) for group in tree.counts(limit=1).groups] == [("log", None)]
+
+    forks: list[rootline.Fork] = []
+    for depth, node in enumerate(grown.path(crashes[-1])):
+        below = {kind: sum(node in grown.path(n) for n in grown.having(kind)) for kind in ("crash", "pass")}
+        if not forks or forks[-1].counts != below:
+            forks.append(rootline.Fork(depth, node, below))
+    assert tree.outcomes(crashes[-1], "crash,pass").forks == forks
+
+
+def test_the_turning_point_is_not_the_lone_crash_at_the_end() -> None:
+    counts = [(20, 80), (20, 9), (19, 1), (5, 0), (1, 0)]
+    outcomes = rootline.Outcomes([rootline.Fork(0, 0, {"crash": a, "pass": b}) for a, b in counts])
+    assert (outcomes.turning_point("crash"), outcomes.turning_point("other")) == (2, None)
+
+
+def test_unions_and_exports(grown: Grown) -> None:
+    tree, leaves, first = grown.tree, grown.having("crash")[-5:], min(grown.parents)
+    union = sorted({(node, grown.parents[node]) for leaf in leaves for node in grown.path(leaf)})
+    keys = [f"n{leaf - first}" for leaf in leaves]
+    namings: list[list[Any]] = [leaves, keys, [*keys[:2], *leaves[2:]]]
+    for names in namings:
+        assert links(tree.paths(names)) == union
+    assert tree.paths([]).schema == rootline.FOREST_SCHEMA
+    with pytest.raises(rootline.UnknownNode):
+        tree.paths([first, "nowhere"])
+
+    assert links(tree.export().read_all()) == list(grown.parents.items())
+    top = grown.path(leaves[-1])[30]
+    below = [(n, None if n == top else parent) for n, parent in grown.parents.items() if top in grown.path(n)]
+    assert links(tree.export(under=top).read_all()) == below
+    assert duckdb.from_arrow(tree.export()).aggregate("count(*)").fetchall() == [(600,)]
+
+
+@pytest.mark.parametrize("damage", ["cut", "no end marker", "short"])
+def test_a_damaged_stream_is_fetched_again(grown: Grown, proxy: Proxy, damage: str) -> None:
+    seen: set[str] = set()
+
+    def damage_once(call: Call) -> Answer:
+        answer = call.forward()
+        if call.target not in seen and answer.body.startswith(b"\xff"):
+            if damage == "cut":
+                answer.cut_at = len(answer.body) // 2
+            else:
+                answer.body = answer.body[: -8 if damage == "no end marker" else -100]
+        seen.add(call.target)
+        return answer
+
+    proxy.rule = damage_once
+    tree, leaf = rootline.Client(proxy.url).tree("across"), max(grown.parents)
+    assert ids(tree.paths([leaf])) == grown.path(leaf)
+    assert [call.method for call in proxy.calls] == ["POST", "POST"]
+    assert links(tree.export().read_all()) == list(grown.parents.items())
+
+
+def test_an_export_that_lacks_a_part_is_an_error(grown: Grown, proxy: Proxy) -> None:
+    proxy.rule = lambda call: Answer(200, {}, b'{"nodes": 600, "parts": [], "since": "s"}')
+    with pytest.raises(rootline.IncompleteReply):
+        rootline.Client(proxy.url).tree("across").export().read_all()
+
+
+def test_a_follower_misses_and_repeats_nothing(
+    tree: Tree, proxy: Proxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("rootline.limits.SEARCH_PAGE_NODES", 3)
+    writers = [tree.writer() for _ in range(3)]
+
+    def crash_in_each() -> list[int]:
+        nodes = [w.append(None, [("crash", "x")]) for w in writers for _ in range(2)]
+        for w in writers:
+            w.wait_durable()
+        return nodes
+
+    old = crash_in_each()
+    tokens = [rootline.since(tree.search("crash")), rootline.since(tree.export())]
+    behind_proxy = rootline.Client(proxy.url, retry_for=0).tree(tree.name)
+    follower, from_now = behind_proxy.follow("crash"), tree.follow("crash", since="now")
+    followed: list[int] = []
+    new, rng = [], random.Random(1)
+    # A reply is lost after the node has made it, or the call is refused.
+    proxy.rule = lambda call: rng.choice([call.forward(), None, refusal(503, "unavailable")])
+    for _ in range(3):
+        new += crash_in_each()
+        while len(followed) < len(old + new):
+            try:
+                followed += ids(next(follower))
+            except rootline.RetryableError:
+                follower = pickle.loads(pickle.dumps(follower))
+    assert sorted(followed) == sorted(old + new)
+    assert tree.follow("crash", since=follower.since, cursor=follower.cursor).poll().num_rows == 0
+    assert [node for _ in range(6) for node in ids(next(from_now))] == sorted(new)
+    assert [ids(tree.search("crash", since=token)) for token in tokens] == [sorted(new)] * 2
+    for w in writers:
+        w.close()
