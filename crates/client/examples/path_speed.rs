@@ -11,7 +11,7 @@ use rootline_client::protocol::PathQuery;
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [url, tree, leaf] = &arguments[..] else { return Err("give a URL, a tree and a leaf".into()) };
-    let (client, leaf) = (Client::new(url)?, leaf.parse()?);
+    let (client, leaf) = (Client::new(url)?, leaf.parse::<u64>()?);
     let uncached = client.clone().with_cache_bytes(0);
     let cases = [
         ("all events", "", &client),
