@@ -45,10 +45,13 @@ impl Cut {
         Cut(views.iter().map(|view| view.end()).collect())
     }
 
+    pub fn end(&self, partition: u16) -> u64 {
+        self.0.get(usize::from(partition)).copied().unwrap_or(0)
+    }
+
     /// A partition's slots that this cut holds and `earlier` does not.
     fn slots_since(&self, earlier: &Cut, partition: u16) -> Range<u64> {
-        let end = |cut: &Cut| cut.0.get(usize::from(partition)).copied().unwrap_or(0);
-        end(earlier)..end(self)
+        earlier.end(partition)..self.end(partition)
     }
 
     pub fn holds(&self, earlier: &Cut) -> bool {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootline_engine::Settings;
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{ChildrenQuery, PathQuery, Payloads, SearchQuery, Selection};
 use rootline_protocol::{Code, CountsQuery, Event, EventFilter, Format, GroupBy, NodeId, OutcomesQuery};
-use rootline_protocol::{PathQuery, Payloads, SearchQuery, Selection};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{ask_every_question, fall_silent};
 use rootline_sim::world::World;
@@ -141,6 +141,42 @@ fn followers_and_exports_outlast_merges_the_archive_and_a_takeover() {
         tree.follow(&mut sleepy).await.unwrap();
         assert_eq!(sleepy.seen, eager.seen);
     });
+}
+
+#[test]
+fn all_pages_of_children_come_from_the_first_ones_snapshot() {
+    for is_merged in [false, true] {
+        story(|world| async move {
+            let (tree, mut pens) = two_partitions(&world, Settings::tiny()).await;
+            let parent = pens[0].write(1).await;
+            // In each pen, children in five blocks.
+            let mut fork = async || {
+                let mut children = Vec::new();
+                for turn in 0..10 {
+                    pens[turn % 2].tip = Some(parent);
+                    children.push(pens[turn % 2].write(10).await - 9);
+                }
+                if is_merged {
+                    fall_silent(&tree.cluster).await;
+                }
+                children.sort_unstable();
+                children
+            };
+            let page = async |cursor| {
+                let query = ChildrenQuery { limit: 1, cursor, ..ChildrenQuery::default() };
+                let ask = move |node: Node| async move { node.children("main", parent, query).await };
+                tree.cluster.call("query-0", ask).await.unwrap()
+            };
+            let (before, mut last) = (fork().await, page(None).await);
+            fork().await;
+            let mut found = last.rows.ids;
+            while last.cursor.is_some() {
+                last = page(last.cursor).await;
+                found.extend(last.rows.ids);
+            }
+            assert_eq!(found, before);
+        });
+    }
 }
 
 #[test]

@@ -3,20 +3,22 @@
 //! A child is in its parent's block, or has the next id, or is in a block that an index row names. Those rows come
 //! from merges, so the log's newest slots are read instead, and so are runs that an earlier format merged.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{ChildrenQuery, Code, NodeId, Result, SearchPage};
+use rootline_protocol::{ChildrenQuery, NodeId, Result, SearchPage};
+use serde::{Deserialize, Serialize};
 
 use super::page::{Least, fill};
 use super::scan::{Scan, Wanted};
 use super::sources::{Candidates, all_blocks};
 use super::survey::Survey;
+use super::token::CHILDREN;
 use crate::base::Trace;
-use crate::catalog::Tree;
+use crate::catalog::{Cut, Tree};
 use crate::format::rows::Children;
 use crate::lsm::{Region, View};
 use crate::query::Queries;
@@ -28,59 +30,86 @@ const FIRST_BATCH: usize = 128;
 const BANKS_IN_FLIGHT: usize = 32;
 const FILES_IN_FLIGHT: usize = 128;
 
-/// The cursor is the first id that the page does not cover.
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    /// The first page's snapshot.
+    up_to: Cut,
+    /// The first id that earlier pages do not cover.
+    next_id: NodeId,
+}
+
 pub async fn children(
     queries: &Arc<Queries>,
     tree: Arc<Tree>,
     parent: NodeId,
     query: &ChildrenQuery,
 ) -> Result<SearchPage> {
-    let bad_cursor = |_| Code::BadRequest.error("parameter cursor: is not one that this call returned");
-    let from: NodeId = query.cursor.as_deref().map_or(Ok(0), str::parse).map_err(bad_cursor)?;
+    let cursor: Option<Cursor> =
+        query.cursor.as_deref().map(|text| CHILDREN.read(&tree, text)).transpose()?;
+    let from = cursor.as_ref().map_or(0, |cursor| cursor.next_id);
     let (survey, trace) = (Survey::new(queries, tree.clone(), &queries.scans), &Trace::default());
     let scan = Scan::new(&survey, Selector::new(query.filter.clone(), false), Wanted::ChildrenOf(parent));
     let least = Least::new(&scan, query.limit);
 
     let partitions = (0..tree.partition_count()).map(|number| tree.partition(number)).collect_vec();
     let views = try_join_all(partitions.iter().map(|partition| partition.view(trace))).await?;
-    let region = |view: &View, slots| Region {
-        ids: from..NodeId::MAX,
-        ..Region::new(tree.partition(view.key.number), slots)
+    // Shared, so that the parent and the rows are looked up meanwhile.
+    let up_to = async {
+        let Some(Cursor { up_to, .. }) = cursor else { return Ok(tree.snapshot(trace).await?.cut) };
+        let now = Cut::of(&tree.prove_all(trace).await?);
+        if now.holds(&up_to) { Ok(up_to) } else { Err(CHILDREN.is_ahead()) }
+    }
+    .shared();
+    let regions = |up_to: &Cut, slots: fn(&View) -> Range<u64>| {
+        let region = |view: &Arc<View>| {
+            let slots = slots(view).start..slots(view).end.min(up_to.end(view.key.number));
+            Region { ids: from..NodeId::MAX, ..Region::new(tree.partition(view.key.number), slots) }
+        };
+        views.iter().map(region).filter(|region| !region.slots.is_empty()).collect_vec()
     };
     let exists = async {
         find(&tree, parent, trace).await?;
-        let mut neighbours = vec![parent];
         let partition = tree.partition_of(parent, trace).await?;
+        let slots = 0..up_to.clone().await?.end(partition.key.number);
+        let mut neighbours = vec![parent];
         neighbours.extend(partition.has_at_hand(parent + 1).await?.then_some(parent + 1));
-        let (blocks, _) = partition.blocks_around(&neighbours, from, &(0..u64::MAX)).await?;
+        let (blocks, _) = partition.blocks_around(&neighbours, from, &slots).await?;
         least.read(stream::iter(blocks).map(Ok).boxed()).await
     };
-    let in_logs = async {
-        let proven = tree.prove_all(trace).await?;
-        let tails = views.iter().zip(&proven).map(|(view, now)| region(view, view.manifest.floor..now.end()));
-        least.read(all_blocks(tails.collect(), None, FILES_IN_FLIGHT)).await
+    let without_rows = async {
+        let up_to = up_to.clone().await?;
+        let tails = regions(&up_to, |view| view.manifest.floor..u64::MAX);
+        let unindexed = regions(&up_to, |view| 0..view.manifest.unindexed_below);
+        least.read(all_blocks([tails, unindexed].concat(), None, FILES_IN_FLIGHT)).await
     };
-    let unindexed = views.iter().map(|view| region(view, 0..view.manifest.unindexed_below)).collect();
     let in_runs = async {
         // The first block's children may all come before `from`, and one more tells a last page from a full one.
-        let ids = named_blocks(&tree, parent, from, query.limit + 2).await?;
-        let everywhere = views.iter().map(|view| region(view, 0..u64::MAX)).collect();
-        let (candidates, mut rest, mut from) = (Candidates::new(&tree, everywhere, None), &ids[..], from);
-        while from < least.end()
-            && let Some(batch) = rest.split_off(..rest.len().min(FIRST_BATCH.max(ids.len() - rest.len())))
-            && !batch.is_empty()
-        {
-            let (blocks, end) = candidates.blocks(batch, from).await?;
-            least.read(stream::iter(blocks).map(Ok).boxed()).await?;
-            from = end;
+        // Blocks that came after the first page take places too.
+        let (mut from, wanted) = (from, query.limit + 2);
+        while from < least.end() {
+            let ids = named_blocks(&tree, parent, from, wanted).await?;
+            let everywhere = regions(&up_to.clone().await?, |_| 0..u64::MAX);
+            let (candidates, mut rest) = (Candidates::new(&tree, everywhere, None), &ids[..]);
+            while from < least.end()
+                && let Some(batch) = rest.split_off(..rest.len().min(FIRST_BATCH.max(ids.len() - rest.len())))
+                && !batch.is_empty()
+            {
+                let (blocks, end) = candidates.blocks(batch, from).await?;
+                least.read(stream::iter(blocks).map(Ok).boxed()).await?;
+                from = end;
+            }
+            if ids.len() < wanted {
+                break;
+            }
         }
         Ok(())
     };
-    tokio::try_join!(biased; exists, in_logs, in_runs, least.read(all_blocks(unindexed, None, FILES_IN_FLIGHT)))?;
+    let (.., up_to) = tokio::try_join!(biased; exists, without_rows, in_runs, up_to.clone())?;
 
-    let (end, mut page) = (least.end(), SearchPage::default());
+    let (next_id, mut page) = (least.end(), SearchPage::default());
     fill(&mut page.rows, query.limit, &least.take());
-    Ok(SearchPage { cursor: (end < NodeId::MAX).then(|| end.to_string()), ..page })
+    let cursor = (next_id < NodeId::MAX).then(|| CHILDREN.write(&tree, &Cursor { up_to, next_id }));
+    Ok(SearchPage { cursor, ..page })
 }
 
 /// The last ids of the first `limit` blocks, from the id `from` on, that rows name for this parent.

@@ -13,6 +13,7 @@ use crate::catalog::Tree;
 pub struct Parameter(char, &'static str);
 
 pub const CURSOR: Parameter = Parameter('c', "cursor");
+pub const CHILDREN: Parameter = Parameter('k', "cursor");
 pub const SINCE: Parameter = Parameter('s', "since");
 pub const PART: Parameter = Parameter('p', "part");
 
