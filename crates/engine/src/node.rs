@@ -294,12 +294,11 @@ impl Node {
     async fn answer(&self, request: Request) -> Result<Reply> {
         match request {
             Request::Command { tree, command } => {
-                let execute = |tree| self.0.ingest.execute(tree, command.clone());
-                self.0
-                    .catalog
-                    .with_tree(&tree, Freshness::Refusals, &Trace::default(), execute)
-                    .await
-                    .map(Reply::Id)
+                let execute = |tree: Arc<Tree>| {
+                    let (incarnation, executed) = (tree.id, self.0.ingest.execute(tree, command.clone()));
+                    async move { Ok(Reply::Executed { value: executed.await?, incarnation }) }
+                };
+                self.0.catalog.with_tree(&tree, Freshness::Refusals, &Trace::default(), execute).await
             }
             Request::Ancestries { tree, ids } => {
                 let lifetime = self.0.storage.settings.descriptor_lifetime;

@@ -69,7 +69,11 @@ pub struct Report {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Done,
-    Id(NodeId),
+    /// To a command. The owner may know a later incarnation of the tree than the sender does.
+    Executed {
+        value: NodeId,
+        incarnation: u64,
+    },
     /// Encoded, one for each id asked for; empty where it is not at hand.
     Ancestries(Vec<Bytes>),
     Failed(Error),

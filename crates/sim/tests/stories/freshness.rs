@@ -138,3 +138,18 @@ fn a_node_that_remembers_a_dropped_tree_answers_from_its_successor() {
         assert_eq!(tree.describe("query-2").await.unwrap().nodes, 7);
     });
 }
+
+#[test]
+fn a_node_that_remembers_a_dropped_tree_gives_receipts_for_its_successor() {
+    story(|world| async move {
+        let (cluster, _) = scene_with(&world, [1, 2, 1], trusting()).await;
+        let open = |via| cluster.call(via, |node| async move { node.open_stream("main").await });
+        let old = open("query-1").await.unwrap().tree;
+        cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
+        cluster.call("query-0", |node| async move { node.create_tree("main", None).await }).await.unwrap();
+
+        let new = open("query-0").await.unwrap().tree;
+        assert_ne!(new, old);
+        assert_eq!(open("query-1").await.unwrap().tree, new);
+    });
+}
