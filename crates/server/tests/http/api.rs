@@ -204,6 +204,10 @@ async fn the_openapi_document_names_real_routes_and_has_every_schema() {
     }
 }
 
+/// A compact node has these series only while a tree lags.
+const LAGS_BY_TREE: [&str; 2] =
+    ["rootline_tree_merge_lag_milliseconds", "rootline_tree_pack_lag_milliseconds"];
+
 #[tokio::test(flavor = "multi_thread")]
 async fn appends_and_lag_are_counted_by_tree_until_the_tree_is_gone() {
     let store = store();
@@ -221,13 +225,16 @@ async fn appends_and_lag_are_counted_by_tree_until_the_tree_is_gone() {
         json(ingest.append(Format::Json, &batch)).await;
     }
     let appended = r#"rootline_tree_appended_nodes_total{tree="t"}"#;
-    let lag = r#"rootline_tree_merge_lag_milliseconds{tree="t"}"#;
+    let lags = LAGS_BY_TREE.map(|name| format!(r#"{name}{{tree="t"}}"#));
     assert_eq!(ingest.metric(appended).await, Some(3.0));
-    eventually("the tree lags", async || compact.metric(lag).await > Some(0.0)).await;
+    for lag in &lags {
+        eventually("the tree lags", async || compact.metric(lag).await > Some(0.0)).await;
+    }
 
     json(ingest.request(Method::DELETE, "/v1/trees/t")).await;
-    let are_gone = async || ingest.metric(appended).await.is_none() && compact.metric(lag).await.is_none();
-    eventually("the tree's series are gone", are_gone).await;
+    for (node, series) in [(&ingest, appended), (&compact, &lags[0]), (&compact, &lags[1])] {
+        eventually("the tree's series are gone", async || node.metric(series).await.is_none()).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -248,10 +255,7 @@ async fn the_alert_rules_and_the_manual_name_only_metrics_that_exist() {
     let names: Vec<_> =
         words.filter(|word| word.starts_with("rootline_") && *word != "rootline_server").collect();
     assert!(names.len() > 10);
-    // A compact node has these series only while a tree lags.
-    for name in
-        names.into_iter().filter(|name| !name.starts_with("rootline_tree_") || !name.contains("_lag_"))
-    {
+    for name in names.into_iter().filter(|name| !LAGS_BY_TREE.contains(name)) {
         let suffixes = ["_total", "_bucket", "_info"];
         let family = suffixes.iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(name);
         assert!(metrics.contains(&format!("# TYPE {family} ")), "{name}");
