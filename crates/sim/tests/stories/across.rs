@@ -314,11 +314,38 @@ fn a_crowd_of_heavy_questions_on_a_small_node_all_get_their_answers() {
             write(&tree, &mut pen, (0..50).map(|node| (["fault", "crash"][node % 2], &*dump))).await;
         }
         let ask = async |turn: u32| {
-            let (preceded_by, within) = (Some(["fault".to_owned()].into()), (turn % 2 == 0).then_some(1));
+            let (preceded_by, within) =
+                (Some(["fault".to_owned()].into()), turn.is_multiple_of(2).then_some(1));
             let query = crashes(Selection { preceded_by, within, ..Selection::default() });
             assert_eq!(tree.counts(&query).await.unwrap().total, 500);
             assert_eq!(tree.export(None, None, Format::Arrow).await.unwrap().len(), 1000);
         };
         futures::future::join_all((0..10).map(ask)).await;
+    });
+}
+
+/// No path here has a link in a stored level, so hits share only their highest.
+#[test]
+fn a_node_with_hardly_any_cache_counts_what_is_preceded_in_time() {
+    story(|world| async move {
+        let starved = Settings {
+            memory_bytes: 8 << 20,
+            most_cache_bytes: 20_000,
+            lookups_in_flight: 2,
+            ..Settings::tiny()
+        };
+        let settings =
+            Settings { block_nodes: 2, anchor_spacing: 1, stored_levels: [12, 13, 14, 17], ..starved };
+        let (tree, mut pens) = two_partitions(&world, settings).await;
+        for turn in 0..100 {
+            pens[turn % 2].tip = pens[1 - turn % 2].tip.filter(|_| turn % 10 > 0);
+            pens[turn % 2].write(24).await;
+        }
+        fall_silent(&tree.cluster).await;
+        world.store.faults.lock().latency_ms = 30;
+        let selection = Selection { preceded_by: Some(["metric".to_owned()].into()), ..Selection::default() };
+        let began = tokio::time::Instant::now();
+        tree.counts(&CountsQuery { selection, ..CountsQuery::default() }).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
     });
 }

@@ -24,11 +24,20 @@ pub const MOST_NODES: usize = 100_000;
 const ANY: NodeId = NodeId::MAX;
 const UNKNOWN: NodeId = NodeId::MAX - 1;
 
+/// The links of a tower that many nodes have: its highest, and those in a stored level.
+pub fn shared_links(tower: &[Link], stored: StoredLevels) -> impl Iterator<Item = Link> {
+    tower
+        .iter()
+        .take(1)
+        .chain(tower.iter().skip(1).take_while(move |link| stored.reaches(0, link.id)))
+        .copied()
+}
+
 #[derive(Default)]
 pub struct Census {
     /// Both in order.
     ids: Vec<NodeId>,
-    /// Each node's depth, under each of its tower's links in a stored level.
+    /// Each node's depth, under each of its shared links.
     below: Vec<(NodeId, u32)>,
 }
 
@@ -67,12 +76,7 @@ impl Census {
             ids.iter().take_while(|&id| id != node.id).for_each(|id| ancestry.descend(id, stored.levels));
             let links = match ancestry.is_thin {
                 true => vec![UNKNOWN],
-                false => ancestry
-                    .tower
-                    .iter()
-                    .map(|link| link.id)
-                    .filter(|&id| stored.reaches(0, id))
-                    .collect_vec(),
+                false => shared_links(&ancestry.tower, stored).map(|link| link.id).collect_vec(),
             };
             census.ids.push(node.id);
             census.below.extend(links.into_iter().chain([ANY]).map(|link| (link, node.depth)));

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{EventFilter, NodeId, Result};
 
-use super::census::Census;
+use super::census::{Census, shared_links};
 use super::hits::Hits;
 use super::memo::Memo;
 use super::pieces::ids_of;
@@ -90,9 +90,15 @@ impl Precursors {
 
     /// Whether there is one among the ancestors of `entry` from the depth `first` on. `node` is below them.
     async fn is_above(&self, node: Link, entry: Ancestry, first: u32) -> Result<bool> {
+        let is_one = |link: Link| {
+            link.depth >= first
+                && self.census.iter().any(|census| !census.among(&(link.id..link.id + 1)).is_empty())
+        };
+        if entry.links().any(is_one) {
+            return Ok(true);
+        }
         let (tower, stored) = (self.whole(entry).await?.tower, self.survey.tree.stored_levels());
-        let ends =
-            tower.iter().filter(|link| stored.reaches(0, link.id)).chain(tower.last()).copied().dedup();
+        let ends = shared_links(&tower, stored).chain(tower.last().copied()).dedup();
         // A range that begins above `first` is cut where the ranges of nearby hits are cut too.
         let top =
             self.within.map_or(0, |within| first - first % within.clamp(1, 1 << 30).next_power_of_two());

@@ -52,6 +52,9 @@ pub struct Scan {
     pub caches_heads: AtomicBool,
 }
 
+/// Blocks, with the kinds and places of the excerpts that stand in for them, if any do.
+type Read = (FileBlocks, Option<Vec<(String, Extent)>>);
+
 /// What is decoded in one go.
 struct Group {
     events: Events,
@@ -92,7 +95,7 @@ impl Scan {
         let (for_files, for_heads, for_events) = (self.clone(), self.clone(), self.clone());
         let reads =
             files.map_ok(move |blocks| stream::iter(for_files.reads(blocks)).map(Result::Ok)).try_flatten();
-        let start = move |(blocks, excerpts): (FileBlocks, Option<Vec<(String, Extent)>>)| {
+        let start = move |(blocks, excerpts): Read| {
             let scan = for_heads.clone();
             async move {
                 let bytes = excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes);
@@ -111,7 +114,7 @@ impl Scan {
         self.survey.queries.runtime.clone()
     }
 
-    fn reads(&self, mut blocks: FileBlocks) -> Vec<(FileBlocks, Option<Vec<(String, Extent)>>)> {
+    fn reads(&self, mut blocks: FileBlocks) -> Vec<Read> {
         let kinds = self.selector.filter.kinds.as_ref().filter(|_| self.selector.matching_only);
         match blocks.index.take().zip(kinds).and_then(|(index, kinds)| index.excerpts.holding(kinds)) {
             Some(excerpts) if excerpts.is_empty() => Vec::new(),
