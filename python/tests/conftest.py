@@ -3,6 +3,7 @@ import uuid
 from collections.abc import Iterator
 
 import pytest
+from browsing import browser, deep, page, visit  # noqa: F401
 from cluster import Cluster, cluster_up, lone_node
 from proxy import Proxy
 

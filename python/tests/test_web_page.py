@@ -1,78 +1,13 @@
-"""The web page, in Chromium, served by a real query node."""
+"""The web page's views of a tree, a path and a diff."""
 
 import re
-import shutil
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
 
 import pytest
-from cluster import Cluster, append_chain
-from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+from browsing import DEPTH, FORK, Campaign, Visit, depths, row
+from cluster import Cluster
+from playwright.sync_api import Page, expect
 
 import rootline
-
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="the web page's tests need chromium on the PATH")
-expect.set_options(timeout=30_000)
-
-DEPTH, FORK = 400_000, 399_000
-Visit = Callable[[str], Page]
-
-
-@dataclass
-class Campaign:
-    trunk: list[int]
-    crash: int
-    passed: int
-
-
-@pytest.fixture(scope="module")
-def deep(client: rootline.Client) -> Campaign:
-    with client.create_tree("deep").writer() as w:
-        trunk = append_chain(w, None, DEPTH)
-        crash = w.append(trunk[-1], [("crash", "disk full")], key="run 7+#")
-        passed = w.append(append_chain(w, trunk[FORK], 250)[-1], [("pass", "all good")], key="run 8")
-        for _ in range(2):
-            w.append(trunk[0], key="twin")
-    return Campaign(trunk, crash, passed)
-
-
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM)
-
-
-@pytest.fixture
-def page(browser: Browser) -> Iterator[Page]:
-    """Fails the test if a script throws or the content security policy is broken."""
-    problems: list[str] = []
-    with browser.new_context(permissions=["clipboard-read", "clipboard-write"]) as context:
-        page = context.new_page()
-        page.on("pageerror", lambda error: problems.append(str(error)))
-        page.on(
-            "console", lambda line: problems.append(line.text) if "Security Policy" in line.text else None
-        )
-        yield page
-    assert problems == []
-
-
-@pytest.fixture
-def visit(page: Page, cluster: Cluster) -> Visit:
-    def visit(place: str) -> Page:
-        page.goto(f"{cluster.url}/#/{place}")
-        return page
-
-    return visit
-
-
-def row(within: Page | Locator, depth: int) -> Locator:
-    return within.locator(f'.node[data-depth="{depth}"]')
-
-
-def depths(page: Page) -> list[int]:
-    expect(page.locator('.node-list[aria-busy="false"]')).to_be_visible()
-    return list(page.locator(".scroller .node").evaluate_all("rows => rows.map(row => +row.dataset.depth)"))
 
 
 def test_from_the_trees_to_a_crash_and_its_path(visit: Visit, deep: Campaign, cluster: Cluster) -> None:
@@ -83,7 +18,7 @@ def test_from_the_trees_to_a_crash_and_its_path(visit: Visit, deep: Campaign, cl
     page.get_by_label("Filter by name").fill("deep")
     expect(page.locator(".tree-card")).to_contain_text("400,254 nodes")
     page.get_by_role("link", name="deep", exact=True).click()
-    expect(page.locator(".results footer")).to_have_text("1 node, and no more")
+    expect(page.locator(".results h2")).to_have_text("1 crash, 1 message")
     page.get_by_text("disk full").click()
 
     expect(page.locator("h1")).to_have_text(f"Path to {deep.crash}")
@@ -141,7 +76,7 @@ def test_keys_the_scrollbar_and_a_depth_reach_any_place(visit: Visit, deep: Camp
 def test_the_strip_counts_each_kind_and_leads_to_it(visit: Visit, deep: Campaign) -> None:
     page = visit(f"deep/path/{deep.crash}?top=0")
     expect(page.locator(".lane .kind")).to_have_text(["crash", "fault", "log"])
-    expect(page.locator(".lane .total")).to_have_text(["1", "4,000", "400,000"])
+    expect(page.locator("[data-kind] .total")).to_have_text(["1", "4,000", "400,000"])
     for button, depth in [("Next", 0), ("Next", 100), ("Next", 200), ("Previous", 100)]:
         page.get_by_role("button", name=f"{button} fault").click()
         expect(row(page, depth).and_(page.locator(".marked"))).to_be_in_viewport()
@@ -161,21 +96,21 @@ def test_kinds_and_text_filter_a_path(visit: Visit, deep: Campaign) -> None:
     page.keyboard.press("Enter")
     expect(page.locator("mark")).to_have_text(["packet 123"] * 11)
     assert depths(page) == [12_300, *range(123_000, 124_000, 100)]
-    expect(page.locator(".lane .total")).to_have_text(["11"])
+    expect(page.locator("[data-kind] .total")).to_have_text(["11"])
 
     row(page, 12_300).locator(".depth").click()
     expect(row(page, 12_299)).to_be_in_viewport()
     visit(f"deep/path/{deep.crash}?contains=nowhere")
     expect(page.get_by_text("No event matches")).to_be_visible()
     visit(f"deep/path/{deep.crash}?kinds=crash,fualt")
-    expect(page.locator(".warning")).to_contain_text("no event of kind “fualt”")
+    expect(page.locator("main .warning")).to_contain_text("no event of kind “fualt”")
 
 
 def test_search_corrects_a_kind_and_pages(visit: Visit, deep: Campaign) -> None:
     page = visit("deep")
     page.get_by_label("Add a kind").fill("fualt")
     page.keyboard.press("Enter")
-    page.locator(".warning").get_by_role("link", name="fault").click()
+    page.locator("main .warning").get_by_role("link", name="fault").click()
     expect(page.locator(".results footer")).to_contain_text("100 nodes so far")
     page.get_by_role("button", name="Find more").click()
     expect(page.locator(".results a.id")).to_have_text([str(node) for node in deep.trunk[:20_000:100]])
@@ -203,8 +138,8 @@ def test_two_runs_are_compared_side_by_side(visit: Visit, deep: Campaign) -> Non
     a, b = page.locator(".pane").nth(0), page.locator(".pane").nth(1)
     expect(row(a, FORK + 1)).to_contain_text("step 399001")
     expect(row(b, FORK + 1)).to_contain_text("step 0")
-    expect(a.locator(".lane .total")).to_have_text(["1", "9", "999"])
-    expect(b.locator(".lane .total")).to_have_text(["1", "3", "250"])
+    expect(a.locator("[data-kind] .total")).to_have_text(["1", "9", "999"])
+    expect(b.locator("[data-kind] .total")).to_have_text(["1", "3", "250"])
     b.get_by_role("button", name="Leaf").click()
     expect(b.get_by_text("all good")).to_be_in_viewport()
 
@@ -224,11 +159,11 @@ def test_users_text_stays_text_and_numbers_stay_exact(visit: Visit, tree: rootli
         expect(page.locator(".chip")).to_have_count(4)
         expect(row(page, 0).locator(".body")).to_have_text([markup, "a\\x1b[31m\\u202eb"])
         expect(row(page, 0).locator(".time").first).to_have_text(str(2**63 - 1))
-        expect(page.locator("main img, main b, [style]")).to_have_count(0)
+        expect(page.locator("main img, main b, main [style]")).to_have_count(0)
     expect(page.locator(".binary")).to_have_text("\\xff\\x00ok")
     page.get_by_role("button", name="all 5,003 characters").click()
-    page.get_by_role("button", name="12 more events").click()
-    expect(row(page, 1)).to_contain_text(re.compile("xEND.*line 29"))
+    page.get_by_role("button", name="20 more events: log").click()
+    expect(row(page, 1)).to_contain_text(re.compile("xEND.*line 15.*line 29"))
 
 
 def test_errors_say_what_is_wrong_and_an_outage_can_be_retried(visit: Visit, deep: Campaign) -> None:
@@ -243,8 +178,9 @@ def test_errors_say_what_is_wrong_and_an_outage_can_be_retried(visit: Visit, dee
     page.route("**/path?*", lambda route: route.abort())
     page.get_by_role("button", name="Root").click()
     expect(page.get_by_role("alert")).to_contain_text("The server does not answer.")
+    with page.expect_request("**/path?*"):
+        page.get_by_role("button", name="Try again").click()
     page.unroute("**/path?*")
-    page.get_by_role("button", name="Try again").click()
     expect(row(page, 0)).to_be_in_viewport()
     expect(page.get_by_role("alert")).to_have_count(0)
 

@@ -14,8 +14,14 @@ function fill(element, attributes, children) {
     if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
     else if (present(value)) element.setAttribute(name, value === true ? "" : value);
   }
-  element.append(...children.flat().filter(present));
+  element.append(...children.flat(Infinity).filter(present));
   return element;
+}
+
+/** Replaces an element's children, by the rules of `h`. */
+export function put(element, ...children) {
+  element.replaceChildren();
+  return fill(element, {}, children);
 }
 
 const present = (value) => value !== false && value != null;
@@ -29,22 +35,74 @@ export function form(attributes, action, ...children) {
   return h("form", { ...attributes, onsubmit }, ...children);
 }
 
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** Copies `text`, and has the button that was pressed say so. */
+export async function copy(text, button) {
+  // Browsers offer the clipboard only over HTTPS and on localhost.
+  if (!navigator.clipboard) {
+    const write = (event) => {
+      event.clipboardData.setData("text/plain", text);
+      event.preventDefault();
+    };
+    addEventListener("copy", write, { once: true });
+    document.execCommand("copy");
+  } else {
+    await navigator.clipboard.writeText(text);
+  }
+  button.dataset.label ??= button.textContent;
+  button.textContent = "Copied";
+  setTimeout(() => (button.textContent = button.dataset.label), 1500);
+}
+
+/** Calls `action` once, when `element` first comes into view. */
+export function whenSeen(element, action) {
+  const observer = new IntersectionObserver((entries) => {
+    if (!entries.some((entry) => entry.isIntersecting)) return;
+    observer.disconnect();
+    action();
+  });
+  observer.observe(element);
+}
+
+export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 export const number = new Intl.NumberFormat("en").format;
 export const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format;
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 export const shortId = (id) => (id.length > 10 ? `…${id.slice(-8)}` : id);
+
+/** Only none and all are 0% and 100%. */
+export function percent(share) {
+  if (share > 0 && share < 0.01) return "<1%";
+  return share > 0.99 && share < 1 ? ">99%" : `${Math.round(100 * share)}%`;
+}
+
+export function age(ms) {
+  const seconds = Math.max(0, Date.now() - ms) / 1000;
+  if (seconds < 60) return "just now";
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ago`;
+  return seconds < 2 * 86_400
+    ? `${Math.floor(seconds / 3600)} h ago`
+    : `${Math.floor(seconds / 86_400)} days ago`;
+}
 
 export function byteSize(bytes) {
   const power = Math.min(5, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
   return `${Number((bytes / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
-/** Spells out the characters that are invisible or that reorder the text around them. */
-export function visible(text) {
-  const hidden = /[\x00-\x08\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]/g;
-  return text.replace(hidden, (character) => escapeCode(character.charCodeAt(0)));
+/** Spells out the characters that are invisible or that reorder the text around them. CRLF is a line's end. */
+export function visibleLines(text) {
+  const hidden = /[\x00-\x08\x0b-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2066-\u2069\ufeff]/g;
+  return text.replaceAll("\r\n", "\n").replace(hidden, (character) => escapeCode(character.charCodeAt(0)));
 }
 
+/** The same on one line, for kinds, keys and messages. */
+export const visible = (text) =>
+  visibleLines(text.replace(/[\t\n]/g, (end) => escapeCode(end.charCodeAt(0))));
+
 export function escapeCode(code) {
-  return code > 0xff ? `\\u${code.toString(16)}` : `\\x${code.toString(16).padStart(2, "0")}`;
+  return code > 0xff
+    ? `\\u${code.toString(16).padStart(4, "0")}`
+    : `\\x${code.toString(16).padStart(2, "0")}`;
 }

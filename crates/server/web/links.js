@@ -1,23 +1,32 @@
-// The whole state of a view is in the address's fragment, so that any view can be shared:
-//
-//   #/                  #/TREE?kinds=a,b&contains=text      #/TREE?key=K
-//   #/TREE/path/ID      #/TREE/diff/ID/ID                   both also take kinds, contains and a position
+// The whole state of a view is in the address's fragment, so that any view can be shared.
+// docs/web.md lists the addresses.
 
-const ROUTE = /^#\/([a-z0-9][a-z0-9_-]*)(?:\/path\/(\d+)|\/diff\/(\d+)\/(\d+))?\/?$/;
+import { parseFilter } from "./filter.js";
+
+const ROUTE = /^#\/([a-z0-9][a-z0-9_-]*)(?:\/(groups)|\/path\/(\d+)|\/diff\/(\d+)\/(\d+))?\/?$/;
+/** Browsers limit how often a page may change its address. */
+const NOTE_EVERY_MS = 350;
 
 function splitAddress() {
   const [place, ...query] = location.hash.split("?");
   return [place, new URLSearchParams(query.join("?"))];
 }
 
-/** Ids stay strings throughout: they do not fit in a JavaScript number. */
-export function currentRoute() {
+/** The address that the view on the screen belongs to. The browser's changes a moment before the view does. */
+let shown = null;
+/** Each gives the parameters that say where the user is in one part of the view. */
+let places = [];
+let noteTimer = null;
+
+/** The route for a view that is about to be built. */
+export function enterRoute() {
+  [shown, places] = [location.hash, []];
   const [place, params] = splitAddress();
-  const [, tree, ...captured] = ROUTE.exec(place) ?? [];
+  const [, tree, groups, ...captured] = ROUTE.exec(place) ?? [];
   const ids = captured.filter(Boolean);
-  const view = tree ? ["search", "path", "diff"][ids.length] : /^#?\/?$/.test(place) ? "trees" : "unknown";
-  const kinds = [...new Set((params.get("kinds") ?? "").split(",").filter(Boolean))];
-  return { view, tree, ids, params, filter: { kinds, contains: params.get("contains") ?? "" } };
+  const ofTree = groups ?? ["search", "path", "diff"][ids.length];
+  const view = tree ? ofTree : /^#?\/?$/.test(place) ? "trees" : "unknown";
+  return { view, tree, ids, params, filter: parseFilter(params, { selects: ids.length === 0 }) };
 }
 
 function link(place, values = {}) {
@@ -27,6 +36,7 @@ function link(place, values = {}) {
 }
 
 export const treeLink = (tree, values) => link(`#/${tree}`, values);
+export const groupsLink = (tree, values) => link(`#/${tree}/groups`, values);
 export const pathLink = (tree, id, values) => link(`#/${tree}/path/${id}`, values);
 export const diffLink = (tree, a, b, values) => link(`#/${tree}/diff/${a}/${b}`, values);
 
@@ -36,11 +46,35 @@ export function changedLink(values) {
   return link(place, { ...Object.fromEntries(params), ...values });
 }
 
+/** Shows an address. Asking for the one that is shown asks the server again. */
 export function go(address) {
-  location.hash = address;
+  if (new URL(address, location).href === location.href) dispatchEvent(new HashChangeEvent("hashchange"));
+  else location.hash = address;
 }
 
 /** Notes a change in the address without building the view again or adding to the history. */
 export function remember(values) {
-  history.replaceState(null, "", changedLink(values));
+  const address = new URL(changedLink(values), location);
+  if (location.hash !== shown || address.hash === shown) return;
+  history.replaceState(null, "", address);
+  shown = location.hash;
 }
+
+/** `place()` is asked where the user is whenever the address may be copied, changed or left. */
+export function keepPlace(place, signal) {
+  if (!signal.aborted) places.push(place);
+}
+
+export function notePlace() {
+  if (places.length > 0) remember(Object.assign({}, ...places.map((place) => place())));
+}
+
+export function notePlaceSoon() {
+  noteTimer ??= setTimeout(() => {
+    noteTimer = null;
+    notePlace();
+  }, NOTE_EVERY_MS);
+}
+
+for (const type of ["click", "submit", "change", "blur"])
+  addEventListener(type, notePlace, { capture: true });

@@ -43,7 +43,7 @@ pub async fn outline(call: Call) -> Reply<Json<Outline>> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
     let query = PathQuery::parse(call.query())?;
     if query.to_depth.is_some() || query.last.is_some() {
-        return Err(Code::BadRequest.error("an outline takes kinds, contains and from_depth").into());
+        return Err(Code::BadRequest.error("an outline takes a filter and from_depth").into());
     }
     let from_depth = query.from_depth.unwrap_or(0);
     let counting = node.fold_path(tree, leaf, query, |nodes| Outline::new(nodes, from_depth), Outline::add);

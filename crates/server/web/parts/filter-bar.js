@@ -1,37 +1,64 @@
 // The choice of kinds and text. A change goes to the address, which builds the view again.
 
-import { describeTree } from "../api.js";
-import { compact, count, form, h, visible } from "../dom.js";
-import { changedLink, go } from "../links.js";
+import { lastDescription } from "../api.js";
+import { compact, count, form, h, put, visible } from "../dom.js";
+import { filterValues, hasText, isFiltered, typedKinds } from "../filter.js";
+import { changedLink, go, notePlace } from "../links.js";
 import { byInterest, kindClass } from "./kinds.js";
 
 const CHIPS = 10;
 const SUGGESTIONS = 1000;
 
-/** Returns the bar at once, and a promise that the tree's kinds have been added to it. */
-export function filterBar(tree, { kinds, contains }, signal) {
+/**
+ * Returns the bar, and `showKinds(description, chosen)` to fill it with the tree's kinds.
+ * `extras` stand at its end, and a change of filter also sets the parameters in `resets`.
+ */
+export function filterBar({ tree, filter }, { extras = null, resets = {} } = {}) {
+  let kinds = filter.kinds;
+  let isPattern = filter.regex !== "" && filter.contains === "";
+  const change = (values) => {
+    notePlace();
+    go(changedLink({ ...resets, ...values }));
+  };
+  const apply = (values) => {
+    const [contains, regex] = isPattern ? ["", text.value] : [text.value, filter.contains && filter.regex];
+    change({ contains, regex, ...values });
+  };
+  const placeholder = () => (isPattern ? "Regular expression" : "Exact text in the body");
   const text = h("input", {
     id: "filter-text",
     type: "search",
-    value: contains,
-    placeholder: "Exact text in the body",
+    value: filter.contains || filter.regex,
+    placeholder: placeholder(),
     "aria-label": "Text in the body",
-    oninput: () => contains && !text.value && apply(kinds),
+    oninput: () => hasText(filter) && !text.value && apply(),
   });
+  const togglePattern = ({ target }) => {
+    isPattern = !isPattern;
+    target.ariaPressed = isPattern;
+    text.placeholder = placeholder();
+    text.focus();
+  };
+  const asPattern = h(
+    "button",
+    {
+      type: "button",
+      class: "pattern",
+      title: "Read the text as a regular expression. (?i) ignores case.",
+      "aria-label": "Regular expression",
+      "aria-pressed": String(isPattern),
+      onclick: togglePattern,
+    },
+    ".*",
+  );
   const other = h("input", {
     id: "filter-kind",
     list: "all-kinds",
     placeholder: "Kind…",
     "aria-label": "Add a kind",
   });
-  const apply = (chosen) => go(changedLink({ kinds: chosen, contains: text.value, key: null }));
-  const typedKinds = () =>
-    other.value
-      .split(",")
-      .map((kind) => kind.trim())
-      .filter(Boolean);
 
-  const chip = ([kind, events]) => {
+  const chip = (kind, events) => {
     const chosen = kinds.includes(kind);
     return h(
       "button",
@@ -41,47 +68,53 @@ export function filterBar(tree, { kinds, contains }, signal) {
         class: `chip ${kindClass(kind)}`,
         "aria-pressed": String(chosen),
         title: events == null ? kind : `${count(events, "event")} in the whole tree`,
-        onclick: () => apply(chosen ? kinds.filter((name) => name !== kind) : [...kinds, kind]),
+        onclick: () => apply({ kinds: chosen ? kinds.filter((name) => name !== kind) : [...kinds, kind] }),
       },
       h("span", {}, visible(kind)),
       events != null && h("small", {}, compact(events)),
     );
   };
-  const chips = h(
-    "div",
-    { class: "chips" },
-    kinds.map((kind) => chip([kind])),
-  );
+  const chips = h("div", { class: "chips" });
   const suggestions = h("datalist", { id: "all-kinds" });
-  const clear = h(
-    "button",
-    { type: "button", onclick: () => go(changedLink({ kinds: null, contains: null })) },
-    "Clear",
-  );
-  const element = form(
-    { class: "filter-bar", role: "search" },
-    () => apply([...new Set([...kinds, ...typedKinds()])]),
-    chips,
-    other,
-    suggestions,
-    h(
-      "div",
-      { class: "text-filter" },
-      text,
-      h("button", {}, "Filter"),
-      (kinds.length > 0 || contains !== "") && clear,
+  const clear = h("button", { type: "button", onclick: () => change(filterValues({})) }, "Clear");
+  const submit = () => {
+    const added = typedKinds(other.value);
+    apply(added.length > 0 && { kinds: [...new Set([...kinds, ...added])] });
+  };
+  const element = h(
+    "div",
+    { class: "filter-bar" },
+    form(
+      { role: "search" },
+      submit,
+      h("div", { class: "kind-filter" }, chips, other, suggestions),
+      h(
+        "div",
+        { class: "text-filter" },
+        text,
+        asPattern,
+        h("button", {}, "Filter"),
+        isFiltered(filter) && clear,
+      ),
     ),
+    extras,
   );
 
-  // Kinds can still be typed without the description, and the view reports what is wrong with the tree.
-  const filled = describeTree(tree, signal).then(
-    ({ events_by_kind }) => {
-      const known = new Map(byInterest(Object.entries(events_by_kind)));
-      const shown = new Set([...[...known.keys()].slice(0, CHIPS), ...kinds]);
-      chips.replaceChildren(...[...shown].map((kind) => chip([kind, known.get(kind)])));
-      suggestions.append(...[...known.keys()].slice(0, SUGGESTIONS).map((value) => h("option", { value })));
-    },
-    () => {},
-  );
-  return { element, filled };
+  const showKinds = (description, chosen = kinds) => {
+    kinds = chosen;
+    const known = new Map(byInterest(Object.entries(description?.events_by_kind ?? {})));
+    const shown = new Set([...[...known.keys()].slice(0, CHIPS), ...kinds]);
+    const focused = chips.contains(document.activeElement) && document.activeElement.id;
+    put(
+      chips,
+      [...shown].map((kind) => chip(kind, known.get(kind))),
+    );
+    put(
+      suggestions,
+      [...known.keys()].slice(0, SUGGESTIONS).map((value) => h("option", { value })),
+    );
+    if (focused) document.getElementById(focused)?.focus();
+  };
+  showKinds(lastDescription(tree));
+  return { element, showKinds };
 }

@@ -1,26 +1,55 @@
-// How a kind looks: the same colour wherever it appears.
+// What a kind's name says: whether it ends a run, and its colour, which is the same wherever it appears.
 
 import { h, visible } from "../dom.js";
+import { splitKinds } from "../filter.js";
 
 const HUES = 7;
-const CRASH = /crash|panic|fatal|fail|violat|assert|error|\bbug\b/i;
+const CRASH =
+  /^(crash(ed|es)?|panic(ked|s)?|fatal|fail(ed|s|ures?)?|violat\w+|assert(s|ions?)?|errors?|bugs?|segfaults?)$/;
+const PASS = /^(pass(ed|es)?|ok|success|succeeded)$/;
+/** The server counts the outcomes of at most 64 kinds. */
+const MOST_OUTCOME_KINDS = 32;
 
-export const soundsLikeCrash = (kind) => CRASH.test(kind);
+/** Whole words count, as in `node_crash` and `AssertionError`. So `failover` is no crash. */
+function hasWord(kind, word) {
+  const words = kind.replace(/([a-z])([A-Z])/g, "$1 $2").toLowerCase();
+  return words.split(/[^a-z]+/).some((each) => word.test(each));
+}
+
+export const soundsLikePass = (kind) => hasWord(kind, PASS);
+export const soundsLikeCrash = (kind) => hasWord(kind, CRASH) && !soundsLikePass(kind);
+
+/** The kinds that end a run badly and well: those that the address names, or else those that sound so. */
+export function outcomeKinds({ events_by_kind }, params = new URLSearchParams()) {
+  const known = byInterest(Object.entries(events_by_kind)).map(([kind]) => kind);
+  const chosen = (name, sounds) => (params.has(name) ? splitKinds(params.get(name)) : known.filter(sounds));
+  const crash = chosen("crash", soundsLikeCrash);
+  const pass = chosen("pass", soundsLikePass).filter((kind) => !crash.includes(kind));
+  return {
+    allCrash: crash,
+    crash: crash.slice(0, MOST_OUTCOME_KINDS),
+    pass: pass.slice(0, MOST_OUTCOME_KINDS),
+  };
+}
 
 /** Common names get the colour of their meaning, and others one that the name picks. */
 export function kindClass(kind) {
   if (soundsLikeCrash(kind)) return "hue-crash";
   if (/^(fault|warn)/i.test(kind)) return "hue-fault";
-  if (/^(pass|ok$|success)/i.test(kind)) return "hue-pass";
+  if (soundsLikePass(kind)) return "hue-pass";
+  if (/^verdict/i.test(kind)) return "hue-3";
   if (/^(log|debug|trace|info)$/i.test(kind)) return "hue-log";
   return `hue-${[...kind].reduce((hash, letter) => (hash * 31 + letter.codePointAt(0)) % 65521, 0) % HUES}`;
 }
 
 export function kindBadge(kind) {
-  return h("span", { class: `kind ${kindClass(kind)}`, title: kind }, visible(kind));
+  const isLong = kind.length > 9;
+  return h("span", { class: `kind ${kindClass(kind)}${isLong ? " long" : ""}`, title: kind }, visible(kind));
 }
 
-/** `[kind, events]` pairs: crashes first, then from rare to common, since the rare ones tell most. */
+/** `[kind, events]` pairs: crashes from common to rare, then the others from rare to common, as these tell most. */
 export function byInterest(pairs) {
-  return pairs.toSorted(([a, ofA], [b, ofB]) => soundsLikeCrash(b) - soundsLikeCrash(a) || ofA - ofB);
+  const crashes = pairs.filter(([kind]) => soundsLikeCrash(kind));
+  const others = pairs.filter(([kind]) => !soundsLikeCrash(kind));
+  return [...crashes.sort(([, a], [, b]) => b - a), ...others.sort(([, a], [, b]) => a - b)];
 }

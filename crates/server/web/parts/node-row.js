@@ -1,31 +1,49 @@
 // One node, with a line for each event.
 
-import { count, escapeCode, h, number, visible } from "../dom.js";
+import { count, h, number, visible } from "../dom.js";
 import { pathLink } from "../links.js";
-import { kindBadge } from "./kinds.js";
+import { eventBody, LONG, SHORT } from "./body.js";
+import { kindBadge, soundsLikeCrash } from "./kinds.js";
 
-// A node may have 65,536 events of 4 MiB each, so more than this waits for a click.
-const FIRST_EVENTS = 20;
+// A node may have 65,536 events. These show at once, with those that stand out, and the others wait for a click.
+const FIRST_EVENTS = 8;
+const LAST_EVENTS = 4;
+const NOTABLE_EVENTS = 12;
 const MORE_EVENTS = 500;
-const FIRST_CHARACTERS = 600;
 
-/** `depthLink` is where the depth leads, and `found` is the text to highlight. */
-export function nodeRow(tree, node, { depthLink, found = "", action = null }) {
-  const events = node.events.length > 0 ? eventLines(node.events, 0, FIRST_EVENTS, found) : [noEvents()];
+/**
+ * `depthLink` and `idLink` are where those lead, and `found` is the text to highlight.
+ * With `wholeCrash`, a crash's trace is not cut short.
+ */
+export function nodeRow(tree, node, { depthLink, idLink, found = "", wholeCrash = false, actions = null }) {
+  const line = (event) =>
+    eventLine(event, { found, size: wholeCrash && soundsLikeCrash(event.kind) ? LONG : SHORT });
+  const events = node.events.length > 0 ? eventLines(node.events, found, line) : noEvents();
+  const isTall = node.events.length > FIRST_EVENTS || node.events.some(({ kind }) => soundsLikeCrash(kind));
   return h(
     "div",
-    { class: "node", role: "listitem", "data-depth": node.depth },
+    { class: isTall ? "node tall" : "node", role: "listitem", "data-depth": node.depth, "data-id": node.id },
     h(
       "a",
       { class: "depth", href: depthLink, title: "Show among all of the path's events" },
       number(node.depth),
     ),
     h("div", { class: "events" }, events),
-    node.key != null && h("span", { class: "key", title: node.key }, visible(node.key)),
-    h("a", { class: "id", href: pathLink(tree, node.id), title: "Show the path to this node" }, node.id),
-    action,
+    h(
+      "div",
+      { class: "names" },
+      keyBadge(node.key),
+      h(
+        "a",
+        { class: "id", href: idLink ?? pathLink(tree, node.id), title: "Show the path to this node" },
+        node.id,
+      ),
+    ),
+    actions,
   );
 }
+
+export const keyBadge = (key) => key != null && h("span", { class: "key", title: key }, visible(key));
 
 export function columnHeads() {
   const heads = ["time", "kind", "body"].map((name) => h("span", { class: `${name}-head` }, name));
@@ -34,55 +52,45 @@ export function columnHeads() {
     { class: "node column-heads", "aria-hidden": "true" },
     h("span", { class: "depth" }, "depth"),
     h("div", { class: "events" }, h("div", { class: "event" }, heads)),
-    h("span", { class: "id" }, "key and id"),
+    h("span", { class: "names" }, "key and id"),
   );
 }
 
 const noEvents = () => h("div", { class: "no-events" }, "no events");
 
-function eventLines(events, start, end, found) {
-  const lines = events.slice(start, end).map((event) => eventLine(event, found));
-  const rest = () => eventLines(events, end, end + MORE_EVENTS, found);
-  return end < events.length ? [...lines, moreButton(count(events.length - end, "more event"), rest)] : lines;
+function eventLines(events, found, line) {
+  if (events.length <= FIRST_EVENTS + LAST_EVENTS + NOTABLE_EVENTS) return events.map(line);
+  const all = [...events.keys()];
+  const lastOfKind = new Map(all.map((at) => [events[at].kind, at]));
+  const notable = [
+    all.filter((at) => soundsLikeCrash(events[at].kind)),
+    found ? all.filter((at) => events[at].body?.includes(found)) : [],
+    [...lastOfKind.values()],
+  ];
+  const ends = [all.slice(0, FIRST_EVENTS), all.slice(-LAST_EVENTS)];
+  const shown = new Set([...ends, ...notable.map((some) => some.slice(0, NOTABLE_EVENTS))].flat());
+  return [...shown]
+    .sort((a, b) => a - b)
+    .map((at, place, order) => [gap(events.slice((order[place - 1] ?? -1) + 1, at), line), line(events[at])]);
 }
 
-function eventLine(event, found) {
-  const isBinary = event.body_base64 != null;
-  const text = isBinary
-    ? atob(event.body_base64).replace(/[^ -~]/g, (byte) => escapeCode(byte.charCodeAt(0)))
-    : event.body;
+/** A button in place of `events`, which names their kinds. */
+function gap(events, line) {
+  if (events.length <= 1) return events.map(line);
+  const kinds = [...new Set(events.map((event) => event.kind))];
+  const label = `${count(events.length, "more event")}: ${kinds.slice(0, 3).map(visible).join(", ")}`;
+  const onclick = ({ target }) =>
+    target.replaceWith(...events.slice(0, MORE_EVENTS).map(line), ...gap(events.slice(MORE_EVENTS), line));
+  return [h("button", { class: "more", onclick }, label, kinds.length > 3 && ", …")];
+}
+
+export function eventLine(event, showing) {
+  const time = String(event.time ?? "");
   return h(
     "div",
-    { class: "event" },
-    h("span", { class: "time" }, event.time),
+    { class: soundsLikeCrash(event.kind) ? "event crash" : "event" },
+    h("span", { class: time.length > 11 ? "time long" : "time" }, time),
     h("span", { class: "kind-cell" }, kindBadge(event.kind)),
-    h("span", { class: isBinary ? "body binary" : "body" }, excerpt(text, found)),
+    h("span", { class: "body-cell" }, eventBody(event, showing)),
   );
-}
-
-/** A long body is cut to the part around its first match. */
-function excerpt(text, found) {
-  if (text.length <= FIRST_CHARACTERS) return highlighted(text, found);
-  const match = text.indexOf(found);
-  const start = match + found.length > FIRST_CHARACTERS ? Math.max(0, match - 100) : 0;
-  const end = start + FIRST_CHARACTERS;
-  const showAll = () => shown.replaceChildren(visible(text));
-  const shown = h(
-    "span",
-    {},
-    start > 0 && "…",
-    highlighted(text.slice(start, end), found),
-    end < text.length && "…",
-    h("button", { class: "more", onclick: showAll }, `all ${count(text.length, "character")}`),
-  );
-  return [shown];
-}
-
-function highlighted(text, found) {
-  const pieces = found ? text.split(found) : [text];
-  return pieces.flatMap((piece, at) => [at > 0 && h("mark", {}, visible(found)), visible(piece)]);
-}
-
-function moreButton(label, content) {
-  return h("button", { class: "more", onclick: ({ target }) => target.replaceWith(...content()) }, label);
 }

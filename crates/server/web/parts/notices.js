@@ -1,7 +1,11 @@
 // What is shown in place of content: errors, empty states and waiting.
 
-import { h, visible } from "../dom.js";
+import { h, pause, visible } from "../dom.js";
+import { splitKinds } from "../filter.js";
 import { changedLink } from "../links.js";
+import { isHealthy } from "../request.js";
+
+const RECOVER_EVERY_MS = 3_000;
 
 const TITLES = {
   bad_request: "The server cannot read this request",
@@ -15,9 +19,10 @@ const TITLES = {
   unavailable: "The cluster cannot answer now",
 };
 
+/** What an outage caused is tried again by itself, for as long as the notice is shown. */
 export function errorNotice(error, retry) {
   const isFinal = ["bad_request", "unknown_tree", "unknown_node", "too_large"].includes(error.code);
-  return h(
+  const notice = h(
     "div",
     { class: "notice error", role: "alert" },
     h("strong", {}, TITLES[error.code] ?? "Something went wrong"),
@@ -25,12 +30,35 @@ export function errorNotice(error, retry) {
     error.code === "unknown_tree" && h("a", { href: "#/" }, "See all trees"),
     !isFinal && h("button", { onclick: retry }, "Try again"),
   );
+  if (error.retryable) recover(notice, retry);
+  return notice;
+}
+
+/** Calls `retry` once the server is healthy, unless `notice` has left the page by then. */
+export async function recover(notice, retry) {
+  do await pause(RECOVER_EVERY_MS);
+  while (notice.isConnected && !(await isHealthy()));
+  if (notice.isConnected) retry();
+}
+
+/** Runs `load`, which fills `element`. An error shows there instead, until another try succeeds. */
+export async function loadInto(element, text, load) {
+  element.replaceChildren(waiting(text));
+  try {
+    await load();
+  } catch (error) {
+    element.replaceChildren(errorNotice(error, () => loadInto(element, text, load)));
+  }
 }
 
 /** One notice for each kind that the tree has never seen, with links that correct the filter. */
-export function unknownKindNotices(unknown, kinds) {
+export function unknownKindNotices(unknown, filter) {
   return Object.entries(unknown ?? {}).map(([kind, nearest]) => {
-    const corrected = (near) => changedLink({ kinds: kinds.map((name) => (name === kind ? near : name)) });
+    const corrected = (near) => {
+      const correct = (kinds) => splitKinds(String(kinds ?? "")).map((name) => (name === kind ? near : name));
+      const fields = ["kinds", "preceded_by", "not_preceded_by"];
+      return changedLink(Object.fromEntries(fields.map((field) => [field, correct(filter[field])])));
+    };
     const links = nearest.flatMap((near, at) => [
       at > 0 && " or ",
       h("a", { href: corrected(near) }, visible(near)),

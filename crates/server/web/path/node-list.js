@@ -13,6 +13,9 @@ const KEEP_WITHIN_PX = 6_000;
 /** Showing the position costs a layout and a repaint, which is too much for every frame. */
 const REPORT_EVERY_MS = 80;
 
+/** In a tall row, the crash or the match starts this far down the screen, below what led to it. */
+const SOUGHT_SHARE = 0.4;
+
 const depthOf = (row) => Number(row.dataset.depth);
 
 export class NodeList {
@@ -26,6 +29,10 @@ export class NodeList {
   #nextJump = null;
   #isLoading = false;
   #hasFailed = false;
+  /** The last jump's target, and where on the screen it was put. */
+  #pin = null;
+  /** The browser's scrollbar would measure only the rows that exist, so a slider over all depths replaces it. */
+  #scrollbar = h("input", { type: "range", class: "scrollbar", "aria-label": "Depth", tabindex: -1 });
 
   /** `view` has `row(node)`, `empty()`, and `moved()`, which is told whenever other rows come into view. */
   constructor(source, view) {
@@ -33,9 +40,11 @@ export class NodeList {
     this.#view = view;
     let report = null;
     const onscroll = () => {
+      if (this.#pin && Math.abs(this.#offsetOf(this.#pin.row) - this.#pin.offset) > 2)
+        this.#pin.isHeld = false;
       report ??= setTimeout(() => {
         report = null;
-        view.moved();
+        this.#moved();
       }, REPORT_EVERY_MS);
       this.#load();
     };
@@ -47,18 +56,19 @@ export class NodeList {
     };
     this.scroller = h(
       "div",
-      { class: "scroller", tabindex: 0, "aria-label": "Nodes", onscroll, onkeydown },
+      { class: "scroller", tabindex: 0, role: "region", "aria-label": "Nodes", onscroll, onkeydown },
       this.#rows,
     );
-    this.element = h("div", { class: "node-list" }, this.scroller, this.#notice);
+    this.#scrollbar.addEventListener("input", () => this.jumpTo(this.#scrollbar.valueAsNumber));
+    // The keys must go on moving the rows: on the slider, Page Up would move a tenth of the path the wrong way.
+    for (const type of ["pointerup", "pointercancel"])
+      this.#scrollbar.addEventListener(type, () => this.scroller.focus());
+    this.element = h("div", { class: "node-list" }, this.scroller, this.#scrollbar, this.#notice);
 
-    // The list shrinks when the strip arrives. A leaf that was in view stays there.
-    let height = 0;
+    // The list shrinks when the strip arrives. Unless the user has moved on, what was jumped to stays in view.
     const resizes = new ResizeObserver(() => {
-      const lost = height - this.scroller.clientHeight;
-      if (lost > 0 && this.#pixelsBelow() <= lost + 1) this.scroller.scrollTop += lost;
-      height = this.scroller.clientHeight;
-      view.moved();
+      if (this.#pin?.isHeld) this.#align(this.#pin);
+      this.#moved();
     });
     resizes.observe(this.scroller);
     source.signal.addEventListener("abort", () => resizes.disconnect());
@@ -71,16 +81,50 @@ export class NodeList {
     this.#load();
   }
 
+  /** Scrolls as little as shows the nearest loaded row from `depth` on in `direction`, and returns that. */
+  reveal(depth, direction) {
+    const isReached = (row) => (depthOf(row) - depth) * direction >= 0;
+    const row = direction > 0 ? this.rows.find(isReached) : this.rows.findLast(isReached);
+    row?.scrollIntoView({ block: "nearest" });
+    return row;
+  }
+
+  get rows() {
+    return [...this.#rows.children];
+  }
+
+  get isWhole() {
+    return this.#from <= this.#source.firstDepth && this.#to >= this.#source.lastDepth;
+  }
+
+  /** The depth that a jump is on its way to, or null. */
+  get destination() {
+    return this.#nextJump?.depth ?? null;
+  }
+
   /** The first and last depth in view, and whether the list's ends are; `null` while there are no rows. */
   get position() {
     if (!this.#rows.firstChild) return null;
     const { scrollTop, clientHeight } = this.scroller;
+    const last = this.#rowAt(scrollTop + clientHeight - 1);
     return {
       top: depthOf(this.#rowAt(scrollTop + 1)),
-      bottom: depthOf(this.#rowAt(scrollTop + clientHeight - 1)),
+      bottom: depthOf(last),
+      showsLast: this.#to >= this.#source.lastDepth && last === this.#rows.lastChild,
       atStart: this.#from <= this.#source.firstDepth && scrollTop < 1,
       atEnd: this.#to >= this.#source.lastDepth && this.#pixelsBelow() < 1,
     };
+  }
+
+  #moved() {
+    const position = this.position;
+    if (position) {
+      const { firstDepth: min, lastDepth: max } = this.#source;
+      const { top, atStart, atEnd } = position;
+      Object.assign(this.#scrollbar, { min, max, disabled: atStart && atEnd });
+      if (!this.#scrollbar.matches(":active")) this.#scrollbar.value = atStart ? min : atEnd ? max : top;
+    }
+    this.#view.moved();
   }
 
   /** One load runs at a time, so a drag shows rows as it goes, and skips the places it has left. */
@@ -91,7 +135,7 @@ export class NodeList {
     try {
       while (!this.#source.signal.aborted && (await this.#loadNext())) {
         this.#notice.replaceChildren(this.#rows.firstChild ? "" : this.#view.empty());
-        this.#view.moved();
+        this.#moved();
       }
     } catch (error) {
       this.#hasFailed = true;
@@ -134,9 +178,26 @@ export class NodeList {
     if (this.#nextJump === jump) this.#nextJump = null;
     [this.#from, this.#to] = [before.from, after.to];
     this.#rows.replaceChildren(...[...before.nodes, ...after.nodes].map(this.#view.row));
-    const target = this.#rows.children[before.nodes.length];
+    const row = this.#rows.children[before.nodes.length];
+    this.#pin = null;
+    if (this.#rows.firstChild)
+      this.#align(row ? { row, share: jump.share } : { row: this.#rows.lastChild, share: null });
+  }
+
+  /** Puts `row` `share` of the way down, or with none shows the list's end. Its match or its crash stays in view. */
+  #align({ row, share }) {
+    const { scrollTop, scrollHeight, clientHeight } = this.scroller;
+    const sought = (share !== 0 && (row.querySelector("mark") ?? row.querySelector(".event.crash"))) || row;
+    const showsSought = scrollTop + this.#offsetOf(sought) - SOUGHT_SHARE * clientHeight;
     this.scroller.scrollTop =
-      (target?.offsetTop ?? this.scroller.scrollHeight) - jump.share * this.scroller.clientHeight;
+      share === null
+        ? Math.min(scrollHeight - clientHeight, showsSought)
+        : Math.max(row.offsetTop - share * clientHeight, showsSought);
+    this.#pin = { row, share, offset: this.#offsetOf(row), isHeld: true };
+  }
+
+  #offsetOf(element) {
+    return element.getBoundingClientRect().top - this.scroller.getBoundingClientRect().top;
   }
 
   /** Adds rows and removes far ones, while those in view stay where they are. */

@@ -1,156 +1,261 @@
-// A path, or its part after a fork: the strip, the rows, and the controls that move through them.
+// A path, or its part after a fork: the strip, the rows, the mark, and the ways to move that.
 
-import { count, form, h, number, visible } from "../dom.js";
-import { changedLink, go, pathLink, remember } from "../links.js";
+import { describeTree, readNode, readPath } from "../api.js";
+import { count, h, number, sum, visible } from "../dom.js";
+import { filterValues, hasText, isFiltered } from "../filter.js";
+import { changedLink, go, keepPlace, notePlace, notePlaceSoon, pathLink, remember } from "../links.js";
+import { outcomeKinds } from "../parts/kinds.js";
 import { columnHeads, nodeRow } from "../parts/node-row.js";
 import { emptyState } from "../parts/notices.js";
+import { branchesButton } from "./branches.js";
+import { Footer } from "./footer.js";
 import { NodeList } from "./node-list.js";
-import { DEEPEST, PathSource } from "./source.js";
+import { loadOutcomes } from "./outcomes.js";
+import { DEEPEST, parseDepth, PathSource } from "./source.js";
 import { Strip } from "./strip.js";
 
 /** How far down the screen a node that was sought appears, so that what led to it shows too. */
 const MARK_SHARE = 0.35;
-/** Browsers limit how often a page may change its address. */
-const REMEMBER_AFTER_MS = 300;
 
 export class PathPane {
-  #source;
   #list;
   #strip;
+  #footer;
+  #branches;
+  #outcomes = null;
+  /** The kinds that the address says runs end with. */
+  #endings;
   /** The address's parameters for the marked node's depth and the depth at the top of the screen. */
   #params;
   #marked;
   #opensAtLeaf;
-  #rememberTimer;
-  #status = h("span", { class: "position" });
-  #remark = h("span", { class: "remark", role: "status" });
-  #scrollbar = h("input", { type: "range", class: "scrollbar", "aria-label": "Depth", tabindex: -1 });
+  #nodes = new WeakMap();
+  /** Steps run in turn, since each starts from the mark that the last one left. */
+  #seeking = Promise.resolve();
 
   /** A whole path opens at its leaf. A `side` of a diff opens at `firstDepth`, where the paths part. */
-  constructor({ tree, filter, params }, leaf, signal, { firstDepth = 0, side = "" } = {}) {
+  constructor({ tree, filter, params }, leaf, branches, signal, { firstDepth = 0, side = "" } = {}) {
     this.#params = { at: side ? `${side}_at` : "at", top: side ? `${side}_top` : "top" };
     this.#opensAtLeaf = !side;
-    this.#source = new PathSource(tree, leaf, filter, firstDepth, signal);
-    this.#strip = new Strip(this.#source, (...where) => this.#seek(...where));
-    this.#list = new NodeList(this.#source, {
+    this.#branches = branches;
+    this.#endings = { crash: params.get("crash"), pass: params.get("pass") };
+    /** What is sought. In context, the rows also show the events that lack its text. */
+    this.filter = filter;
+    const shown = params.has("context") ? { kinds: filter.kinds } : filter;
+    this.source = new PathSource(tree, leaf, shown, firstDepth, signal);
+    this.#strip = new Strip(this);
+    this.#list = new NodeList(this.source, {
       row: (node) => this.#row(node),
       empty: () => this.#empty(),
       moved: () => this.#moved(),
     });
-    this.#scrollbar.addEventListener("input", () => this.#list.jumpTo(this.#scrollbar.valueAsNumber));
-    this.element = h(
-      "section",
-      { class: "pane card" },
-      this.#strip.element,
-      columnHeads(),
-      h("div", { class: "pane-rows" }, this.#list.element, this.#scrollbar),
-      this.#footer(),
-    );
+    this.#footer = new Footer(this.source, {
+      mark: (depth) => this.mark(depth),
+      jumpTo: (depth) => this.#list.jumpTo(depth),
+    });
+    const rows = h("div", { class: "pane-rows" }, columnHeads(), this.#list.element);
+    this.element = h("section", { class: "pane card" }, this.#strip.element, rows, this.#footer.element);
+    this.#list.scroller.addEventListener("keydown", (event) => this.#press(event));
+    addEventListener("copy", () => this.#warnOfPartialCopy(), { signal });
 
     const [at, top] = [this.#params.at, this.#params.top].map((name) => parseDepth(params.get(name)));
     this.#marked = at;
     if (top !== null) this.#list.jumpTo(top);
     else if (at !== null) this.#list.jumpTo(at, MARK_SHARE);
     else this.#list.jumpTo(this.#opensAtLeaf ? DEEPEST : firstDepth);
-    this.#strip.load();
+    keepPlace(() => this.#place(), signal);
+    this.#strip.loadEvents();
+    this.#strip.loadOutcomes(() => this.#readOutcomes(params));
+  }
+
+  say(text) {
+    this.#footer.say(text);
+  }
+
+  /** Marks the node at `depth`, and brings it into view. */
+  mark(depth) {
+    this.#setMark(depth);
+    this.#list.jumpTo(depth, MARK_SHARE);
+  }
+
+  openFork(depth) {
+    this.mark(depth);
+    this.openBranches(depth);
+  }
+
+  openBranches(depth) {
+    this.#branches.open(this.source.leaf, depth, () => this.#list.scroller.focus());
+  }
+
+  /** Marks the nearest node with an event of `kind`, or with any match if that is null, in `direction`. */
+  seek(kind, direction, start = null) {
+    const step = () => this.#seek(kind, direction, start ?? this.stepFrom(direction));
+    this.#seeking = this.#seeking.then(step).catch((error) => this.say(error.message));
+  }
+
+  /** A step starts beside the marked node if that is in view, and otherwise takes in the whole screen. */
+  stepFrom(direction) {
+    if (this.#isMarkInView) return this.#marked + direction;
+    const { top, bottom } = this.#list.position ?? { top: this.source.firstDepth, bottom: DEEPEST };
+    return direction > 0 ? top : bottom;
+  }
+
+  async #seek(kind, direction, start) {
+    const { tree, leaf, firstDepth, signal } = this.source;
+    const { kinds } = this.filter;
+    const sought = new PathSource(
+      tree,
+      leaf,
+      { ...this.filter, kinds: kind ? [kind] : kinds },
+      firstDepth,
+      signal,
+    );
+    const [node] = (await (direction > 0 ? sought.from(start) : sought.upTo(start, 1))).nodes;
+    if (!node) {
+      this.say(`No ${direction > 0 ? "later" : "earlier"} ${kind ? `${visible(kind)} event` : "match"}.`);
+    } else if (kind && kinds.length > 0 && !kinds.includes(kind)) {
+      go(changedLink({ kinds: [...kinds, kind], [this.#params.at]: node.depth, [this.#params.top]: null }));
+    } else {
+      this.mark(node.depth);
+      if (!kind && this.#strip.matches) await this.#sayRank(node.depth);
+    }
+  }
+
+  /** The strip has counted the buckets before the match, so only its own is read. */
+  async #sayRank(depth) {
+    const { tree, leaf, firstDepth, signal } = this.source;
+    const { counts, bucketDepths } = this.#strip.matches;
+    const bucket = Math.floor((depth - firstDepth) / bucketDepths);
+    const range = { from_depth: firstDepth + bucket * bucketDepths, to_depth: depth };
+    const { nodes } = await readPath(tree, leaf, this.filter, range, signal);
+    const before = sum(counts.slice(0, bucket)) + sum(nodes.slice(0, -1).map((node) => node.events.length));
+    if (depth === this.#marked) this.say(`Match ${number(before + 1)} of ${number(sum(counts))}`);
+  }
+
+  async #readOutcomes(params) {
+    const { tree, leaf, firstDepth, signal } = this.source;
+    const [description, { depth }] = await Promise.all([
+      describeTree(tree, signal),
+      readNode(tree, leaf, signal),
+    ]);
+    const kinds = outcomeKinds(description, params);
+    if (kinds.crash.length === 0 || depth < firstDepth) return null;
+    this.#outcomes = await loadOutcomes(tree, leaf, kinds, signal);
+    for (const row of this.#list.rows)
+      row.querySelector(".forks").replaceWith(this.#forks(this.#nodes.get(row)));
+    this.#showMark();
+    return { outcomes: this.#outcomes, nodes: depth + 1 };
+  }
+
+  #forks(node) {
+    return branchesButton(this.#outcomes?.leavingAt(node), () => this.openBranches(node.depth));
   }
 
   #row(node) {
-    const { tree, leaf, filter } = this.#source;
+    const { tree, leaf } = this.source;
+    const { contains, regex } = this.filter;
+    const context = hasText(this.filter) ? 1 : null;
     const row = nodeRow(tree, node, {
-      depthLink: pathLink(tree, leaf, { at: node.depth }),
-      found: filter.contains,
+      depthLink: pathLink(tree, leaf, { at: node.depth, contains, regex, context, ...this.#endings }),
+      found: contains,
+      wholeCrash: true,
+      actions: this.#forks(node),
     });
+    row.addEventListener("click", ({ target }) => target.closest("a") || this.#setMark(node.depth));
+    this.#nodes.set(row, node);
     row.classList.toggle("marked", node.depth === this.#marked);
+    setTabStops(row, false);
     return row;
   }
 
   #empty() {
-    const { firstDepth, lastDepth } = this.#source;
+    const { firstDepth, lastDepth } = this.source;
     if (firstDepth > lastDepth) return emptyState("This path ends here", "Its leaf lies on the other path.");
-    const clear = h("a", { href: changedLink({ kinds: null, contains: null }) }, "Show all events");
-    return emptyState(
-      "No event matches",
-      `The filter leaves none of these ${count(lastDepth - firstDepth + 1, "node")}. `,
-      clear,
+    const clear = h("a", { href: changedLink(filterValues({})) }, "Show all events");
+    const nodes = count(lastDepth - firstDepth + 1, "node");
+    return emptyState("No event matches", `The filter leaves none of these ${nodes}. `, clear);
+  }
+
+  #setMark(depth) {
+    this.#marked = depth;
+    this.say("");
+    remember({ [this.#params.at]: depth, [this.#params.top]: null });
+    this.#showMark();
+  }
+
+  /** A mark that a jump is on its way to counts as in view. */
+  get #isMarkInView() {
+    const { position, destination } = this.#list;
+    if (this.#marked === null) return false;
+    if (destination !== null) return destination === this.#marked;
+    if (position === null) return false;
+    return (
+      (position.atStart || this.#marked >= position.top) &&
+      (position.atEnd || this.#marked <= position.bottom)
     );
   }
 
-  #footer() {
-    const depth = h("input", {
-      inputmode: "numeric",
-      placeholder: "Go to depth",
-      "aria-label": "Go to depth",
-    });
-    const submit = () => {
-      const wanted = parseDepth(depth.value.replace(/[\s,]/g, ""));
-      const { firstDepth, lastDepth } = this.#source;
-      if (wanted !== null && wanted >= firstDepth && wanted <= lastDepth) this.#mark(wanted);
-      else this.#remark.textContent = `Depths go from ${number(firstDepth)} to ${number(lastDepth)}.`;
-    };
-    const end = (label, at) => h("button", { type: "button", onclick: () => this.#list.jumpTo(at) }, label);
-    const ends = [end(this.#source.firstDepth ? "Fork" : "Root", 0), end("Leaf", DEEPEST)];
-    return form({ class: "pane-footer" }, submit, this.#status, this.#remark, ends, depth);
+  /** Only the marked row has Tab stops, and only while it is in view. So Tab soon leaves the list. */
+  #showMark() {
+    for (const row of this.#list.rows) {
+      const isMarked = this.#nodes.get(row).depth === this.#marked;
+      if (!isMarked && !row.classList.contains("marked")) continue;
+      row.classList.toggle("marked", isMarked);
+      setTabStops(row, isMarked && this.#isMarkInView);
+    }
   }
 
   #moved() {
     const position = this.#list.position;
     if (!position) return;
-    const { firstDepth, lastDepth, isFiltered, signal } = this.#source;
-    const { top, bottom, atStart, atEnd } = position;
-    const range = `Depths ${number(top)} to ${number(bottom)} of ${number(lastDepth)}`;
-    this.#status.textContent = isFiltered ? `${range}, matching nodes only` : range;
-    this.#strip.showPosition(position);
-    Object.assign(this.#scrollbar, { min: firstDepth, max: lastDepth, disabled: atStart && atEnd });
-    if (!this.#scrollbar.matches(":active"))
-      this.#scrollbar.value = atStart ? firstDepth : atEnd ? lastDepth : top;
-
-    const isAsOpened = (this.#opensAtLeaf ? atEnd : atStart) && this.#marked === null;
-    clearTimeout(this.#rememberTimer);
-    this.#rememberTimer = setTimeout(() => {
-      if (!signal.aborted) remember({ [this.#params.top]: isAsOpened ? null : top });
-    }, REMEMBER_AFTER_MS);
+    this.#footer.showPosition(position);
+    this.#strip.showPosition({ ...position, depth: this.#isMarkInView ? this.#marked : position.top });
+    this.#showMark();
+    notePlaceSoon();
   }
 
-  #mark(depth) {
-    this.#marked = depth;
-    this.#remark.textContent = "";
-    remember({ [this.#params.at]: depth, [this.#params.top]: null });
-    this.#list.jumpTo(depth, MARK_SHARE);
+  /** A mark in view is the place, whatever the window's size or the filter. So is the end that the pane opens at. */
+  #place() {
+    const { position, destination } = this.#list;
+    if (position === null) return {};
+    const isAsOpened = this.#opensAtLeaf ? position.showsLast : position.atStart;
+    const isImplied = this.#marked === null ? isAsOpened && destination === null : this.#isMarkInView;
+    return { [this.#params.top]: isImplied ? null : (destination ?? position.top) };
   }
 
-  /** Marks the nearest node with an event of `kind`, from `start` on in `direction`. */
-  async #seek(kind, direction, start = this.#stepFrom(direction)) {
-    const { tree, leaf, filter, firstDepth, signal } = this.#source;
-    const source = new PathSource(tree, leaf, { ...filter, kinds: [kind] }, firstDepth, signal);
-    try {
-      const [node] = (await (direction > 0 ? source.from(start) : source.upTo(start, 1))).nodes;
-      if (!node) {
-        this.#remark.textContent = `No ${direction > 0 ? "later" : "earlier"} ${visible(kind)} event.`;
-      } else if (filter.kinds.length > 0 && !filter.kinds.includes(kind)) {
-        go(
-          changedLink({
-            kinds: [...filter.kinds, kind],
-            [this.#params.at]: node.depth,
-            [this.#params.top]: null,
-          }),
-        );
-      } else {
-        this.#mark(node.depth);
-      }
-    } catch (error) {
-      this.#remark.textContent = error.message;
-    }
+  #press(event) {
+    if (event.ctrlKey || event.metaKey || event.altKey) return;
+    const stepRow = (direction) => {
+      const row = this.#list.reveal(this.stepFrom(direction), direction);
+      if (row) this.#setMark(this.#nodes.get(row).depth);
+    };
+    const stepMatch = (direction) =>
+      isFiltered(this.filter)
+        ? this.seek(null, direction)
+        : this.say("Choose a kind or a text to step through.");
+    const action = {
+      j: () => stepRow(+1),
+      k: () => stepRow(-1),
+      n: () => stepMatch(+1),
+      N: () => stepMatch(-1),
+      b: () => this.openBranches(this.#marked ?? "leaf"),
+      Escape: () => this.#branches.close(),
+    }[event.key];
+    if (!action) return;
+    event.preventDefault();
+    this.#list.scroller.focus();
+    action();
+    notePlace();
   }
 
-  /** A step starts beside the marked node if that is in view, and otherwise takes in the whole screen. */
-  #stepFrom(direction) {
-    const { top, bottom } = this.#list.position ?? { top: this.#source.firstDepth, bottom: DEEPEST };
-    const isMarkInView = this.#marked !== null && this.#marked >= top && this.#marked <= bottom;
-    return isMarkInView ? this.#marked + direction : direction > 0 ? top : bottom;
+  #warnOfPartialCopy() {
+    const rows = this.#list.rows;
+    const isSelected = (row) => getSelection().containsNode(row, true);
+    if (rows.length > 1 && !this.#list.isWhole && isSelected(rows[0]) && isSelected(rows.at(-1)))
+      this.say(`Only the ${count(rows.length, "row")} near the screen were copied. Save has them all.`);
   }
 }
 
-function parseDepth(text) {
-  return /^\d+$/.test(text) ? Math.min(Number(text), DEEPEST) : null;
+function setTabStops(row, areOn) {
+  for (const control of row.querySelectorAll("a, button")) control.tabIndex = areOn ? 0 : -1;
 }

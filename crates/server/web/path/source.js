@@ -3,11 +3,16 @@
 // A page is `{ nodes, from, to }`: all the matching nodes with a depth from `from` to `to`, inclusive.
 
 import { readPath } from "../api.js";
+import { isFiltered } from "../filter.js";
 
 export const PAGE_NODES = 150;
 /** No path is longer. It stands for the leaf's depth until a reply has told it. */
 export const DEEPEST = 10_000_000;
 const MOST_NODES = 4 * PAGE_NODES;
+
+export function parseDepth(text) {
+  return /^\d+$/.test(text) ? Math.min(Number(text), DEEPEST) : null;
+}
 
 export class PathSource {
   /** The depths that a forward page covers; it follows how densely the matches lie. */
@@ -15,7 +20,7 @@ export class PathSource {
 
   constructor(tree, leaf, filter, firstDepth, signal) {
     Object.assign(this, { tree, leaf, filter, firstDepth, signal, lastDepth: DEEPEST });
-    this.isFiltered = filter.kinds.length > 0 || filter.contains !== "";
+    this.isFiltered = isFiltered(filter);
     this.#span = this.isFiltered ? DEEPEST : PAGE_NODES;
   }
 

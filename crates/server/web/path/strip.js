@@ -1,117 +1,99 @@
-// The strip: a lane for each kind that shows where along the path it occurs, and leads there.
+// The strip: lanes that show where along the path things occur, and lead there.
 
 import { readOutline } from "../api.js";
-import { count, h, number, svg, visible } from "../dom.js";
+import { h, put, sum, visible } from "../dom.js";
+import { hasText } from "../filter.js";
 import { byInterest, kindBadge, kindClass } from "../parts/kinds.js";
-import { errorNotice, waiting } from "../parts/notices.js";
-
-/** The height of a bar for one event, as a share of its lane. */
-const LOWEST_BAR = 0.4;
-/** Bars that fill less of a lane than this are drawn bolder, so that a lone crash stands out. */
-const SPARSE_SHARE = 0.02;
+import { loadInto } from "../parts/notices.js";
+import { eventLane, Scale } from "./lane.js";
+import { outcomeLane } from "./outcome-lane.js";
 
 export class Strip {
-  element = h("div", { class: "strip" });
-  #source;
-  #seek;
-  #outline = null;
-  #markers = [];
-  #inView = null;
+  #ofEvents = h("div", { class: "lane-group" });
+  #ofOutcomes = h("div", { class: "lane-group" });
+  #finding = h("div");
+  element = h(
+    "div",
+    { class: "strip" },
+    h("div", { class: "lanes" }, this.#ofOutcomes, this.#ofEvents),
+    this.#finding,
+  );
+  #pane;
+  #scale = null;
+  #outcomeLane = null;
+  #position = null;
+  /** The matches of the text in each bucket, once they are counted. */
+  matches = null;
 
-  /** `seek(kind, direction, depth)` goes to the kind's next node, from `depth` or else from the current one. */
-  constructor(source, seek) {
-    this.#source = source;
-    this.#seek = seek;
+  constructor(pane) {
+    this.#pane = pane;
   }
 
-  async load() {
-    const { tree, leaf, firstDepth, filter, signal } = this.#source;
-    this.element.replaceChildren(waiting("Counting the path's events…"));
-    try {
-      this.#outline = await readOutline(tree, leaf, firstDepth, filter.contains, signal);
-    } catch (error) {
-      this.element.replaceChildren(errorNotice(error, () => this.load()));
-      return;
-    }
-    const { events_by_kind, kinds_truncated } = this.#outline;
-    const totals = Object.entries(events_by_kind).map(([kind, counts]) => [
-      kind,
-      counts.reduce((a, b) => a + b),
-    ]);
-    const isChosen = ([kind]) => filter.kinds.length === 0 || filter.kinds.includes(kind);
-    const lanes = byInterest(totals)
-      .toSorted((a, b) => isChosen(b) - isChosen(a))
-      .map((total) => this.#lane(...total, isChosen(total)));
-    const note = kinds_truncated
-      ? `Only the first ${lanes.length} kinds are shown.`
-      : !lanes.length && "No events.";
-    this.element.replaceChildren(
-      h("div", { class: "lanes" }, lanes),
-      note ? h("p", { class: "muted" }, note) : "",
-    );
-    if (this.#inView) this.showPosition(this.#inView);
-  }
-
-  showPosition({ top, bottom }) {
-    this.#inView = { top, bottom };
-    for (const marker of this.#markers) {
-      marker.setAttribute("x", this.#place(top));
-      marker.setAttribute("width", this.#place(bottom + 1) - this.#place(top));
-    }
-  }
-
-  /** A depth's position in a lane, whose unit is one bucket. */
-  #place(depth) {
-    return (depth - this.#outline.from_depth) / this.#outline.bucket_depths;
-  }
-
-  #lane(kind, total, isChosen) {
-    const { from_depth, bucket_depths, nodes, events_by_kind } = this.#outline;
-    const counts = events_by_kind[kind];
-    const width = this.#place(nodes);
-    const most = Math.max(...counts);
-    const bars = counts.map((events, at) => {
-      const height = LOWEST_BAR + ((1 - LOWEST_BAR) * events) / most;
-      return events ? `M${at} 1v${-height}h1v${height}z` : "";
+  loadEvents() {
+    const { tree, leaf, firstDepth, signal } = this.#pane.source;
+    const { filter } = this.#pane;
+    loadInto(this.#ofEvents, "Counting the path's events…", async () => {
+      const outline = await readOutline(tree, leaf, firstDepth, filter, signal);
+      const { events_by_kind: counts, bucket_depths: bucketDepths } = outline;
+      const scale = (this.#scale = new Scale(firstDepth, outline.nodes));
+      const isChosen = (kind) => filter.kinds.length === 0 || filter.kinds.includes(kind);
+      const kinds = byInterest(Object.keys(counts).map((kind) => [kind, sum(counts[kind])]))
+        .map(([kind]) => kind)
+        .sort((a, b) => isChosen(b) - isChosen(a));
+      const lane = (attributes, kind, parts) =>
+        eventLane(attributes, {
+          scale,
+          bucketDepths,
+          seek: (...where) => this.#pane.seek(kind, ...where),
+          ...parts,
+        });
+      const lanes = kinds.map((kind) => {
+        const attributes = {
+          class: `lane ${kindClass(kind)}${isChosen(kind) ? "" : " filtered-out"}`,
+          "data-kind": kind,
+        };
+        return lane(attributes, kind, { name: visible(kind), label: kindBadge(kind), counts: counts[kind] });
+      });
+      const chosen = kinds.filter(isChosen).map((kind) => counts[kind]);
+      if (hasText(filter) && chosen.length > 0) {
+        const all = chosen[0].map((_, bucket) => sum(chosen.map((ofKind) => ofKind[bucket])));
+        this.matches = outline.kinds_truncated ? null : { counts: all, bucketDepths };
+        const label = h("span", { class: "lane-label" }, "matches");
+        lanes.unshift(
+          lane({ class: "lane match-lane hue-match" }, null, { name: "match", label, counts: all }),
+        );
+      }
+      const none = hasText(filter) ? "No event holds the text." : "No events.";
+      const note = outline.kinds_truncated
+        ? `Only the first ${kinds.length} kinds are counted.`
+        : !kinds.length && none;
+      put(this.#ofEvents, lanes, note && h("p", { class: "muted" }, note));
+      this.showPosition();
     });
-    const occupied = [...counts.keys()].filter((at) => counts[at] > 0);
-    const nearestBucket = ({ clientX }) => {
-      const box = track.getBoundingClientRect();
-      const distance = (at) => Math.abs(at + 0.5 - ((clientX - box.left) / box.width) * width);
-      return occupied.reduce((best, at) => (distance(at) < distance(best) ? at : best));
-    };
-    const startOf = (bucket) => from_depth + bucket * bucket_depths;
-    const tip = svg("title");
-    const marker = svg("rect", { class: "in-view", y: -0.1, height: 1.2 });
-    this.#markers.push(marker);
-    const track = svg(
-      "svg",
-      {
-        class: "track",
-        viewBox: `0 0 ${width} 1`,
-        preserveAspectRatio: "none",
-        onclick: (event) => this.#seek(kind, +1, startOf(nearestBucket(event))),
-        onpointermove: (event) => {
-          const bucket = nearestBucket(event);
-          tip.textContent = `${count(counts[bucket], "event")} from depth ${number(startOf(bucket))}`;
-        },
-      },
-      tip,
-      marker,
-      svg("path", { d: bars.join(""), class: occupied.length < SPARSE_SHARE * counts.length && "sparse" }),
-    );
-    const step = (direction, label, arrow) => {
-      const title = `${label} ${visible(kind)}`;
-      return h("button", { title, "aria-label": title, onclick: () => this.#seek(kind, direction) }, arrow);
-    };
-    return h(
-      "div",
-      { class: `lane ${kindClass(kind)}${isChosen ? "" : " filtered-out"}`, "data-kind": kind },
-      kindBadge(kind),
-      h("span", { class: "total" }, number(total)),
-      track,
-      step(-1, "Previous", "‹"),
-      step(+1, "Next", "›"),
-    );
+  }
+
+  /** `read()` resolves to the outcomes and the path's length, or to null if the tree has no crashes. */
+  loadOutcomes(read) {
+    loadInto(this.#ofOutcomes, "Counting the runs below…", async () => {
+      const answer = await read();
+      if (answer === null) return put(this.#ofOutcomes);
+      this.#scale = new Scale(this.#pane.source.firstDepth, answer.nodes);
+      this.#outcomeLane = outcomeLane(answer.outcomes, this.#scale, this.#pane);
+      put(this.#ofOutcomes, this.#outcomeLane.element);
+      put(this.#finding, this.#outcomeLane.finding);
+      this.showPosition();
+    });
+  }
+
+  /** `depth` is the one whose share of crashes is shown as a figure. */
+  showPosition(position = this.#position) {
+    this.#position = position;
+    if (!position || !this.#scale) return;
+    const [left, right] = [position.top, position.bottom + 1].map((depth) => this.#scale.x(depth));
+    for (const marker of this.element.querySelectorAll(".in-view")) {
+      marker.setAttribute("x", left);
+      marker.setAttribute("width", right - left);
+    }
+    this.#outcomeLane?.showDepth(position.depth);
   }
 }

@@ -1,10 +1,11 @@
 // Two paths side by side, from the node where they part.
 
 import { commonAncestor, readNode } from "../api.js";
-import { count, h, number, visible } from "../dom.js";
+import { count, h, number, put } from "../dom.js";
 import { pathLink } from "../links.js";
-import { nodeRow } from "../parts/node-row.js";
+import { keyBadge, nodeRow } from "../parts/node-row.js";
 import { waiting } from "../parts/notices.js";
+import { Branches } from "../path/branches.js";
 import { addFilters } from "../path/filters.js";
 import { PathPane } from "../path/pane.js";
 
@@ -14,7 +15,8 @@ export async function diffView(root, route, signal) {
   const sides = h("div", { class: "sides" });
   root.append(head, fork);
   const filters = addFilters(root, route, signal);
-  root.append(sides);
+  const branches = new Branches(route, signal);
+  root.append(h("div", { class: "with-branches" }, sides, branches.element));
 
   const showPaths = async (ancestor) => {
     const firstDepth = ancestor.id === null ? 0 : ancestor.depth + 1;
@@ -26,7 +28,7 @@ export async function diffView(root, route, signal) {
       : "They have different roots";
     head.replaceChildren(h("h1", {}, title), h("span", { class: "facts" }, facts));
     const shown = route.ids.map((leaf, at) =>
-      showSide(sides, route, leaf, { firstDepth, side: "ab"[at] }, signal),
+      showSide(sides, route, leaf, branches, { firstDepth, side: "ab"[at] }, signal),
     );
     await Promise.all([...shown, firstDepth && showFork(fork, route, ancestor.id, signal)]);
   };
@@ -39,15 +41,15 @@ async function showFork(fork, { tree, ids }, id, signal) {
   fork.hidden = false;
 }
 
-async function showSide(sides, route, leaf, part, signal) {
+async function showSide(sides, route, leaf, branches, part, signal) {
   const facts = h("span", { class: "facts" });
   const link = h("a", { href: pathLink(route.tree, leaf) }, h("code", {}, leaf));
-  const pane = new PathPane(route, leaf, signal, part);
+  const pane = new PathPane(route, leaf, branches, signal, part);
   pane.element.prepend(
     h("header", { class: "side-head" }, h("h2", {}, part.side.toUpperCase()), link, facts),
   );
   sides.append(pane.element);
   const { key, depth } = await readNode(route.tree, leaf, signal);
   const ownNodes = `${count(depth + 1 - part.firstDepth, "node")} of its own`;
-  facts.append(key == null ? "" : h("span", { class: "key", title: key }, visible(key)), ownNodes);
+  put(facts, keyBadge(key), ownNodes);
 }

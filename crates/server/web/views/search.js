@@ -1,111 +1,145 @@
-// One tree: its size, the search through its events, and the lookup of a key or an id.
+// A tree's matching nodes in id order, below those that have arrived since the search began.
 
-import { describeTree, findNodes, searchEvents } from "../api.js";
-import { count, form, h, visible } from "../dom.js";
-import { go, pathLink, treeLink } from "../links.js";
-import { compareButton } from "../parts/compare.js";
-import { filterBar } from "../parts/filter-bar.js";
-import { columnHeads, nodeRow } from "../parts/node-row.js";
-import { emptyState, errorNotice, unknownKindNotices, waiting } from "../parts/notices.js";
-import { treeFacts } from "../parts/tree-facts.js";
+import { searchEvents } from "../api.js";
+import { count, h, number, put } from "../dom.js";
+import { columnHeads } from "../parts/node-row.js";
+import { loadInto, unknownKindNotices } from "../parts/notices.js";
+import { saveButton } from "../save/button.js";
+import { NODES } from "../save/formats.js";
+import { TreeHead } from "../tree/head.js";
+import { showLookup } from "../tree/lookup.js";
+import { ListPlace, PAGE_ROWS } from "../tree/place.js";
+import { kindsSearched, nothingFound, resultRow } from "../tree/results.js";
 
-const PAGE_NODES = 100;
 /** A search for rare text in a huge tree asks before it goes on beyond this many short pages. */
 const REQUESTS_PER_CLICK = 25;
+/** A follower keeps this many new rows, and skips ahead when more than that come at once. */
+const MOST_ARRIVALS = 300;
+const SAVED_PER_PAGE = 10_000;
 
-export async function searchView(root, { tree, filter, params }, signal) {
-  const key = params.get("key");
-  const input = h("input", {
-    id: "lookup",
-    value: key,
-    placeholder: "Node id or key",
-    "aria-label": "Node id or key",
-    required: true,
-  });
-  const lookup = form(
-    { class: "lookup" },
-    () => go(treeLink(tree, { key: input.value })),
-    input,
-    h("button", {}, "Look up"),
-  );
-  const facts = h("span", { class: "facts" });
-  const bar = filterBar(tree, filter, signal);
-  const results = h("section", { class: "results card" });
-  root.append(h("header", { class: "view-head" }, h("h1", {}, tree), facts, lookup), bar.element, results);
-
-  const described = describeTree(tree, signal).then((description) => facts.append(...treeFacts(description)));
-  if (key === null) showSearch(results, tree, filter, signal);
-  await Promise.all([described, bar.filled, key !== null && showLookup(results, tree, key, signal)]);
+export async function searchView(root, route, signal) {
+  const head = new TreeHead(root, route, signal);
+  const results = root.appendChild(h("section", { class: "results card" }));
+  const key = route.params.get("key");
+  if (key !== null) showLookup(results, route.tree, key, signal);
+  else new Search(results, head, route, signal);
+  await head.describe();
 }
 
-function showSearch(results, tree, filter, signal) {
-  const rows = h("div", { role: "list" });
-  const footer = h("footer", {});
-  results.append(columnHeads(), rows, footer);
-  let cursor = null;
+class Search {
+  #rows = h("div", { role: "list" });
+  #arrivals = h("div", { class: "arrivals", role: "list", "aria-label": "New nodes" });
+  #arrivalsHead = h("div", { class: "arrivals-head", role: "status", hidden: true });
+  #footer = h("footer", {});
+  #warnings = h("div", { class: "notices" });
+  #ids = new Set();
+  #cursor = null;
+  /** Where following goes on from. */
+  #since = null;
+  #arrived = 0;
+  #hasSkipped = false;
+  #isComplete = false;
 
-  const row = (node) => {
-    const depthLink = pathLink(tree, node.id, { at: node.depth });
-    const element = nodeRow(tree, node, {
-      depthLink,
-      found: filter.contains,
-      action: compareButton(tree, node.id),
+  constructor(results, head, { tree, filter, params }, signal) {
+    Object.assign(this, { tree, filter, signal, place: new ListPlace(this.#rows, params, signal) });
+    results.append(columnHeads(), this.#arrivalsHead, this.#arrivals, this.#rows, this.#footer);
+    head.notices.append(this.#warnings);
+    const description = "Every node that matches, with its matching events, however few are listed here.";
+    const pages = (saving) => this.#allPages(saving);
+    head.tools.append(...saveButton({ name: `${tree}-search`, what: NODES, description, pages }, signal));
+    this.#loadUpTo(this.place.rows);
+    head.follow({
+      poll: () => this.#takeArrivals(),
+      isEmpty: () => this.#isComplete && this.#ids.size === 0,
     });
-    element.addEventListener("click", ({ target }) => {
-      if (!target.closest("a, button") && getSelection().isCollapsed) go(pathLink(tree, node.id));
-    });
-    return element;
-  };
-  const loadMore = async () => {
-    footer.replaceChildren(waiting("Searching…"));
-    const wanted = rows.childElementCount + PAGE_NODES;
-    try {
-      for (let requests = 0; requests < REQUESTS_PER_CLICK; requests++) {
-        const page = await searchEvents(tree, filter, wanted - rows.childElementCount, cursor, signal);
-        if (cursor === null) results.before(...unknownKindNotices(page.unknown_kinds, filter.kinds));
-        rows.append(...page.nodes.map(row));
-        cursor = page.cursor;
-        if (cursor === null || rows.childElementCount >= wanted) break;
-      }
-    } catch (error) {
-      return footer.replaceChildren(errorNotice(error, loadMore));
-    }
-    const found = count(rows.childElementCount, "node");
-    if (cursor !== null)
-      footer.replaceChildren(`${found} so far`, h("button", { onclick: loadMore }, "Find more"));
-    else if (rows.firstChild) footer.replaceChildren(`${found}, and no more`);
-    else results.replaceChildren(nothingFound(filter));
-  };
-  loadMore();
-}
-
-function nothingFound({ kinds, contains }) {
-  if (contains)
-    return emptyState("No event matches", "Text must match exactly, also in upper and lower case.");
-  if (kinds.length > 0) return emptyState("No event matches", "The whole tree was searched.");
-  return emptyState("This tree has no events yet", "They show here as soon as an append is acknowledged.");
-}
-
-async function showLookup(results, tree, key, signal) {
-  results.append(waiting("Looking it up…"));
-  const ids = await findNodes(tree, key, signal);
-  if (ids.length === 1) return location.replace(pathLink(tree, ids[0]));
-  if (ids.length === 0) {
-    return results.replaceChildren(
-      emptyState("No such node", `No node has the id or key “${visible(key)}”.`),
-    );
   }
-  const list = h("ul", { class: "namesakes" });
-  const item = (id) =>
-    h("li", {}, h("a", { href: pathLink(tree, id) }, h("code", {}, id)), compareButton(tree, id));
-  const showMore = () => {
-    list.append(...ids.slice(list.childElementCount, list.childElementCount + PAGE_NODES).map(item));
-    more.hidden = list.childElementCount === ids.length;
-  };
-  const more = h("button", { onclick: showMore }, "Show more");
-  showMore();
-  results.replaceChildren(
-    list,
-    h("footer", {}, `${count(ids.length, "node")} go by “${visible(key)}”`, more),
-  );
+
+  #search(paging, signal = this.signal) {
+    return searchEvents(this.tree, this.filter, paging, signal);
+  }
+
+  #row = (node) => resultRow(this.tree, node, this.filter, this.signal);
+
+  #loadUpTo(wanted) {
+    return loadInto(this.#footer, "Searching…", async () => {
+      // Only a last page has a token, so one is taken first. What both then find is shown once.
+      this.#since ??= (await this.#search({ since: "now" })).since;
+      for (let requests = 0; requests < REQUESTS_PER_CLICK; requests++) {
+        const page = await this.#search({
+          limit: wanted - this.#rows.childElementCount,
+          cursor: this.#cursor,
+        });
+        put(this.#warnings, unknownKindNotices(page.unknown_kinds, this.filter));
+        this.#rows.append(...this.#unseen(page.nodes).map(this.#row));
+        this.#cursor = page.cursor;
+        if (this.#cursor === null || this.#rows.childElementCount >= wanted) break;
+      }
+      this.#isComplete = this.#cursor === null;
+      this.#showFooter();
+      this.place.restore();
+    });
+  }
+
+  #unseen(nodes) {
+    return nodes.filter(({ id }) => !this.#ids.has(id) && this.#ids.add(id));
+  }
+
+  #showFooter() {
+    const rows = this.#rows.childElementCount;
+    const findMore = async () => {
+      await this.#loadUpTo(rows + PAGE_ROWS);
+      this.#rows.children[rows]?.querySelector("a").focus({ preventScroll: true });
+    };
+    const searched = kindsSearched(this.tree, this.filter);
+    if (this.#cursor !== null)
+      put(
+        this.#footer,
+        `${count(rows, "node")} so far`,
+        h("button", { onclick: findMore }, "Find more"),
+        searched,
+      );
+    else if (rows > 0 && this.#arrived === 0)
+      put(this.#footer, `${count(rows, "node")}, and no more`, searched);
+    else if (rows > 0) put(this.#footer, `${count(rows, "node")} from before`, searched);
+    else put(this.#footer, this.#arrived > 0 ? searched : nothingFound(this.tree, this.filter));
+  }
+
+  /** The token moves only once all its pages are here, so a failure among them loses nothing. */
+  async #takeArrivals() {
+    if (this.#since === null) return;
+    const nodes = [];
+    let page = { cursor: null };
+    do {
+      page = await this.#search({ since: this.#since, cursor: page.cursor, limit: MOST_ARRIVALS });
+      nodes.push(...page.nodes);
+    } while (page.cursor !== null && nodes.length <= MOST_ARRIVALS);
+    this.#since = page.cursor === null ? page.since : (await this.#search({ since: "now" })).since;
+    this.#hasSkipped ||= page.cursor !== null;
+    const fresh = this.#unseen(nodes);
+    if (fresh.length === 0) return;
+    this.#arrived += fresh.length;
+    this.#arrivals.prepend(...fresh.reverse().map(this.#row));
+    for (const row of [...this.#arrivals.children].slice(MOST_ARRIVALS)) {
+      this.#ids.delete(row.dataset.id);
+      row.remove();
+    }
+    put(this.#warnings, unknownKindNotices(page.unknown_kinds, this.filter));
+    this.#arrivalsHead.hidden = false;
+    put(
+      this.#arrivalsHead,
+      h("strong", {}, `${this.#hasSkipped ? "Over " : ""}${count(this.#arrived, "new node")}`),
+      this.#arrived > MOST_ARRIVALS && ` The latest ${number(MOST_ARRIVALS)} are listed.`,
+      this.#hasSkipped &&
+        " More came at once than a list can show, so some were skipped. By message counts them all.",
+    );
+    if (!this.#footer.querySelector(".waiting, .error, button")) this.#showFooter();
+  }
+
+  async *#allPages(signal) {
+    for (let cursor; cursor !== null;) {
+      const page = await this.#search({ limit: SAVED_PER_PAGE, cursor }, signal);
+      cursor = page.cursor;
+      yield page.nodes;
+    }
+  }
 }

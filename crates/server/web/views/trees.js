@@ -1,24 +1,25 @@
 // All trees, each with its size and its kinds.
 
 import { describeTree, listTrees } from "../api.js";
-import { compact, count, h, visible } from "../dom.js";
-import { treeLink } from "../links.js";
+import { compact, count, h, pause, put, visible } from "../dom.js";
+import { groupsLink, treeLink } from "../links.js";
 import { byInterest, kindClass, soundsLikeCrash } from "../parts/kinds.js";
-import { emptyState, waiting } from "../parts/notices.js";
+import { emptyState, loadInto, waiting } from "../parts/notices.js";
 import { treeFacts } from "../parts/tree-facts.js";
+import { currentToken } from "../token.js";
 
 /** Describing a tree costs store reads, so a long list is shown a part at a time. */
 const PAGE_TREES = 24;
 const CHIPS = 6;
+const LIST_EVERY_MS = 1_000;
 
 export async function treesView(root, _route, signal) {
   root.append(waiting("Listing the trees…"));
-  const trees = await listTrees(signal);
-  if (trees.length === 0) {
-    const command = h("code", {}, "rootline import TREE FILE");
-    return root.replaceChildren(
-      emptyState("No trees yet", "Append to one from Python or Rust, or run ", command, "."),
-    );
+  let trees = await listTrees(signal);
+  if (trees.length === 0) put(root, noTrees());
+  while (trees.length === 0) {
+    await pause(LIST_EVERY_MS);
+    trees = await listTrees(signal);
   }
   const cards = new Map();
   const cardOf = (tree) => cards.get(tree) ?? cards.set(tree, treeCard(tree, signal)).get(tree);
@@ -41,20 +42,44 @@ export async function treesView(root, _route, signal) {
   show(PAGE_TREES);
 }
 
+function noTrees() {
+  const url = new URL(".", location).href.replace(/\/$/, "");
+  const token = currentToken() && "Set ROOTLINE_TOKEN to a token that may append. ";
+  const shell = `printf 'key,parent_key,kind,time,body\\nboot,,log,0,started\\nrun-1,boot,crash,5,disk full\\n' > runs.csv
+rootline import runs runs.csv --url ${url}`;
+  const python = `import rootline
+
+with rootline.Client("${url}").create_tree("runs").writer() as w:
+    boot = w.append(None, [("log", "started")])
+    w.append(boot, [("crash", "disk full")], key="run-1")`;
+  return h(
+    "div",
+    { class: "first-steps" },
+    emptyState("No trees yet", token, "The first shows here as soon as it is created."),
+    h("h2", {}, "From a file"),
+    h("pre", { class: "card" }, shell),
+    h("h2", {}, "From Python"),
+    h("pre", { class: "card" }, python),
+  );
+}
+
 function treeCard(tree, signal) {
-  const link = h("a", { href: treeLink(tree) }, tree);
-  const facts = h("div", { class: "facts" }, "…");
-  const chips = h("div", { class: "chips" });
+  const link = h("a", { href: groupsLink(tree) }, tree);
+  const content = h("div");
   const chip = ([kind, events]) => {
-    const attributes = { class: `chip ${kindClass(kind)}`, href: treeLink(tree, { kinds: kind }) };
+    const href = (soundsLikeCrash(kind) ? groupsLink : treeLink)(tree, { kinds: kind });
+    const attributes = { class: `chip ${kindClass(kind)}`, href };
     return h("a", attributes, h("span", {}, visible(kind)), h("small", {}, compact(events)));
   };
-  const fill = (description) => {
-    const kinds = byInterest(Object.entries(description.events_by_kind)).slice(0, CHIPS);
-    link.href = treeLink(tree, { kinds: kinds.map(([kind]) => kind).filter(soundsLikeCrash) });
-    facts.replaceChildren(...treeFacts(description));
-    chips.append(...kinds.map(chip));
-  };
-  describeTree(tree, signal).then(fill, (error) => facts.replaceChildren(visible(error.message)));
-  return h("article", { class: "tree-card card" }, h("h2", {}, link), facts, chips);
+  loadInto(content, "Counting…", async () => {
+    const description = await describeTree(tree, signal);
+    const kinds = byInterest(Object.entries(description.events_by_kind));
+    if (!kinds.some(([kind]) => soundsLikeCrash(kind))) link.href = treeLink(tree);
+    put(
+      content,
+      h("div", { class: "facts" }, treeFacts(description)),
+      h("div", { class: "chips" }, kinds.slice(0, CHIPS).map(chip)),
+    );
+  });
+  return h("article", { class: "tree-card card" }, h("h2", {}, link), content);
 }

@@ -1,0 +1,44 @@
+// Nodes and groups as lines of a file, in the command line's formats.
+
+/** `time` may be a string of digits, which is a number again in the file. */
+const jsonLine = (value) => `${JSON.stringify(value).replace(/"time":"(-?\d+)"/g, '"time":$1')}\n`;
+
+/** Text that a spreadsheet would run as a formula gets a leading apostrophe, as does such text behind apostrophes. */
+function text(value) {
+  const bare = (value ?? "").replace(/^'+/, "");
+  const isFormula = /^([\t\r]|\s*[=+\-@])/.test(bare) && !/^-[\d.]*$/.test(bare);
+  const cell = isFormula ? `'${value}` : (value ?? "");
+  return /[",;\t\r\n]/.test(cell) ? `"${cell.replaceAll('"', '""')}"` : cell;
+}
+
+const csvLine = (cells) => `${cells.join(",")}\n`;
+
+function nodeLines({ depth, id, key, events }) {
+  const line = ({ kind, time, body, body_base64 }) =>
+    csvLine([depth, id, text(key), text(kind), time, text(body), text(body_base64)]);
+  return (events.length > 0 ? events : [{}]).map(line).join("");
+}
+
+function groupLine({ kind, body, body_base64, count, shallowest, shallowest_depth, newest, newest_ms }) {
+  return csvLine([
+    text(kind),
+    text(body),
+    text(body_base64),
+    count,
+    shallowest,
+    shallowest_depth,
+    newest,
+    newest_ms,
+  ]);
+}
+
+const formats = (header, line) => [
+  { name: "CSV", extension: "csv", header: `${header}\n`, line },
+  { name: "JSON Lines", extension: "jsonl", header: "", line: jsonLine },
+];
+
+export const NODES = { noun: "node", formats: formats("depth,id,key,kind,time,body,body_base64", nodeLines) };
+export const GROUPS = {
+  noun: "group",
+  formats: formats("kind,body,body_base64,count,shallowest,shallowest_depth,newest,newest_ms", groupLine),
+};

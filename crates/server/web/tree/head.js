@@ -1,0 +1,165 @@
+// What a tree's views share: its size, the look-up, the tabs, the filter and the switch to follow it.
+
+import { describeTree } from "../api.js";
+import { form, h, put, shortId } from "../dom.js";
+import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
+import { changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
+import { filterBar } from "../parts/filter-bar.js";
+import { keepPolling } from "../parts/polling.js";
+import { field, popoverButton } from "../parts/popover.js";
+import { treeFacts } from "../parts/tree-facts.js";
+import { keepVerdictsFresh } from "../parts/verdicts.js";
+
+const DESCRIBE_EVERY_MS = 2_000;
+/** A new filter starts a new list. */
+const RESETS = { key: null, rows: null, top: null };
+
+export class TreeHead {
+  /** The right end of the row of tabs, for the view's own controls. */
+  tools = h("div", { class: "tools" });
+  notices = h("div", { class: "notices" });
+  #route;
+  #signal;
+  #bar;
+  #kinds;
+  #facts = h("span", { class: "facts" });
+  #tabs = h("nav", { class: "tabs", "aria-label": "Views of the tree" });
+  #follow = h("button", { class: "follow", title: "Show new matches as they are appended" }, "Follow");
+
+  constructor(root, route, signal) {
+    const { tree, filter, params } = route;
+    [this.#route, this.#signal, this.#kinds] = [route, signal, filter.kinds];
+    this.#bar = filterBar(route, { resets: RESETS });
+    if (!params.has("key")) this.tools.append(...selectionButton(filter));
+    this.#follow.ariaPressed = params.has("follow");
+    this.#follow.addEventListener("click", () => this.#setFollowing(!this.#isFollowing));
+    this.#showTabs();
+    root.append(
+      h(
+        "header",
+        { class: "view-head" },
+        h("h1", {}, tree),
+        this.#facts,
+        lookupForm(tree, params.get("key")),
+      ),
+      this.#bar.element,
+      hasSelection(filter) ? selectionSummary(tree, filter) : "",
+      this.notices,
+      h("div", { class: "tab-row" }, this.#tabs, this.tools),
+    );
+  }
+
+  /**
+   * Runs `poll` while the user follows. It also runs while the list `isEmpty()`, which promises to show what
+   * comes, and what then comes switches following on.
+   */
+  follow({ poll, isEmpty, describe = () => this.describe() }) {
+    const isWanted = () => this.#isFollowing || isEmpty();
+    const pollAndStay = async () => {
+      const wasEmpty = isEmpty();
+      await poll();
+      if (wasEmpty && !isEmpty()) this.#setFollowing(true);
+    };
+    keepPolling({ poll: pollAndStay, isWanted, notices: this.notices }, this.#signal);
+    keepPolling({ poll: describe, isWanted, everyMs: DESCRIBE_EVERY_MS }, this.#signal);
+    keepVerdictsFresh(isWanted, this.#signal);
+    this.tools.append(this.#follow);
+  }
+
+  #setFollowing(isOn) {
+    this.#follow.ariaPressed = isOn;
+    remember({ follow: isOn ? 1 : null });
+    this.#showTabs();
+  }
+
+  get #isFollowing() {
+    return this.#follow.ariaPressed === "true";
+  }
+
+  /** Shows the tree's size and kinds afresh. `chosenKinds(description)` may stand in for the filter's. */
+  async describe(chosenKinds = () => this.#route.filter.kinds) {
+    const description = await describeTree(this.#route.tree, this.#signal);
+    const kinds = chosenKinds(description);
+    put(this.#facts, treeFacts(description));
+    this.#bar.showKinds(description, kinds);
+    this.#kinds = kinds;
+    this.#showTabs();
+    return description;
+  }
+
+  #showTabs() {
+    const { view, tree, filter, params } = this.#route;
+    const values = {
+      ...filterValues({ ...filter, kinds: this.#kinds }),
+      follow: this.#isFollowing ? 1 : null,
+    };
+    const tabs = [
+      ["groups", "By message", groupsLink(tree, values)],
+      ["search", "Nodes", treeLink(tree, values)],
+    ];
+    tabs.forEach(([name, label, href], at) => {
+      const isCurrent = name === view && !params.has("key");
+      const tab = h("a", { id: `tab-${name}`, "aria-current": isCurrent && "page" }, label);
+      (this.#tabs.children[at] ?? this.#tabs.appendChild(tab)).href = href;
+    });
+  }
+}
+
+function lookupForm(tree, key) {
+  const name = "Node id or key";
+  const input = h("input", {
+    id: "lookup",
+    value: key,
+    placeholder: name,
+    "aria-label": name,
+    required: true,
+  });
+  return form(
+    { class: "lookup" },
+    () => go(treeLink(tree, { key: input.value })),
+    input,
+    h("button", {}, "Look up"),
+  );
+}
+
+/** Chooses events by what came before them on their paths. */
+function selectionButton(filter) {
+  const input = (name, attributes) => h("input", { name, value: filter[name], ...attributes });
+  const fields = form(
+    {},
+    () => {
+      const values = Object.fromEntries(new FormData(fields));
+      for (const name of ["preceded_by", "not_preceded_by"])
+        values[name] = typedKinds(values[name]).join(",");
+      if (!values.preceded_by && !values.not_preceded_by) values.preceded_by_contains = values.within = null;
+      go(changedLink({ ...values, ...RESETS }));
+    },
+    field("Preceded by", input("preceded_by", { list: "all-kinds", placeholder: "kinds, such as fault" })),
+    field("Not preceded by", input("not_preceded_by", { list: "all-kinds", placeholder: "kinds" })),
+    field("whose body holds", input("preceded_by_contains", { placeholder: "any text" })),
+    field("within", input("within", { pattern: "\\d+", placeholder: "any number of depths" })),
+    field("Under the node", input("under", { pattern: "\\d+", placeholder: "id" })),
+    h("div", { class: "actions" }, h("button", { class: "primary" }, "Apply")),
+  );
+  return popoverButton({}, "Preceded by…", fields);
+}
+
+function selectionSummary(tree, { under, preceded_by, not_preceded_by, preceded_by_contains, within }) {
+  const parts = [
+    under && ["under node ", h("a", { href: pathLink(tree, encodeURIComponent(under)) }, shortId(under))],
+    preceded_by && ["preceded by ", h("code", {}, preceded_by)],
+    not_preceded_by && ["not preceded by ", h("code", {}, not_preceded_by)],
+    preceded_by_contains && ["whose body holds ", h("code", {}, preceded_by_contains)],
+    within && `at most ${within} depths above`,
+  ];
+  const without = changedLink({ ...Object.fromEntries(SELECTION.map((name) => [name, null])), ...RESETS });
+  const words = parts.filter(Boolean).map((part, at) => [at > 0 && ", ", part]);
+  return h(
+    "p",
+    { class: "selection" },
+    "Only events ",
+    words,
+    ". ",
+    h("a", { href: without }, "Search everywhere"),
+  );
+}

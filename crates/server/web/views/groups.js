@@ -1,0 +1,171 @@
+// A tree's crashes, or the events of other kinds, grouped by their message.
+
+import { countEvents, searchEvents } from "../api.js";
+import { count, h, number, put } from "../dom.js";
+import { hasText } from "../filter.js";
+import { remember, treeLink } from "../links.js";
+import { outcomeKinds, soundsLikeCrash } from "../parts/kinds.js";
+import { emptyState, loadInto, unknownKindNotices } from "../parts/notices.js";
+import { saveButton } from "../save/button.js";
+import { GROUPS } from "../save/formats.js";
+import { GroupRow } from "../tree/group-row.js";
+import { TreeHead } from "../tree/head.js";
+import { ListPlace, PAGE_ROWS } from "../tree/place.js";
+import { kindsSearched, nothingFound } from "../tree/results.js";
+
+/** The server sends the largest first, which also settles ties in the other orders. */
+const ORDERS = new Map([
+  ["count", { label: "Most", compare: () => 0 }],
+  ["shallowest", { label: "Shallowest", compare: (a, b) => a.shallowest_depth - b.shallowest_depth }],
+  ["newest", { label: "Newest", compare: (a, b) => b.newest_ms - a.newest_ms }],
+]);
+const AGE_EVERY_MS = 30_000;
+
+const nameOf = ({ kind, body, body_base64 }) => JSON.stringify([kind, body, body_base64]);
+
+export async function groupsView(root, route, signal) {
+  const head = new TreeHead(root, route, signal);
+  const results = root.appendChild(h("section", { class: "results card" }));
+  const groups = new Groups(results, head, route, signal);
+  await groups.describe();
+  groups.start();
+}
+
+class Groups {
+  #summary = h("h2", { role: "status" });
+  #orders = h("div", { class: "segments", role: "group", "aria-label": "Order" });
+  #top = h("header", { class: "results-head", hidden: true }, this.#summary, this.#orders);
+  #list = h("div", { role: "list" });
+  #footer = h("footer", {});
+  #warnings = h("div", { class: "notices" });
+  #rows = new Map();
+  #counts = null;
+  /** Each group's count in the first answer. */
+  #before = null;
+  /** The kinds that were counted, and a token from just before. */
+  #counted = null;
+  #order;
+  #wanted;
+
+  constructor(results, head, { tree, filter, params }, signal) {
+    Object.assign(this, { tree, filter, head, signal, place: new ListPlace(this.#list, params, signal) });
+    this.namedKinds = filter.kinds;
+    this.#order = ORDERS.has(params.get("order")) ? params.get("order") : "count";
+    this.#wanted = this.place.rows;
+    for (const [order, { label }] of ORDERS) {
+      const onclick = () => {
+        remember({ order: order === "count" ? null : order });
+        this.#order = order;
+        this.#show();
+      };
+      this.#orders.append(h("button", { value: order, onclick }, label));
+    }
+    results.append(this.#top, this.#list, this.#footer);
+    head.notices.append(this.#warnings);
+    const description = "Every group, with its count and its shallowest and newest node.";
+    const pages = () => {
+      if (this.#counts === null) throw new Error("The events are not counted yet.");
+      return [this.#ordered()];
+    };
+    head.tools.append(...saveButton({ name: `${tree}-groups`, what: GROUPS, description, pages }, signal));
+  }
+
+  /** With no kinds named, the view is of all those that sound like a crash, also ones that appear later. */
+  describe() {
+    return this.head.describe((description) => {
+      const kinds = this.namedKinds.length > 0 ? this.namedKinds : outcomeKinds(description).allCrash;
+      this.filter = { ...this.filter, kinds };
+      return kinds;
+    });
+  }
+
+  start() {
+    const { head, signal } = this;
+    loadInto(this.#footer, "Counting…", () => this.#count());
+    head.follow({
+      poll: async () => this.#counts !== null && (await this.#hasChanged()) && this.#count(),
+      isEmpty: () => this.#counts?.total === 0,
+      describe: () => this.describe(),
+    });
+    const ageing = setInterval(() => this.#rows.forEach((row) => row.showAge()), AGE_EVERY_MS);
+    signal.addEventListener("abort", () => clearInterval(ageing));
+  }
+
+  /** Without a kind or a text, every event of the tree would be grouped. */
+  get #isAimless() {
+    return this.filter.kinds.length === 0 && !hasText(this.filter);
+  }
+
+  /** Asking what is new costs far less than counting again. */
+  async #hasChanged() {
+    const { kinds, since } = this.#counted;
+    if (kinds !== String(this.filter.kinds.toSorted())) return true;
+    if (this.#isAimless) return false;
+    const page = await searchEvents(this.tree, this.filter, { since, limit: 1 }, this.signal);
+    if (page.nodes.length > 0 || page.cursor !== null) return true;
+    this.#counted.since = page.since;
+    return false;
+  }
+
+  async #count() {
+    const { tree, filter, signal } = this;
+    let [since, counts] = [null, { total: 0, groups: [] }];
+    if (!this.#isAimless) {
+      ({ since } = await searchEvents(tree, filter, { since: "now" }, signal));
+      counts = await countEvents(tree, filter, { group_by: "body" }, signal);
+    }
+    [this.#counted, this.#counts] = [{ kinds: String(filter.kinds.toSorted()), since }, counts];
+    this.#before ??= new Map(counts.groups.map((group) => [nameOf(group), group.count]));
+    put(this.#warnings, unknownKindNotices(counts.unknown_kinds, filter));
+    this.#show();
+    this.place.restore();
+  }
+
+  #ordered() {
+    return this.#counts.groups.toSorted(ORDERS.get(this.#order).compare);
+  }
+
+  #show() {
+    const { total, groups } = this.#counts;
+    const rows = new Map();
+    for (const group of this.#ordered().slice(0, this.#wanted)) {
+      const name = nameOf(group);
+      const row = this.#rows.get(name) ?? new GroupRow(this, group, this.#before.get(name) ?? 0, this.signal);
+      row.update(group, total);
+      const there = this.#list.children[rows.size] ?? null;
+      if (there !== row.element) this.#list.insertBefore(row.element, there);
+      rows.set(name, row);
+    }
+    while (this.#list.childElementCount > rows.size) this.#list.lastChild.remove();
+    this.#rows = rows;
+
+    const areCrashes = groups.every((group) => soundsLikeCrash(group.kind));
+    const events = areCrashes
+      ? `${number(total)} ${total === 1 ? "crash" : "crashes"}`
+      : count(total, "event");
+    this.#summary.textContent = `${events}, ${count(groups.length, "message")}`;
+    for (const button of this.#orders.children) button.ariaPressed = button.value === this.#order;
+    this.#top.hidden = total === 0;
+    const showMore = () => {
+      this.#wanted += PAGE_ROWS;
+      this.#show();
+      this.place.restore();
+    };
+    const more = [
+      `${number(rows.size)} of ${number(groups.length)}`,
+      h("button", { onclick: showMore }, "Show more"),
+    ];
+    if (total === 0)
+      put(this.#footer, this.#isAimless ? noCrashes(this.tree) : nothingFound(this.tree, this.filter));
+    else put(this.#footer, rows.size < groups.length && more, kindsSearched(this.tree, this.filter));
+  }
+}
+
+function noCrashes(tree) {
+  return emptyState(
+    "No crashes so far",
+    "Events of a kind like crash, panic or error show here as soon as they are appended. Choose other kinds above, or ",
+    h("a", { href: treeLink(tree) }, "list the tree's nodes"),
+    ".",
+  );
+}
