@@ -11,11 +11,14 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
-pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| {
+pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute"));
+static LONG_JOBS: LazyLock<Runtime> = LazyLock::new(|| pool("long-jobs"));
+
+fn pool(name: &str) -> Runtime {
     let mut builder = Builder::new_current_thread();
-    builder.max_blocking_threads(cores()).thread_name("compute").on_thread_start(yield_to_io_threads);
+    builder.max_blocking_threads(cores()).thread_name(name).on_thread_start(yield_to_io_threads);
     builder.build().expect("a runtime without drivers needs no resources")
-});
+}
 
 /// How `rootline chaos` gives one process a wrong clock.
 static CLOCK_ERROR_SECONDS: LazyLock<i64> = LazyLock::new(|| {
@@ -69,6 +72,10 @@ impl Host for Machine {
 
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
         COMPUTE.spawn_blocking(job);
+    }
+
+    fn compute_long(&self, job: Box<dyn FnOnce() + Send>) {
+        LONG_JOBS.spawn_blocking(job);
     }
 
     fn busy_time(&self) -> Duration {

@@ -36,6 +36,10 @@ pub trait Host: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs heavy CPU work away from the I/O threads.
     fn compute(&self, job: Box<dyn FnOnce() + Send>);
+    /// The same in a queue of its own, for work that would keep the other full for seconds.
+    fn compute_long(&self, job: Box<dyn FnOnce() + Send>) {
+        self.compute(job);
+    }
     /// A first guess at the store's time. All waiting uses `tokio::time`.
     fn unix_ms(&self) -> u64;
     /// The CPU time that this process has used, divided by its cores. Without it, no partition moves for load.
@@ -54,13 +58,19 @@ pub struct Runtime {
     pub clock: Arc<Clock>,
     random: Arc<Mutex<StdRng>>,
     stopped: Arc<SetOnce<Error>>,
+    is_long: bool,
 }
 
 impl Runtime {
     pub fn new(environment: &Environment) -> Self {
         let random = Arc::new(Mutex::new(StdRng::seed_from_u64(environment.seed)));
         let clock = Arc::new(Clock::new(environment.host.unix_ms()));
-        Runtime { host: environment.host.clone(), clock, random, stopped: Arc::default() }
+        Runtime { host: environment.host.clone(), clock, random, stopped: Arc::default(), is_long: false }
+    }
+
+    /// One that computes in the queue for long jobs, so that merges of the log do not wait behind them.
+    pub fn for_long_job(&self) -> Runtime {
+        Runtime { is_long: true, ..self.clone() }
     }
 
     /// Says that this node must not go on. The first cause stands.
@@ -117,11 +127,16 @@ impl Runtime {
             return ready(job()).left_future();
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.host.compute(Box::new(move || {
+        let job = Box::new(move || {
             if !sender.is_closed() {
                 drop(sender.send(job()));
             }
-        }));
+        });
+        if self.is_long {
+            self.host.compute_long(job)
+        } else {
+            self.host.compute(job)
+        }
         receiver.map(|result| result.expect("a compute job panicked")).right_future()
     }
 

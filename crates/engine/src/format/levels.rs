@@ -50,6 +50,15 @@ impl LevelsManifest {
         first.map_or(0, |slots| slots.end)
     }
 
+    /// How many jobs of this member are building spans.
+    pub fn builds_of(&self, member: u64) -> usize {
+        self.jobs
+            .claims
+            .iter()
+            .filter(|claim| claim.holder == member && claim.work.built_level().is_some())
+            .count()
+    }
+
     pub fn files(&self) -> u64 {
         self.levels.iter().map(Level::files).sum()
     }

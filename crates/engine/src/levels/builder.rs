@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -76,6 +78,7 @@ impl Builder {
         let (storage, me) = (&tree.storage, self.membership.me.id);
         let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
         let (mut search, mut floors, mut changed) = (Search::new(storage.clone()), 0, Instant::now());
+        let mut yielding_since = None::<Instant>;
         loop {
             let Survey { views, manifest, runs, is_far_behind } = match self.survey(tree).await {
                 // Long jobs outlive a short outage.
@@ -115,9 +118,18 @@ impl Builder {
                 // A new member may be in the manifest before it is in the roster.
                 seen >= storage.settings.housekeeping_interval && !roster.serves(claim.holder)
             };
-            // The others would revoke its claims.
+            // A job is left to members with fewer, unless those have not come for it in a whole window.
+            let has_yielded = AtomicBool::new(false);
+            let is_overdue =
+                yielding_since.is_some_and(|since| since.elapsed() >= storage.settings.window_interval);
             let next = |manifest: &LevelsManifest| {
-                schedule.next(manifest).filter(|_| roster.serves(me) && manifest.has_begun())
+                // The others would revoke the claims of one that they do not see.
+                let work = schedule.next(manifest).filter(|_| roster.serves(me) && manifest.has_begun())?;
+                let mut peers = roster.serving().iter().filter(|member| member.role == Role::Compact);
+                let is_busier = peers.any(|peer| manifest.builds_of(peer.id) < manifest.builds_of(me));
+                let yields = work.built_level().is_some() && is_busier && !is_overdue;
+                has_yielded.store(yields, Relaxed);
+                (!yields).then_some(work)
             };
             let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
             match worker.update(&manifest, is_lost, next, start).await {
@@ -127,6 +139,7 @@ impl Builder {
                 Err(error) if error.is_retryable() && !worker.is_idle() => {}
                 Err(error) => return Err(error),
             }
+            yielding_since = has_yielded.into_inner().then(|| yielding_since.unwrap_or_else(Instant::now));
             // Together the members look about seven times in a window, however many they are.
             let turn = storage.settings.window_interval / 7 * roster.count(Role::Compact).max(1) as u32;
             worker.wait(storage.runtime.jitter(turn)).await;

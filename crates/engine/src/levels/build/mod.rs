@@ -207,8 +207,8 @@ impl Job {
         self.memory.bytes() / BUCKETS_IN_MEMORY
     }
 
-    fn runtime(&self) -> &Runtime {
-        &self.tree.storage.runtime
+    fn runtime(&self) -> Runtime {
+        self.tree.storage.runtime.for_long_job()
     }
 }
 
