@@ -1,5 +1,7 @@
 # Errands: spreading one tree's packing
 
+Packs were replaced in 0.3.0: see [levels.md](levels.md).
+
 ## The problem
 
 One node packed a tree, and to do so read all of its runs into memory. That failed in two ways.

@@ -1,5 +1,7 @@
 # Packs
 
+Packs were replaced in 0.3.0: see [levels.md](levels.md).
+
 ## The problem
 
 Without packs the engine was right and slow: a 400,000-deep path in *search* touches 23,000 blocks, and each is a read
