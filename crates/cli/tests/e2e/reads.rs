@@ -169,13 +169,18 @@ async fn a_cold_query_reports_no_more_than_the_store_served() {
     let cold = world.cluster.add(rootline_local::Role::Query).await.unwrap();
     let stats = async || world.store().send(world.store().request("GET", "/_stats")).await.ok();
     let before = stats().await;
-    let reply = Http::new(&world.cluster.processes()[cold].url).path("t", first + 4999, "").await;
+    let cold = Http::new(&world.cluster.processes()[cold].url);
+    let reply = cold.path("t", first + 4999, "").await;
     let after = stats().await;
+    // A slow read is raced against a copy, and the loser may not have reached the store yet.
+    let metrics = cold.send(cold.request("GET", "/metrics")).await.text();
+    let raced = metrics.lines().find_map(|line| line.strip_prefix("rootline_store_hedges_total "));
+    let raced: u64 = raced.unwrap().parse().unwrap();
     let served = |field: &str| after[field].as_u64().unwrap() - before[field].as_u64().unwrap();
     let [reads, bytes, rounds] =
         ["reads", "bytes", "rounds"].map(|cost| reply.number(&format!("rootline-store-{cost}")));
     assert!((1..=reads).contains(&rounds), "{rounds} rounds of {reads} reads");
-    assert!(reads <= served("gets") + served("lists"), "{reads} reads; {before} then {after}");
+    assert!(reads <= served("gets") + served("lists") + raced, "{reads} reads; {before} then {after}");
     assert!((5000..=served("bytes_read")).contains(&bytes), "{bytes} bytes; {before} then {after}");
 }
 
