@@ -100,8 +100,9 @@ impl Owner {
     pub async fn open_stream(&self, seed: u64) -> Result<NodeId> {
         let (first_id, commit) = self.numbering.open(&self.log, seed).await?;
         let stream = Arc::new(Stream::opened(first_id));
-        self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream, Instant::now()));
-        commit.wait().await.map(|()| first_id)
+        self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream.clone(), Instant::now()));
+        commit.wait().await?;
+        Ok(*stream.first_id.get_or_init(|| first_id))
     }
 
     /// Returns the id after the stream's last saved node.
@@ -179,7 +180,7 @@ impl Owner {
 
     /// The first id of the opened stream that holds `id`.
     async fn first_id_of(&self, id: NodeId) -> Result<NodeId> {
-        let first_id = match self.stream(id).first_id {
+        let first_id = match self.stream(id).first_id.get().copied() {
             None => self.numbering.first_id(id).await?,
             known => known,
         };

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use rootline_protocol::{NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
@@ -17,8 +17,8 @@ use crate::skiptree::Topology;
 
 #[derive(Default)]
 pub struct Stream {
-    /// If this owner opened it.
-    pub first_id: Option<NodeId>,
+    /// Once this owner has committed its opening. Until then another may open it, with another first id.
+    pub first_id: OnceLock<NodeId>,
     /// Held by the batch whose turn it is. `None` until it is read.
     progress: Mutex<Option<Progress>>,
     advanced: Notify,
@@ -65,7 +65,7 @@ impl Progress {
 impl Stream {
     pub fn opened(first_id: NodeId) -> Self {
         let progress = Progress { next_id: first_id, sealed: false, pending: Vec::new() };
-        Stream { first_id: Some(first_id), progress: Some(progress).into(), ..Stream::default() }
+        Stream { progress: Some(progress).into(), ..Stream::default() }
     }
 
     /// Its ids below this are committed. More may be.

@@ -1,5 +1,6 @@
 //! Several nodes believe that they own one log.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,6 +89,36 @@ fn a_stalled_contender_that_refills_a_collected_slot_owns_nothing() {
         pen.write(5).await;
         assert_intact(&tree).await;
     });
+}
+
+#[test]
+fn a_replaced_owner_does_not_judge_a_stream_by_an_opening_that_it_never_committed() {
+    let lower_first_ids = &Cell::new(0);
+    stories(0..12, |world| async move {
+        // Both owners are left with the same number, and start it at different ids.
+        let settings = Settings { bank_streams: 2, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [2, 1, 1], settings).await;
+        let mut first = Pen::start(&tree, 5).await;
+        let owner = first.owner.clone();
+        let commit = hold(&world, &owner, |request| request.writes(Object::Slot));
+        let (opener, via) = (tree.clone(), owner.clone());
+        let opening = world.spawn(async move { opener.open_stream(&via).await });
+        commit.sprung().await;
+        cluster.pause(&owner);
+        let second = Pen::start(&tree, 5).await;
+        lower_first_ids.set(lower_first_ids.get() + u32::from((first.stream as u32) < second.stream as u32));
+
+        let darkness = wake_in_the_dark(&cluster, &mut first);
+        let land = async {
+            wait(0.1).await;
+            commit.release();
+        };
+        let (_judged_by_the_client, ()) = tokio::join!(biased; tree.seal(&owner, second.stream), land);
+        let _tried_again_or_refused = opening.await;
+        darkness.release();
+        assert_intact(&tree).await;
+    });
+    assert!(lower_first_ids.get() > 0, "the lost opening never began below the real one");
 }
 
 #[test]
