@@ -3,6 +3,9 @@
 
 use rootline_sim::workload::{Tally, run_seed};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn run(seeds: impl IntoIterator<Item = u64>) -> Tally {
     let mut total = Tally::default();
     for seed in seeds {

@@ -1,7 +1,7 @@
 //! Several nodes believe that they own one log.
 
-use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -93,7 +93,7 @@ fn a_stalled_contender_that_refills_a_collected_slot_owns_nothing() {
 
 #[test]
 fn a_replaced_owner_does_not_judge_a_stream_by_an_opening_that_it_never_committed() {
-    let lower_first_ids = &Cell::new(0);
+    let began_below = &AtomicBool::new(false);
     stories(0..12, |world| async move {
         // Both owners are left with the same number, and start it at different ids.
         let settings = Settings { bank_streams: 2, ..Settings::tiny() };
@@ -106,7 +106,7 @@ fn a_replaced_owner_does_not_judge_a_stream_by_an_opening_that_it_never_committe
         commit.sprung().await;
         cluster.pause(&owner);
         let second = Pen::start(&tree, 5).await;
-        lower_first_ids.set(lower_first_ids.get() + u32::from((first.stream as u32) < second.stream as u32));
+        began_below.fetch_or((first.stream as u32) < second.stream as u32, Ordering::Relaxed);
 
         let darkness = wake_in_the_dark(&cluster, &mut first);
         let land = async {
@@ -118,7 +118,7 @@ fn a_replaced_owner_does_not_judge_a_stream_by_an_opening_that_it_never_committe
         darkness.release();
         assert_intact(&tree).await;
     });
-    assert!(lower_first_ids.get() > 0, "the lost opening never began below the real one");
+    assert!(began_below.load(Ordering::Relaxed), "the lost opening never began below the real one");
 }
 
 #[test]

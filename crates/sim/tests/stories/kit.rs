@@ -13,19 +13,24 @@ use rootline_sim::{Cluster, Tree, persist};
 use tokio::task::JoinHandle;
 
 /// Tells a story a few times, each with other timings.
-pub fn story<F: Future<Output = ()>>(tell: impl Fn(Arc<World>) -> F) {
+pub fn story<F: Future<Output = ()>>(tell: impl Fn(Arc<World>) -> F + Sync) {
     stories(0..4, tell);
 }
 
-pub fn stories<F: Future<Output = ()>>(seeds: Range<u64>, tell: impl Fn(Arc<World>) -> F) {
-    for seed in seeds {
-        let told = simulate(seed, |world| {
+/// Each seed has a thread of its own, so that no long story keeps the suite waiting on one core.
+pub fn stories<F: Future<Output = ()>>(seeds: Range<u64>, tell: impl Fn(Arc<World>) -> F + Sync) {
+    let tell_seed = &|seed| {
+        simulate(seed, |world| {
             world.store.faults.lock().latency_ms = 10;
             world.network.faults.lock().latency_ms = 2;
             tell(world)
-        });
-        told.unwrap_or_else(|failure| panic!("{failure}"));
-    }
+        })
+    };
+    std::thread::scope(|scope| {
+        for telling in Vec::from_iter(seeds.map(|seed| scope.spawn(move || tell_seed(seed)))) {
+            telling.join().unwrap().unwrap_or_else(|failure| panic!("{failure}"));
+        }
+    });
 }
 
 /// This many ingest, query and compact nodes, which know each other, and a tree of one partition.

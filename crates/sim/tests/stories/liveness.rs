@@ -105,7 +105,7 @@ impl Writers {
     }
 }
 
-fn for_each_victim<F: Future<Output = ()>>(tell: impl Fn(Arc<World>, Writers, &'static str) -> F) {
+fn for_each_victim<F: Future<Output = ()>>(tell: impl Fn(Arc<World>, Writers, &'static str) -> F + Sync) {
     for victim in VICTIMS {
         let tell = &tell;
         story(

@@ -24,3 +24,6 @@ mod reads;
 mod repairs;
 mod restores;
 mod streaming;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -166,7 +166,7 @@ fn two_hundred_large_replies_share_the_memory_and_none_is_refused() {
 
 #[test]
 fn a_part_that_cannot_be_made_again_as_it_was_breaks_the_reply() {
-    let broken = &std::cell::Cell::new(0);
+    let broken = &parking_lot::Mutex::new(0);
     story(|world| async move {
         let settings = Settings { largest_span_bytes: 16 << 20, most_cache_bytes: 0, ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
@@ -189,11 +189,9 @@ fn a_part_that_cannot_be_made_again_as_it_was_breaks_the_reply() {
         });
         match body.try_collect::<Vec<_>>().await {
             Ok(chunks) => assert!(reply::decode_chunks(Format::Json, chunks).unwrap() == expected),
-            Err(error) if error.is_retryable() && error.message.contains("changed") => {
-                broken.update(|n| n + 1)
-            }
+            Err(error) if error.is_retryable() && error.message.contains("changed") => *broken.lock() += 1,
             Err(error) => panic!("{error}"),
         }
     });
-    assert!(broken.get() > 0, "no client stopped inside a span");
+    assert!(*broken.lock() > 0, "no client stopped inside a span");
 }
