@@ -75,6 +75,10 @@ took 3.6 reads a crash on the smaller tree. With each file's heads read in bulk,
 **A deadlock that only the large tree showed.** The scan waited for its admission in a stream that is not polled while all its tasks are busy. The fair
 lock was handed to that sleeping waiter, and every task queued behind it. Whatever takes a turn now runs in a task.
 
+Two seeds of about 6,000 took over the simulation's 30 s on a node with 20 KB of cache and two lookups at a time. In one, short paths had no stored link, so no
+range was shared; the highest link now always cuts one. In the other, a union resolved only two paths at once. Each change also changed what its seed asks, so
+only the first has a direct check, as a story. A union still resolves each path alone, and leaves sharing to the caches.
+
 ## Results
 
 Cold means a query node that has just started.

@@ -27,6 +27,7 @@ const FREE_BYTES: usize = 256 << 10;
 const HEADS_IN_FLIGHT: usize = 1024;
 /// Paths are resolved side by side, each in this much of the question's place.
 const PATH_BYTES: usize = 24 << 10;
+const MOST_PATHS: usize = 256;
 
 pub struct Surveys {
     /// For replies that last as long as their client reads, so that those hold up no other scan.
@@ -70,8 +71,7 @@ impl Survey {
     pub fn new(queries: &Arc<Queries>, tree: Arc<Tree>, lane: &Arc<Lane>) -> Arc<Self> {
         let (admission, is_stream) =
             (Arc::new(lane.admission()), Arc::ptr_eq(lane, &queries.surveys.streams));
-        let paths_at_once =
-            (admission.most_bytes() / PATH_BYTES).min(tree.storage.settings.lookups_in_flight);
+        let paths_at_once = (admission.most_bytes() / PATH_BYTES).min(MOST_PATHS);
         Arc::new(Survey {
             read_ahead: ReadAhead::new(if is_stream { &queries.surveys.streaming } else { &queries.loading }),
             queries: queries.clone(),
