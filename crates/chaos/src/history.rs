@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Batch, Id};
+use crate::questions::{Answer, Paging, Question};
 use crate::rows::{Row, Stretch};
 
 pub type Micros = u64;
@@ -75,17 +76,37 @@ pub enum Format {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    Create { partitions: u16 },
+    Create {
+        partitions: u16,
+    },
     Drop,
     List,
     Describe,
     Open,
     Append(Batch),
-    Seal { stream: Id },
-    Path { leaf: Id, query: PathQuery },
-    Key { key: String },
+    Seal {
+        stream: Id,
+    },
+    Path {
+        leaf: Id,
+        query: PathQuery,
+    },
+    Key {
+        key: String,
+    },
     Search(Search),
-    Ancestor { ids: Vec<Id> },
+    Ancestor {
+        ids: Vec<Id>,
+    },
+    Ask {
+        question: Question,
+        paging: Paging,
+    },
+    /// Not a request: the pages or parts that one client took as one answer. A follower's go on from one another.
+    Gathered {
+        question: Question,
+        follower: Option<usize>,
+    },
 }
 
 impl Call {
@@ -102,6 +123,7 @@ impl Call {
             Self::Key { .. } => "key",
             Self::Search(_) => "search",
             Self::Ancestor { .. } => "ancestor",
+            Self::Ask { question, .. } | Self::Gathered { question, .. } => question.name(),
         }
     }
 }
@@ -110,6 +132,13 @@ impl Call {
 pub struct Filter {
     pub kinds: Option<Vec<String>>,
     pub contains: Option<Vec<u8>>,
+    /// The body starts with one of these. It is sent as a regular expression.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub starts: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_time: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to_time: Option<i64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -197,6 +226,7 @@ pub enum Reply {
     Page(Page),
     /// Id and depth.
     Ancestor(Option<(Id, u32)>),
+    Across(Answer),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ mod faults;
 mod figures;
 mod history;
 mod http;
+mod questions;
 mod rows;
 mod run;
 mod workload;

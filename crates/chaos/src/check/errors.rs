@@ -21,7 +21,9 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
     let (retryable, fits) = match (refusal.status, refusal.code.as_str()) {
         (400, "bad_request") => (false, append || matches!(line.call, Call::Seal { .. })),
         (404, "unknown_tree") => (false, !matches!(line.call, Call::Create { .. } | Call::List)),
-        (404, "unknown_node") => (false, matches!(line.call, Call::Path { .. } | Call::Ancestor { .. })),
+        (404, "unknown_node") => {
+            (false, matches!(line.call, Call::Path { .. } | Call::Ancestor { .. } | Call::Ask { .. }))
+        }
         (409, "conflict") | (422, "unknown_parent") => (false, append),
         (409, "sequence_gap") => (true, append),
         (500, "corrupt") => (false, faults.iter().any(|fault| corrupts(fault, line))),

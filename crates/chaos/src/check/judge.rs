@@ -1,12 +1,15 @@
 //! Holds each call against the model of its tree.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 
 use super::describe::Growth;
+use super::forest::Forest;
 use super::model::{READ_GRACE, Tree};
 use super::promises::{Findings, Line, Promise};
 use crate::content::Id;
 use crate::history::{Call, Filter, Micros, Outcome, Reply};
+use crate::questions::{Answer, Question};
 
 pub struct Judge<'a> {
     pub tree: &'a Tree<'a>,
@@ -16,6 +19,9 @@ pub struct Judge<'a> {
     /// For each filter searched so far, the saved nodes that match it, in id order.
     pub matches: HashMap<&'a Filter, Vec<Id>>,
     pub growth: Growth<'a>,
+    /// What each follower has been given.
+    pub followed: HashMap<usize, HashSet<Id>>,
+    forest: Option<Rc<Forest<'a>>>,
 }
 
 impl<'a> Judge<'a> {
@@ -24,7 +30,12 @@ impl<'a> Judge<'a> {
         for (id, node) in tree.saved(..) {
             node.content.key.iter().for_each(|key| keys.entry(key.as_str()).or_default().push(id));
         }
-        Self { tree, findings, healed, keys, matches: HashMap::new(), growth: Growth::new(tree) }
+        let (matches, followed) = Default::default();
+        Self { tree, findings, healed, keys, matches, growth: Growth::new(tree), followed, forest: None }
+    }
+
+    pub fn forest(&mut self) -> Rc<Forest<'a>> {
+        self.forest.get_or_insert_with(|| Forest::new(self.tree).into()).clone()
     }
 
     pub fn judge(&mut self, line: Line<'a>) {
@@ -43,11 +54,39 @@ impl<'a> Judge<'a> {
                 self.absent(line, leaf, line.start);
             }
             (Call::Ancestor { ids }, outcome) if outcome.is_refused_as("unknown_node") => {
-                let least_sure = ids.iter().min_by_key(|&&id| self.must_see(line, id, line.start));
-                least_sure.into_iter().for_each(|&id| self.absent(line, id, line.start));
+                self.one_absent(line, ids)
+            }
+            (Call::Ask { question, .. }, outcome) if outcome.is_refused_as("unknown_node") => {
+                self.one_absent(line, &question.subjects());
+            }
+            (
+                Call::Ask { question, .. } | Call::Gathered { question, .. },
+                Outcome::Ok(Reply::Across(answer)),
+            ) => {
+                self.across(line, question, answer);
             }
             _ => {}
         }
+    }
+
+    fn across(&mut self, line: Line, question: &Question, answer: &Answer) {
+        match (question, answer) {
+            (_, Answer::Nodes(nodes)) => self.listing(line, question, nodes),
+            (Question::Counts { filter, selection, by_body, limit }, Answer::Counts(counts)) => {
+                self.counts(line, (filter, selection), *by_body, *limit, counts);
+            }
+            (Question::Outcomes { leaf, filter, selection }, Answer::Forks(forks)) => {
+                self.outcomes(line, *leaf, (filter, selection), forks);
+            }
+            // A plan is checked with its parts.
+            _ => {}
+        }
+    }
+
+    fn one_absent(&mut self, line: Line, ids: &[Id]) {
+        self.findings.require(Promise::Errors, !ids.is_empty(), line, || "the call names no node".into());
+        let least_sure = ids.iter().min_by_key(|&&id| self.must_see(line, id, line.start));
+        least_sure.into_iter().for_each(|&id| self.absent(line, id, line.start));
     }
 
     /// Whether a reply that is fresh as of `since` has to know the node.

@@ -1,8 +1,11 @@
 //! Checks a history against each promise. It needs nothing but the history.
 
+mod counts;
 mod describe;
 mod errors;
+mod forest;
 mod judge;
+mod listings;
 mod model;
 mod presence;
 mod promises;

@@ -7,6 +7,7 @@ use super::model::{Proof, READ_GRACE, Tree};
 use super::promises::{Findings, Line, Promise};
 use crate::content::Id;
 use crate::history::{Call, Outcome, Reply};
+use crate::questions::Answer;
 
 pub fn gather(tree: &mut Tree, findings: &mut Findings) {
     for line in tree.lines.clone() {
@@ -30,6 +31,16 @@ fn shown(line: Line) -> Vec<Id> {
         (&Call::Path { leaf, .. }, Outcome::Ok(_)) => vec![leaf],
         (Call::Ancestor { ids }, Outcome::Ok(_)) | (_, Outcome::Ok(Reply::Ids(ids))) => ids.clone(),
         (_, Outcome::Ok(Reply::Page(page))) => page.rows.iter().map(|row| row.id).collect(),
+        (Call::Ask { question, .. }, Outcome::Ok(Reply::Across(answer))) => {
+            let named = match answer {
+                Answer::Nodes(nodes) => nodes.runs.iter().map(|(first, count)| first + (count - 1)).collect(),
+                Answer::Counts(counts) => {
+                    counts.groups.iter().flat_map(|group| [group.shallowest.1, group.newest]).collect()
+                }
+                Answer::Forks(_) | Answer::Plan { .. } => Vec::new(),
+            };
+            [named, question.subjects()].concat()
+        }
         _ => Vec::new(),
     }
 }

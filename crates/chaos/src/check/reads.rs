@@ -16,6 +16,12 @@ pub fn matches(filter: &Filter, event: &Event) -> bool {
         |needle: &Vec<u8>| needle.is_empty() || event.body.windows(needle.len()).any(|part| part == needle);
     filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(&event.kind))
         && filter.contains.as_ref().is_none_or(holds)
+        && filter
+            .starts
+            .as_ref()
+            .is_none_or(|words| words.iter().any(|word| event.body.starts_with(word.as_bytes())))
+        && filter.from_time.is_none_or(|from| event.time.is_some_and(|time| from <= time))
+        && filter.to_time.is_none_or(|to| event.time.is_some_and(|time| time <= to))
 }
 
 fn has_match(filter: &Filter, node: &Node) -> bool {

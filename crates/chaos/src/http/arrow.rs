@@ -14,7 +14,7 @@ use arrow_ipc::reader::StreamReader;
 use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow_schema::{ArrowError, Field};
 
-use crate::content::{Event, NewNode};
+use crate::content::{Event, Id, NewNode};
 use crate::history::Format;
 use crate::rows::Row;
 
@@ -67,12 +67,14 @@ fn event_lists(nodes: &[NewNode], dictionary: bool) -> Result<ListArray, ArrowEr
     ListArray::try_new(Arc::new(item), offsets, Arc::new(items), None)
 }
 
-pub fn decode_path(body: &[u8]) -> anyhow::Result<Vec<Row>> {
+/// Each row with its parent, if the reply is to have them.
+pub fn decode_rows(body: &[u8], has_parents: bool) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
     let mut rows = Vec::new();
     for batch in StreamReader::try_new(body, None)? {
         let table = StructArray::from(batch?);
         let depths: &UInt32Array = column(&table, "depth")?;
         let ids: &UInt64Array = column(&table, "id")?;
+        let parents: Option<&UInt64Array> = has_parents.then(|| column(&table, "parent")).transpose()?;
         let keys: &StringArray = column(&table, "key")?;
         let lists: &ListArray = column(&table, "events")?;
         let items = lists.values().as_any().downcast_ref().context("events are not structs")?;
@@ -86,7 +88,8 @@ pub fn decode_path(body: &[u8]) -> anyhow::Result<Vec<Row>> {
         };
         for (row, (key, span)) in keys.iter().zip(lists.offsets().windows(2)).enumerate() {
             let events: Vec<_> = (span[0] as usize..span[1] as usize).map(event).collect();
-            rows.push(Row::new(depths.value(row), ids.value(row), key, &events));
+            let parent = parents.filter(|parents| parents.is_valid(row)).map(|parents| parents.value(row));
+            rows.push((Row::new(depths.value(row), ids.value(row), key, &events), parent));
         }
     }
     Ok(rows)

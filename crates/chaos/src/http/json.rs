@@ -7,9 +7,11 @@ use anyhow::{bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde_json::{Value, from_slice, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::content::{Event, Id, NewNode};
 use crate::history::{Call, Page, Refusal, Reply};
+use crate::questions::{self, Answer, Counts, Fork, Group, Question};
 use crate::rows::Row;
 
 pub fn encode(nodes: &[NewNode]) -> Vec<u8> {
@@ -51,6 +53,7 @@ impl TryFrom<String> for Decimal {
 struct Nodes {
     nodes: Vec<Node>,
     cursor: Option<String>,
+    since: Option<String>,
     #[serde(default)]
     unknown_kinds: BTreeMap<String, Vec<String>>,
 }
@@ -59,8 +62,19 @@ struct Nodes {
 struct Node {
     depth: u32,
     id: Decimal,
+    parent: Option<Decimal>,
     key: Option<String>,
     events: Vec<JsonEvent>,
+}
+
+impl Node {
+    fn decode(self) -> anyhow::Result<(Row, Option<Id>)> {
+        let events = self.events.into_iter().map(JsonEvent::decode).collect::<anyhow::Result<Vec<_>>>()?;
+        Ok((
+            Row::new(self.depth, self.id.0, self.key.as_deref(), &events),
+            self.parent.map(|parent| parent.0),
+        ))
+    }
 }
 
 #[derive(Deserialize)]
@@ -88,12 +102,8 @@ impl JsonEvent {
 
 /// A search page, or a path: that is a page with no cursor.
 pub fn decode_page(body: &[u8]) -> anyhow::Result<Page> {
-    let Nodes { nodes, cursor, unknown_kinds } = from_slice(body)?;
-    let row = |node: Node| {
-        let events = node.events.into_iter().map(JsonEvent::decode).collect::<anyhow::Result<Vec<_>>>()?;
-        Ok(Row::new(node.depth, node.id.0, node.key.as_deref(), &events))
-    };
-    let rows = nodes.into_iter().map(row).collect::<anyhow::Result<_>>()?;
+    let Nodes { nodes, cursor, unknown_kinds, .. } = from_slice(body)?;
+    let rows = nodes.into_iter().map(|node| Ok(node.decode()?.0)).collect::<anyhow::Result<_>>()?;
     Ok(Page { rows, cursor, unknown_kinds: unknown_kinds.into_keys().collect() })
 }
 
@@ -107,11 +117,60 @@ pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
         Call::Seal { .. } => Reply::Id(field::<Decimal>(body, "next_id")?.0),
         Call::Key { .. } => Reply::Ids(field::<Vec<Decimal>>(body, "ids")?.iter().map(|id| id.0).collect()),
         Call::Search(_) | Call::Path { .. } => Reply::Page(decode_page(body)?),
+        Call::Ask { question, .. } | Call::Gathered { question, .. } => {
+            Reply::Across(decode_answer(question, body)?)
+        }
         Call::Ancestor { .. } => match (field::<Option<Decimal>>(body, "id")?, field(body, "depth")?) {
             (Some(id), Some(depth)) => Reply::Ancestor(Some((id.0, depth))),
             (None, None) => Reply::Ancestor(None),
             _ => bail!("only one of id and depth is null"),
         },
+    })
+}
+
+fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
+    #[derive(Deserialize)]
+    struct JsonGroup {
+        #[serde(flatten)]
+        event: JsonEvent,
+        count: u64,
+        shallowest: Decimal,
+        shallowest_depth: u32,
+        newest: Decimal,
+    }
+    #[derive(Deserialize)]
+    struct JsonFork {
+        depth: u32,
+        id: Decimal,
+        counts: BTreeMap<String, u64>,
+    }
+    Ok(match *question {
+        Question::Counts { by_body, .. } => {
+            let group = |JsonGroup { event, count, shallowest, shallowest_depth, newest }| {
+                let (kind, shallowest) = (event.kind.clone(), (shallowest_depth, shallowest.0));
+                let body = by_body.then(|| event.decode()).transpose()?.map(|event| xxh3_64(&event.body));
+                Ok(Group { kind, body, count, shallowest, newest: newest.0 })
+            };
+            let groups = field::<Vec<JsonGroup>>(body, "groups")?
+                .into_iter()
+                .map(group)
+                .collect::<anyhow::Result<_>>()?;
+            Answer::Counts(Counts {
+                total: field(body, "total")?,
+                total_groups: field(body, "total_groups")?,
+                groups,
+            })
+        }
+        Question::Outcomes { .. } => {
+            let fork = |JsonFork { depth, id, counts }| Fork { depth, id: id.0, counts };
+            Answer::Forks(field::<Vec<JsonFork>>(body, "forks")?.into_iter().map(fork).collect())
+        }
+        Question::Plan { .. } => Answer::Plan { nodes: field(body, "nodes")?, parts: field(body, "parts")? },
+        _ => {
+            let Nodes { nodes, cursor, since, .. } = from_slice(body)?;
+            let rows = nodes.into_iter().map(Node::decode).collect::<anyhow::Result<Vec<_>>>()?;
+            Answer::Nodes(questions::Nodes { cursor, since, ..questions::Nodes::of(rows) })
+        }
     })
 }
 

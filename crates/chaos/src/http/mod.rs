@@ -22,6 +22,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::content::Id;
 use crate::history::{Call, Entry, Format, Micros, Op, Outcome, PathReply, Problem, Recorder, Reply};
+use crate::questions::{Answer, Nodes};
 use crate::rows::stretches;
 
 /// Longer than any freeze, so that what a thawed node says to an old request is on the record.
@@ -231,6 +232,10 @@ fn interpret(
         return Ok(outcome(Problem::Refused(refusal)));
     }
     if !matches!(request.call, Call::Path { .. }) {
+        if matches!(request.call, Call::Ask { .. }) && request.format == Format::Arrow {
+            let nodes = Nodes::of(arrow::decode_rows(body, true)?);
+            return Ok(Outcome::Ok(Reply::Across(Answer::Nodes(nodes))));
+        }
         return Ok(Outcome::Ok(json::decode_reply(&request.call, body)?));
     }
     let content_type = headers.get(CONTENT_TYPE).map_or(Ok(""), |value| value.to_str())?;
@@ -238,7 +243,7 @@ fn interpret(
     let rows = if request.format == Format::Json {
         json::decode_page(body)?.rows
     } else {
-        arrow::decode_path(body)?
+        arrow::decode_rows(body, false)?.into_iter().map(|(row, _)| row).collect()
     };
     let ours = headers.iter().filter_map(|(name, value)| {
         Some((name.as_str().strip_prefix("rootline-")?.into(), value.to_str().ok()?.into()))

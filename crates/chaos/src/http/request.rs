@@ -5,7 +5,9 @@ use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{Client, Method, RequestBuilder};
 
 use super::{arrow, json, media_type};
+use crate::content::Content;
 use crate::history::{Call, Filter, Format};
+use crate::questions::{Question, Selection};
 
 pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format) -> RequestBuilder {
     let at = |method, rest: String| client.request(method, format!("{url}/v1/trees/{tree}{rest}"));
@@ -42,6 +44,40 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
             let ids: Vec<_> = ids.iter().map(u64::to_string).collect();
             at(Method::GET, format!("/common-ancestor?ids={}", ids.join(",")))
         }
+        Call::Ask { question, paging } => {
+            let query = (query.text("limit", paging.limit))
+                .text("cursor", paging.cursor.as_ref())
+                .text("since", paging.since.as_ref());
+            let get = |route: &str, query: Query| at(Method::GET, format!("{route}{}", query.0));
+            let request = match question {
+                Question::Children { parent, filter } => {
+                    get(&format!("/nodes/{parent}/children"), query.filter(filter))
+                }
+                Question::Search { filter, selection } => {
+                    get("/events", query.filter(filter).selection(selection))
+                }
+                Question::Counts { filter, selection, by_body, limit } => {
+                    let query = query.text("group_by", by_body.then_some("body")).text("limit", *limit);
+                    get("/counts", query.filter(filter).selection(selection))
+                }
+                Question::Outcomes { leaf, filter, selection } => {
+                    get(&format!("/nodes/{leaf}/outcomes"), query.filter(filter).selection(selection))
+                }
+                Question::Paths { leaves, by_keys, filter } => {
+                    let name =
+                        |&leaf| if *by_keys { Content::of(tree, leaf).key } else { Some(leaf.to_string()) };
+                    let (field, names) =
+                        (if *by_keys { "keys" } else { "ids" }, Vec::from_iter(leaves.iter().map(name)));
+                    at(Method::POST, format!("/paths{}", query.filter(filter).0))
+                        .json(&serde_json::json!({field: names}))
+                }
+                Question::Export { under } => get("/export", query.text("under", *under)),
+                Question::Plan { under } => get("/export/plan", query.text("under", *under)),
+                Question::Part { part, .. } => get("/export", query.text("part", Some(part))),
+            };
+            request.header(ACCEPT, media_type(format))
+        }
+        Call::Gathered { .. } => unreachable!("it is only recorded"),
     }
 }
 
@@ -64,6 +100,17 @@ impl Query {
 
     fn filter(self, filter: &Filter) -> Self {
         let kinds = filter.kinds.as_ref().map(|kinds| kinds.join(","));
-        self.text("kinds", kinds).bytes("contains", filter.contains.as_deref())
+        (self.text("kinds", kinds).bytes("contains", filter.contains.as_deref()))
+            .text("regex", filter.starts.as_ref().map(|words| format!("^({})", words.join("|"))))
+            .text("from_time", filter.from_time)
+            .text("to_time", filter.to_time)
+    }
+
+    fn selection(self, selection: &Selection) -> Self {
+        let joined = |kinds: &Option<Vec<String>>| kinds.as_ref().map(|kinds| kinds.join(","));
+        (self.text("under", selection.under).text("within", selection.within))
+            .text("preceded_by", joined(&selection.preceded_by))
+            .text("not_preceded_by", joined(&selection.not_preceded_by))
+            .bytes("preceded_by_contains", selection.preceded_by_contains.as_deref())
     }
 }

@@ -6,6 +6,7 @@ mod lifecycle;
 mod readback;
 mod reader;
 mod stream;
+mod surveyor;
 mod writer;
 
 use std::sync::Arc;
@@ -31,6 +32,9 @@ pub struct Load {
     /// More writers on the main tree, which grow many thin branches from trunks of large batches
     #[arg(long, default_value_t = 0)]
     branchers: usize,
+    /// Clients that ask the questions across the main tree. As many follow a search in it
+    #[arg(long, default_value_t = 2)]
+    surveyors: usize,
     /// A client's average pause between calls; 0 is as fast as the cluster answers
     #[arg(long, default_value_t = 100, value_name = "MS")]
     pause_ms: u64,
@@ -61,6 +65,8 @@ impl Workload {
         clients.extend((0..load.writers).map(|_| tokio::spawn(main.fork().write())));
         clients.extend((0..load.readers).map(|_| tokio::spawn(main.fork().read())));
         clients.extend((0..load.branchers).map(|_| tokio::spawn(main.fork().branch())));
+        clients.extend((0..load.surveyors).map(|_| tokio::spawn(main.fork().survey())));
+        clients.extend((0..load.surveyors).map(|number| tokio::spawn(main.fork().follow(number))));
         Ok(Self { main, clients })
     }
 

@@ -1,9 +1,11 @@
 //! After healing: every node must serve again, and the whole tree is read back.
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
 
 use super::Client;
+use super::surveyor::SORTS;
 use crate::history::{Call, Filter, PathQuery};
 use crate::http::Request;
 
@@ -26,7 +28,7 @@ impl Client {
     }
 
     /// The seals settle every doubt about what is saved. From then on each answer has one right value:
-    /// the totals, a search that returns every event, the trunks, and a sample of other paths.
+    /// the totals, a search that returns every event, the trunks, a sample of other paths, and each sort of question across the tree.
     pub async fn read_back(&mut self) {
         let (streams, trunks, mut leaves) = {
             let notes = self.board.notes.lock();
@@ -44,6 +46,11 @@ impl Client {
             trunks.iter().flatten().map(|tip| Call::Path { leaf: tip.id, query: PathQuery::default() });
         requests.extend(whole.chain([Call::Describe, Call::List]).map(|call| self.request(call)));
         tokio::join!(self.insist_on_all(requests), self.search(Filter::default(), Some(PAGE), usize::MAX));
+        let survey = |sort| {
+            let mut client = self.fork();
+            async move { client.survey_once(sort, true).await }
+        };
+        join_all((0..SORTS).map(survey)).await;
     }
 
     async fn insist_on_all(&self, requests: Vec<Request>) {

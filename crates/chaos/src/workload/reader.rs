@@ -97,6 +97,7 @@ impl Client {
         Filter {
             kinds: kinds.map(|kinds| kinds.iter().map(|&kind| kind.into()).collect()),
             contains: contains.map(|needle| needle.to_vec()),
+            ..Filter::default()
         }
     }
 }

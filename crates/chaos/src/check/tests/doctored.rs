@@ -1,7 +1,7 @@
 //! One lie at a time, each with the promise that must catch it.
 
-use super::findings;
 use super::story::*;
+use super::{across, findings};
 use crate::check::Promise::{self, *};
 use crate::check::check;
 use crate::content::UNUSED_KIND;
@@ -106,11 +106,11 @@ const LIES: &[(Promise, &str, Plot)] = &[
         s.call(s.search(Filter::default(), Some(105)), page(&ids_with_events(), false))
     }),
     (Search, "no match", |s| {
-        let filter = Filter { kinds: None, contains: Some(b"nowhere".into()) };
+        let filter = Filter { contains: Some(b"nowhere".into()), ..Filter::default() };
         s.call(s.search(filter, None), page(&ids_with_events(), false))
     }),
     (Search, "typo passes", |s| {
-        let filter = Filter { kinds: Some(vec![UNUSED_KIND.into()]), contains: None };
+        let filter = Filter { kinds: Some(vec![UNUSED_KIND.into()]), ..Filter::default() };
         s.call(s.search(filter, None), page(&[], false))
     }),
     (CommonAncestor, "too shallow", |s| {
@@ -124,6 +124,31 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Describe, "counted twice", |s| {
         totals_with(s, |totals| totals.events_by_kind.values_mut().for_each(|n| *n *= 2))
     }),
+    (Children, "a grandchild", |s| across::children(s, |ids| ids.push(201))),
+    (Children, "out of order", |s| across::children(s, |ids| ids.reverse())),
+    (Fresh, "a child is missing", |s| across::children(s, |ids| ids.truncate(1))),
+    (Selections, "a preceded event", |s| across::first_log(s, 1)),
+    (Follows, "repeated", |s| across::follow(s, |ids| ids.insert(0, across::an_old_log()))),
+    (Fresh, "a follower misses one", |s| across::follow(s, |ids| ids.truncate(ids.len() - 1))),
+    (Unions, "child before parent", |s| across::union(s, |ids| ids.swap(4, 5))),
+    (Unions, "shared node twice", |s| across::union(s, |ids| ids.insert(6, 103))),
+    (Unions, "off the paths", |s| across::union(s, |ids| ids.push(106))),
+    (Unions, "no leaf", |s| across::union(s, |ids| ids.truncate(7))),
+    (Exports, "in two parts", |s| across::export(s, 16, |ids| ids.push(100))),
+    (Exports, "against its plan", |s| across::export(s, 14, |_| {})),
+    (Exports, "an orphan", |s| across::export(s, 14, |ids| ids.retain(|&id| id != 105))),
+    (Counts, "one too many", |s| {
+        across::counts(s, |all| (all.total, all.groups[0].count) = (all.total + 1, all.total + 1))
+    }),
+    (Counts, "one too few", |s| {
+        across::counts(s, |all| (all.total, all.groups[0].count) = (all.total - 1, all.total - 1))
+    }),
+    (Counts, "not the shallowest", |s| across::counts(s, |all| all.groups[0].shallowest = (9, 109))),
+    (Outcomes, "a fork is skipped", |s| across::outcomes(s, |forks| drop(forks.remove(1)))),
+    (Outcomes, "one too many", |s| {
+        across::outcomes(s, |forks| forks[0].counts.values_mut().for_each(|n| *n += 1))
+    }),
+    (Outcomes, "off the path", |s| across::outcomes(s, |forks| forks[1].id = 200)),
     (Trees, "unknown", |s| recreated(s).call(Call::Open, refused(refusal(404, "unknown_tree")))),
     (Trees, "unlisted", |s| s.call(Call::List, ok(Reply::Trees(vec![])))),
     (Drops, "append", |s| s.call(Call::Drop, DONE).call(chain(110..111, Some(109)), DONE)),

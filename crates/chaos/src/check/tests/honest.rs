@@ -1,7 +1,7 @@
 //! Histories that look suspicious and are allowed.
 
-use super::findings;
 use super::story::*;
+use super::{across, findings};
 use crate::content::Content;
 use crate::history::{Call, Filter, Outcome, PathQuery, Reply, SECOND};
 
@@ -27,10 +27,25 @@ fn right_answers_to_every_query() {
 }
 
 #[test]
+fn right_answers_across_the_tree() {
+    allowed(|s| across::children(s, |_| {}));
+    allowed(|s| across::union(s, |_| {}));
+    allowed(|s| across::export(s, 15, |ids| ids.reverse()));
+    allowed(|s| across::first_log(s, 0));
+    allowed(|s| across::follow(s, |_| {}));
+    allowed(|s| across::counts(s, |_| {}));
+    allowed(|s| across::outcomes(s, |_| {}));
+    // A batch in doubt may be left out.
+    allowed(|s| {
+        across::outcomes(across::counts(s.call(chain(110..120, Some(105)), timed_out()), |_| {}), |_| {})
+    });
+}
+
+#[test]
 fn last_counts_what_the_other_narrowings_leave() {
     let has_log = |&id: &u64| Content::of(TREE, id).events.iter().any(|event| event.kind == "log");
     let rows: Vec<_> = (101..=107).filter(has_log).map(|id| row(id, Some("log"))).collect();
-    let filter = Filter { kinds: Some(vec!["log".into()]), contains: None };
+    let filter = Filter { kinds: Some(vec!["log".into()]), ..Filter::default() };
     let query =
         PathQuery { filter, matching_only: true, from_depth: Some(1), to_depth: Some(7), last: Some(2) };
     let reply = path_reply(10, &rows[rows.len() - 2..]);

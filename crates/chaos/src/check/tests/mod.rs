@@ -1,5 +1,6 @@
 //! Each check passes an honest history and catches a doctored one.
 
+mod across;
 mod doctored;
 mod honest;
 mod story;

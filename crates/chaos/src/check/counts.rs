@@ -1,0 +1,146 @@
+//! Answers that are numbers. Each lies between that of the nodes which must be saved and that of those which may be.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::forest::Forest;
+use super::judge::Judge;
+use super::promises::{Line, Promise};
+use crate::content::{Event, Id};
+use crate::history::Filter;
+use crate::questions::{Counts, Fork, Selection};
+
+/// A selected event that the call may have seen.
+struct Hit<'a> {
+    position: usize,
+    event: &'a Event,
+    is_certain: bool,
+}
+
+fn allows(hits: &[&Hit], count: u64) -> bool {
+    (hits.iter().filter(|hit| hit.is_certain).count()..=hits.len()).contains(&(count as usize))
+}
+
+impl<'a> Judge<'a> {
+    fn hits(&self, line: Line, forest: &Forest<'a>, filter: &Filter, selection: &Selection) -> Vec<Hit<'a>> {
+        let hit = |(position, event): (usize, &'a Event)| {
+            let place = &forest.places[position];
+            let is_certain = self.must_see(line, place.id, line.start);
+            (place.node.possible < line.end).then_some(Hit { position, event, is_certain })
+        };
+        forest.selected(filter, selection).into_iter().filter_map(hit).collect()
+    }
+
+    pub fn counts(
+        &mut self,
+        line: Line,
+        (filter, selection): (&Filter, &Selection),
+        by_body: bool,
+        limit: Option<usize>,
+        got: &Counts,
+    ) {
+        let forest = self.forest();
+        let (hits, mut groups) = (self.hits(line, &forest, filter, selection), BTreeMap::<_, Vec<_>>::new());
+        for hit in &hits {
+            groups
+                .entry((hit.event.kind.as_str(), by_body.then(|| xxh3_64(&hit.event.body))))
+                .or_default()
+                .push(hit);
+        }
+        let certain = |members: &Vec<&Hit>| members.iter().filter(|hit| hit.is_certain).count() as u64;
+        let certain_groups = groups.values().filter(|members| certain(members) > 0).count();
+        let (listed, is_cut) = (got.groups.len(), (got.groups.len() as u64) < got.total_groups);
+        let totals_fit = allows(&Vec::from_iter(&hits), got.total)
+            && (certain_groups..=groups.len()).contains(&(got.total_groups as usize))
+            && listed == (got.total_groups as usize).min(limit.unwrap_or(usize::MAX))
+            && (is_cut || got.groups.iter().map(|group| group.count).sum::<u64>() == got.total)
+            && got.groups.is_sorted_by(|a, b| a.count >= b.count);
+        self.findings.require(Promise::Counts, totals_fit, line, || {
+            let (total, all) = (got.total, got.total_groups);
+            format!(
+                "{total} events in {all} groups, {listed} listed, of at most {} in {}",
+                hits.len(),
+                groups.len()
+            )
+        });
+
+        let link = |hit: &&Hit| (forest.places[hit.position].depth, forest.places[hit.position].id);
+        for group in &got.groups {
+            let members = groups.remove(&(group.kind.as_str(), group.body)).unwrap_or_default();
+            let fits = allows(&members, group.count)
+                && members.iter().map(link).any(|member| member == group.shallowest)
+                && members
+                    .iter()
+                    .filter(|hit| hit.is_certain)
+                    .map(link)
+                    .all(|member| member >= group.shallowest)
+                && members.iter().map(link).any(|(_, id)| id == group.newest);
+            self.findings.require(Promise::Counts, fits, line, || {
+                format!("{group:?} has {} to {} members", certain(&members), members.len())
+            });
+        }
+        let smallest = got.groups.last().filter(|_| is_cut).map_or(0, |group| group.count);
+        let left_out = groups.iter().find(|(_, members)| certain(members) > smallest).map(|(group, _)| group);
+        self.findings
+            .require(Promise::Counts, left_out.is_none(), line, || format!("{left_out:?} is left out"));
+    }
+
+    /// What a node's subtree holds beyond the next node's is checked, which is stricter than the sums.
+    pub fn outcomes(
+        &mut self,
+        line: Line,
+        leaf: Id,
+        (filter, selection): (&Filter, &Selection),
+        forks: &[Fork],
+    ) {
+        let forest = self.forest();
+        let mut path: Vec<_> = forest.ancestry(leaf).collect();
+        path.reverse();
+        let is_on_path =
+            |fork: &Fork| path.get(fork.depth as usize).is_some_and(|&at| forest.places[at].id == fork.id);
+        let kinds = filter.kinds.as_deref().unwrap_or_default();
+        let is_formed = forks.first().is_some_and(|root| root.depth == 0)
+            && forks
+                .iter()
+                .all(|fork| is_on_path(fork) && fork.counts.keys().all(|kind| kinds.contains(kind)))
+            && forks.is_sorted_by(|a, b| a.depth < b.depth && a.counts != b.counts);
+        let evidence =
+            || format!("the {} forks are not the root and changes along the path to {leaf}", forks.len());
+        if !self.findings.require(Promise::Outcomes, is_formed, line, evidence) {
+            return;
+        }
+        let hits = self.hits(line, &forest, filter, selection);
+        for kind in kinds {
+            let positions = |only_certain: bool| -> Vec<usize> {
+                let kept =
+                    hits.iter().filter(|hit| hit.event.kind == *kind && (hit.is_certain || !only_certain));
+                kept.map(|hit| hit.position).collect()
+            };
+            let (certain, possible) = (positions(true), positions(false));
+            // The least, the answer and the most for the subtree at this depth.
+            let below = |depth: usize| {
+                let Some(&top) = path.get(depth) else { return [0; 3] };
+                let fork = &forks[forks.partition_point(|fork| fork.depth as usize <= depth) - 1];
+                let (subtree, got) =
+                    (top..forest.places[top].end, fork.counts.get(kind).copied().unwrap_or(0));
+                [among(&certain, &subtree), got as i64, among(&possible, &subtree)]
+            };
+            let beside = |depth: usize| {
+                let (here, next) = (below(depth), below(depth + 1));
+                [0, 1, 2].map(|bound| here[bound] - next[bound])
+            };
+            let wrong =
+                (0..path.len()).map(|depth| (depth, beside(depth))).find(|(_, bounds)| !bounds.is_sorted());
+            self.findings.require(Promise::Outcomes, wrong.is_none(), line, || {
+                format!("of {kind} off the path to {leaf}, the depth and [least, answer, most] are {wrong:?}")
+            });
+        }
+    }
+}
+
+fn among(positions: &[usize], range: &Range<usize>) -> i64 {
+    (positions.partition_point(|&at| at < range.end) - positions.partition_point(|&at| at < range.start))
+        as i64
+}

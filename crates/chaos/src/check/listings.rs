@@ -1,0 +1,126 @@
+//! Answers that are lists of nodes: children, selecting searches and their followers, unions and exports.
+
+use std::collections::{BTreeMap, HashSet};
+
+use super::forest::Forest;
+use super::judge::Judge;
+use super::promises::{Line, Promise};
+use super::reads::matches;
+use crate::content::{Event, Id};
+use crate::history::{Call, Filter};
+use crate::questions::{Nodes, Question};
+use crate::rows::Row;
+
+/// The nodes that belong in an answer if they are saved, by position, each with the events that it comes with.
+type Scope<'a> = BTreeMap<usize, Vec<&'a Event>>;
+
+fn scope<'a>(forest: &Forest<'a>, question: &Question, got: &Nodes) -> (Promise, Scope<'a>) {
+    let with_events = |positions: &mut dyn Iterator<Item = usize>, filter: &Filter| -> Scope<'a> {
+        let events = |position: usize| forest.places[position].node.content.events.iter();
+        positions.map(|at| (at, events(at).filter(|event| matches(filter, event)).collect())).collect()
+    };
+    match question {
+        Question::Children { parent, filter } => {
+            let subtree = forest.subtree(Some(*parent));
+            let inside = |position: usize| subtree.contains(&position).then_some(position);
+            let mut children =
+                std::iter::successors(inside(subtree.start + 1), |&at| inside(forest.places[at].end));
+            (Promise::Children, with_events(&mut children, filter))
+        }
+        Question::Search { filter, selection } => {
+            let mut scope = Scope::new();
+            forest
+                .selected(filter, selection)
+                .into_iter()
+                .for_each(|(at, event)| scope.entry(at).or_default().push(event));
+            (Promise::Selections, scope)
+        }
+        Question::Paths { leaves, filter, .. } => {
+            (Promise::Unions, with_events(&mut leaves.iter().flat_map(|&leaf| forest.ancestry(leaf)), filter))
+        }
+        // Only the parts together are whole, so the rest of the subtree is of no interest.
+        Question::Part { under, .. } => {
+            let subtree = forest.subtree(*under);
+            let mut named = got.ids().filter_map(|id| forest.position(id)).filter(|at| subtree.contains(at));
+            (Promise::Exports, with_events(&mut named, &Filter::default()))
+        }
+        Question::Export { under } => {
+            (Promise::Exports, with_events(&mut forest.subtree(*under), &Filter::default()))
+        }
+        Question::Counts { .. } | Question::Outcomes { .. } | Question::Plan { .. } => {
+            (Promise::Errors, Scope::new())
+        }
+    }
+}
+
+impl Judge<'_> {
+    pub fn listing(&mut self, line: Line, question: &Question, got: &Nodes) {
+        let forest = self.forest();
+        let (promise, scope) = scope(&forest, question, got);
+        let (follower, limit, is_whole) = match &line.call {
+            Call::Gathered { follower, .. } => (*follower, None, true),
+            Call::Ask { paging, .. } => {
+                (None, paging.limit, matches!(question, Question::Paths { .. } | Question::Export { .. }))
+            }
+            _ => return,
+        };
+        let (promise, ids) = (follower.map_or(promise, |_| Promise::Follows), Vec::from_iter(got.ids()));
+        self.rows(line, promise, &forest, &scope, got);
+        let is_paged = matches!(question, Question::Children { .. } | Question::Search { .. });
+        let fits = (!is_paged || ids.is_sorted())
+            && limit.is_none_or(|limit| ids.len() <= limit)
+            && got.planned.is_none_or(|planned| planned == ids.len() as u64)
+            && (!matches!(question, Question::Search { .. }) || got.cursor.is_some() != got.since.is_some());
+        self.findings.require(promise, fits, line, || {
+            format!("{} rows are out of order, or do not fit their limit, plan or tokens", ids.len())
+        });
+
+        // A follower's searches count as one answer that grows.
+        let mut seen = follower.and_then(|follower| self.followed.remove(&follower)).unwrap_or_default();
+        let parent_in_scope = |id: Id| {
+            let parent =
+                forest.places[forest.position(id)?].parent.filter(|parent| scope.contains_key(parent))?;
+            Some(forest.places[parent].id)
+        };
+        let lacks_parent =
+            |id: Id, seen: &HashSet<Id>| parent_in_scope(id).is_some_and(|parent| !seen.contains(&parent));
+        let is_union = matches!(question, Question::Paths { .. });
+        let misplaced =
+            ids.iter().filter(|&&id| (is_union && lacks_parent(id, &seen)) | !seen.insert(id)).last();
+        let misplaced = misplaced.or_else(|| ids.iter().find(|&&id| is_whole && lacks_parent(id, &seen)));
+        self.findings.require(promise, misplaced.is_none(), line, || {
+            format!("node {misplaced:?} came twice, or without its parent")
+        });
+        if is_whole {
+            for id in scope.keys().map(|&position| forest.places[position].id) {
+                self.sighting(line, id, line.start, seen.contains(&id));
+            }
+            // These are proven by the reply itself.
+            let due = question
+                .subjects()
+                .into_iter()
+                .filter(|_| is_union || matches!(question, Question::Export { .. }));
+            let missing: Vec<_> = due.filter(|id| !seen.contains(id)).collect();
+            self.findings.require(promise, missing.is_empty(), line, || format!("{missing:?} are missing"));
+        }
+        if let Some(follower) = follower {
+            self.followed.insert(follower, seen);
+        }
+    }
+
+    /// Each row belongs in the answer, with its depth, parent, key and events.
+    fn rows(&mut self, line: Line, promise: Promise, forest: &Forest, scope: &Scope, got: &Nodes) {
+        let hash = |id: Id| {
+            let position = forest.position(id).ok_or(id)?;
+            let (place, events) = (&forest.places[position], scope.get(&position).ok_or(id)?);
+            let row = Row::new(place.depth, id, place.node.content.key.as_deref(), events.iter().copied());
+            Ok(Nodes::hash_of(row, place.node.parent))
+        };
+        let right: Result<u64, Id> =
+            got.ids().try_fold(0, |sum: u64, id| hash(id).map(|hash| sum.wrapping_add(hash)));
+        self.findings.require(promise, right == Ok(got.hash), line, || match right {
+            Ok(_) => "a row has the wrong depth, parent, key or events".into(),
+            Err(id) => format!("node {id} does not belong in the answer"),
+        });
+    }
+}

@@ -1,0 +1,123 @@
+//! Right answers to the questions across the opening's tree, each of which a lie can change.
+
+use super::story::*;
+use crate::content::{Content, Id};
+use crate::history::{Call, Filter, Outcome, Reply};
+use crate::questions::{Answer, Counts, Fork, Group, Nodes, Paging, Question, Selection};
+
+fn logs() -> Filter {
+    Filter { kinds: Some(vec!["log".into()]), ..Filter::default() }
+}
+
+fn logs_of(id: Id) -> u64 {
+    Content::of(TREE, id).events.iter().filter(|event| event.kind == "log").count() as u64
+}
+
+fn parent(id: Id) -> Option<Id> {
+    match id {
+        100 => None,
+        200 => Some(103),
+        _ => Some(id - 1),
+    }
+}
+
+fn ok(answer: Answer) -> Outcome {
+    Outcome::Ok(Reply::Across(answer))
+}
+
+fn ask(question: Question) -> Call {
+    Call::Ask { question, paging: Paging::default() }
+}
+
+fn nodes(mut ids: Vec<Id>, kind: Option<&str>, change: fn(&mut Vec<Id>)) -> Nodes {
+    change(&mut ids);
+    Nodes { since: Some("s".into()), ..Nodes::of(ids.into_iter().map(|id| (row(id, kind), parent(id)))) }
+}
+
+fn gathered(s: &mut Story, question: Question, follower: Option<usize>, nodes: Nodes) -> &mut Story {
+    s.call(Call::Gathered { question, follower }, ok(Answer::Nodes(nodes)))
+}
+
+pub fn children(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
+    gathered(
+        s,
+        Question::Children { parent: 103, filter: Filter::default() },
+        None,
+        nodes(vec![104, 200], None, change),
+    )
+}
+
+pub fn union(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
+    let question = Question::Paths { leaves: vec![105, 201], by_keys: false, filter: Filter::default() };
+    s.call(
+        ask(question),
+        ok(Answer::Nodes(nodes(vec![100, 101, 102, 103, 200, 201, 104, 105], None, change))),
+    )
+}
+
+pub fn export(s: &mut Story, planned: u64, change: fn(&mut Vec<Id>)) -> &mut Story {
+    let nodes = Nodes { planned: Some(planned), ..nodes(opening_ids().collect(), None, change) };
+    gathered(s, Question::Export { under: None }, None, nodes)
+}
+
+/// Asks for the logs that have none before them, which is the first one, and gets one from the node with that rank.
+pub fn first_log(s: &mut Story, rank: usize) -> &mut Story {
+    let id = (100..110).filter(|&id| logs_of(id) > 0).nth(rank).unwrap();
+    let Content { key, events } = Content::of(TREE, id);
+    let row = crate::rows::Row::new(
+        id as u32 - 100,
+        id,
+        key.as_deref(),
+        events.iter().find(|event| event.kind == "log"),
+    );
+    let selection = Selection { not_preceded_by: logs().kinds, ..Selection::default() };
+    gathered(
+        s,
+        Question::Search { filter: logs(), selection },
+        None,
+        Nodes { since: Some("s".into()), ..Nodes::of([(row, parent(id))]) },
+    )
+}
+
+/// Two searches with an append between them. The change is to the second.
+pub fn follow(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
+    let question = || Question::Search { filter: logs(), selection: Selection::default() };
+    let with_logs = |ids: &mut dyn Iterator<Item = Id>| ids.filter(|&id| logs_of(id) > 0).collect();
+    gathered(s, question(), Some(0), nodes(with_logs(&mut opening_ids()), Some("log"), |_| {}));
+    s.call(chain(110..120, Some(109)), DONE);
+    gathered(s, question(), Some(0), nodes(with_logs(&mut (110..120)), Some("log"), change))
+}
+
+pub fn an_old_log() -> Id {
+    (100..110).find(|&id| logs_of(id) > 0).unwrap()
+}
+
+pub fn counts(s: &mut Story, change: fn(&mut Counts)) -> &mut Story {
+    let (total, first) = (opening_ids().map(logs_of).sum(), an_old_log());
+    let group = Group {
+        kind: "log".into(),
+        body: None,
+        count: total,
+        shallowest: (first as u32 - 100, first),
+        newest: first,
+    };
+    let mut counts = Counts { total, total_groups: 1, groups: vec![group] };
+    change(&mut counts);
+    let question =
+        Question::Counts { filter: logs(), selection: Selection::default(), by_body: false, limit: None };
+    s.call(ask(question), ok(Answer::Counts(counts)))
+}
+
+pub fn outcomes(s: &mut Story, change: fn(&mut Vec<Fork>)) -> &mut Story {
+    let fork = |id: Id| {
+        let below = (id..110).chain((200..205).filter(|_| id <= 103)).map(logs_of).sum();
+        Fork { depth: id as u32 - 100, id, counts: [("log".into(), below)].into() }
+    };
+    let mut forks: Vec<_> = (100..110).map(fork).collect();
+    forks.dedup_by(|fork, before| fork.counts == before.counts);
+    change(&mut forks);
+    s.call(
+        ask(Question::Outcomes { leaf: 109, filter: logs(), selection: Selection::default() }),
+        ok(Answer::Forks(forks)),
+    )
+}

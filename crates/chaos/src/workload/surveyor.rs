@@ -1,0 +1,219 @@
+//! A surveyor asks the questions across the tree, and a follower follows one search from the tree's beginning.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::Client;
+use crate::content::{Content, Id, KINDS, UNUSED_KIND};
+use crate::history::{Call, Entry, Filter, Format, Micros, Op, Outcome, PathQuery, Reply};
+use crate::http::{Request, TIMEOUT};
+use crate::questions::{Answer, Nodes, Paging, Question, Selection};
+
+/// A surveyor moves on after this long, so that a frozen node does not hold it.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// The sorts of question that [`Client::survey_once`] asks. Exports are the last two.
+pub const SORTS: u32 = 8;
+/// An export of the whole tree is as heavy as the rest of the load.
+const WHOLE_EXPORT_ODDS: u32 = 12;
+
+impl Client {
+    pub async fn survey(mut self) {
+        while !self.stop.is_cancelled() {
+            let sort = self.rng.random_range(0..SORTS);
+            self.survey_once(sort, false).await;
+            self.pause().await;
+        }
+    }
+
+    /// The last questions, once nothing changes, are about saved nodes and must be answered.
+    pub async fn survey_once(&mut self, sort: u32, is_last: bool) {
+        let (subject, selection) = (self.any_node(is_last), self.any_selection(is_last));
+        let (filter, rare) = (self.any_wide_filter(), self.any_rare_filter());
+        let is_whole = is_last || self.rng.random_ratio(1, WHOLE_EXPORT_ODDS);
+        let under = (!is_whole).then_some(subject);
+        let question = match sort {
+            0 => {
+                let limit = *[1, 3, 100].choose(&mut self.rng).expect("there are some");
+                return drop(
+                    self.gather(Question::Children { parent: subject, filter }, limit, None, None).await,
+                );
+            }
+            1 => {
+                return drop(
+                    self.gather(Question::Search { filter: rare, selection }, 300, None, None).await,
+                );
+            }
+            2 => {
+                let by_body = self.rng.random();
+                let limit = if by_body { Some(40) } else { self.rng.random_ratio(1, 4).then_some(1) };
+                Question::Counts { filter: rare, selection, by_body, limit }
+            }
+            3 => Question::Outcomes { leaf: subject, filter: rare, selection },
+            4 => {
+                let mut leaves: Vec<_> =
+                    (0..self.rng.random_range(0..4)).map(|_| self.any_node(true)).collect();
+                leaves.push(subject);
+                let keyed: Option<Vec<_>> = leaves.iter().map(|&leaf| self.keyed_near(leaf)).collect();
+                let keyed = keyed.filter(|_| self.rng.random_ratio(1, 3));
+                Question::Paths { by_keys: keyed.is_some(), leaves: keyed.unwrap_or(leaves), filter }
+            }
+            5 => {
+                let query = PathQuery { filter, matching_only: self.rng.random(), ..PathQuery::default() };
+                return self.ask_once(self.request(Call::Path { leaf: subject, query }), is_last).await;
+            }
+            6 => Question::Export { under },
+            _ => return self.export_in_parts(under).await.unwrap_or_default(),
+        };
+        let request = self.ask(question, Paging::default());
+        self.ask_once(request, is_last).await;
+    }
+
+    /// Goes on until one whole search has begun after the workload was told to stop.
+    pub async fn follow(mut self, follower: usize) {
+        let [.., fault, crash] = KINDS;
+        let filter = Filter { kinds: names(&[fault, crash]), ..Filter::default() };
+        let preceded_by = names(&[fault]).filter(|_| follower % 2 == 1);
+        let selection =
+            Selection { within: preceded_by.is_some().then_some(60), preceded_by, ..Selection::default() };
+        let (question, mut since) = (Question::Search { filter, selection }, None);
+        while !self.api.give_up.is_cancelled() {
+            let (is_last, limit) = (self.stop.is_cancelled(), self.rng.random_range(5..200));
+            if let Some(found) = self.gather(question.clone(), limit, since.clone(), Some(follower)).await {
+                since = found.since;
+            }
+            if is_last {
+                return;
+            }
+            self.pause().await;
+        }
+    }
+
+    fn ask(&mut self, question: Question, paging: Paging) -> Request {
+        let format =
+            if question.is_streamed() && self.rng.random_ratio(2, 3) { Format::Arrow } else { Format::Json };
+        Request { format, ..self.request(Call::Ask { question, paging }) }
+    }
+
+    async fn ask_once(&self, request: Request, insist: bool) {
+        if insist {
+            self.api.insist(request).await.ok();
+        } else {
+            tokio::time::timeout(PATIENCE, self.api.send(request, TIMEOUT)).await.ok();
+        }
+    }
+
+    async fn answer(&mut self, question: Question, paging: Paging) -> Option<Answer> {
+        let request = self.ask(question, paging);
+        let Ok(Reply::Across(answer)) = self.api.insist(request).await else { return None };
+        Some(answer)
+    }
+
+    /// Takes each page from whichever node gives it.
+    async fn gather(
+        &mut self,
+        question: Question,
+        limit: usize,
+        since: Option<String>,
+        follower: Option<usize>,
+    ) -> Option<Nodes> {
+        let (start, mut all) = (self.api.recorder.now(), Nodes::default());
+        for page in 0.. {
+            // Pages grow, so that a long answer ends.
+            let limit = Some(10_000.min(limit << (page / 2).min(14)));
+            let paging = Paging { limit, cursor: all.cursor.clone(), since: since.clone() };
+            let Answer::Nodes(nodes) = self.answer(question.clone(), paging).await? else { return None };
+            all.extend(nodes);
+            if all.cursor.is_none() {
+                break;
+            }
+        }
+        self.record_gathered(start, question, follower, all.clone());
+        Some(all)
+    }
+
+    async fn export_in_parts(&mut self, under: Option<Id>) -> Option<()> {
+        let start = self.api.recorder.now();
+        let Answer::Plan { nodes, parts } = self.answer(Question::Plan { under }, Paging::default()).await?
+        else {
+            return None;
+        };
+        let mut all = Nodes { planned: nodes, ..Nodes::default() };
+        for part in parts {
+            let Answer::Nodes(nodes) = self.answer(Question::Part { under, part }, Paging::default()).await?
+            else {
+                return None;
+            };
+            all.extend(nodes);
+        }
+        self.record_gathered(start, Question::Export { under }, None, all);
+        Some(())
+    }
+
+    fn record_gathered(&self, start: Micros, question: Question, follower: Option<usize>, nodes: Nodes) {
+        self.api.recorder.record(&Entry::Op(Op {
+            start,
+            end: self.api.recorder.now(),
+            first_try: None,
+            url: "several".into(),
+            tree: self.board.tree.clone(),
+            format: Format::Json,
+            call: Call::Gathered { question, follower },
+            outcome: Outcome::Ok(Reply::Across(Answer::Nodes(nodes))),
+        }));
+    }
+
+    fn any_node(&mut self, is_saved: bool) -> Id {
+        let notes = self.board.notes.lock();
+        let saved = notes.any_saved(&mut self.rng).filter(|_| is_saved);
+        saved.unwrap_or_else(|| notes.any_subject(&mut self.rng)).id
+    }
+
+    /// This node or one just before it, with a key of its own.
+    fn keyed_near(&self, id: Id) -> Option<Id> {
+        let has_own_key =
+            |&id: &Id| Content::of(&self.board.tree, id).key.is_some_and(|key| key.starts_with("state-"));
+        (id.saturating_sub(30)..=id).rev().find(has_own_key)
+    }
+
+    fn any_wide_filter(&mut self) -> Filter {
+        let rng = &mut self.rng;
+        let times = [(Some(0), None), (None, Some(-1)), (Some(i64::MIN), Some(1 << 40))].choose(rng).copied();
+        let (from_time, to_time) = times.filter(|_| rng.random_ratio(1, 4)).unwrap_or_default();
+        Filter {
+            kinds: names(&KINDS[..2]).filter(|_| rng.random_ratio(1, 4)),
+            contains: rng.random_ratio(1, 8).then(|| b"\xfe raw".into()),
+            starts: names(&["boot", "disk full", "żółw"]).filter(|_| rng.random_ratio(1, 4)),
+            from_time,
+            to_time,
+        }
+    }
+
+    fn any_rare_filter(&mut self) -> Filter {
+        let [_, _, odd, fault, crash] = KINDS;
+        let choices: [&[&str]; 4] = [&[crash], &[crash, fault], &[fault, UNUSED_KIND], &[odd, crash]];
+        let kinds = choices.choose(&mut self.rng).and_then(|kinds| names(kinds));
+        Filter { kinds, ..self.any_wide_filter() }
+    }
+
+    fn any_selection(&mut self, is_saved: bool) -> Selection {
+        let under = self.rng.random_ratio(1, 3).then(|| self.any_node(is_saved));
+        let ([_, metric, odd, fault, crash], rng) = (KINDS, &mut self.rng);
+        let choices: [&[&str]; 4] = [&[fault], &[crash], &[odd, fault], &[metric]];
+        let [preceded_by, not_preceded_by] =
+            [2, 3].map(|odds| names(choices.choose(rng)?).filter(|_| rng.random_ratio(1, odds)));
+        let narrows = preceded_by.is_some() || not_preceded_by.is_some();
+        Selection {
+            under,
+            preceded_by_contains: (narrows && rng.random_ratio(1, 3)).then(|| b"retry".into()),
+            within: [0, 1, 20, 500].choose(rng).copied().filter(|_| narrows && rng.random()),
+            preceded_by,
+            not_preceded_by,
+        }
+    }
+}
+
+fn names(names: &[&str]) -> Option<Vec<String>> {
+    Some(names.iter().map(|&name| name.into()).collect())
+}
