@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use parquet::errors::ParquetError;
 use rootline_client::{Client, Export};
 use rootline_protocol::{Format, NodeId, Rows, reply};
@@ -47,7 +48,9 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     };
     let mut export = with_ids(&client, tree, args.under.as_slice(), args.numbers.numbers(), plan).await?;
     export.in_flight = args.jobs.map_or(export.in_flight, NonZeroUsize::get);
-    let (since, name, interrupted) = (export.plan.since.clone(), args.output.display(), interruption()?);
+    let (since, name) = (export.plan.since.clone(), args.output.display());
+    // Caught only to remove the draft. A write to a full pipe would never look at it.
+    let interrupted = OptionFuture::from((!args.is_piped()).then(interruption).transpose()?);
 
     let write = async {
         let mut draft = if args.is_piped() { Draft::of_stdout() } else { Draft::create(&args.output) }?;
@@ -58,7 +61,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         draft.commit().map(|()| nodes)
     };
     let nodes = tokio::select! {
-        () = interrupted => bail!("interrupted; the export is not whole"),
+        Some(()) = interrupted => bail!("interrupted; the export is not whole"),
         nodes = write => nodes.with_context(|| format!("cannot export to {name}"))?,
     };
     note(format!("Exported {} in {}.", count(nodes, "node"), seconds(started.elapsed().as_secs_f64())));
