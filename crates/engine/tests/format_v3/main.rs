@@ -49,9 +49,12 @@ async fn every_query_gives_the_answer_that_was_appended() {
 
 #[tokio::test(start_paused = true)]
 async fn verify_finds_nothing() {
-    let found =
-        verify(Cluster::from_files().await.environment(), TREE, VerifyOptions::default()).await.unwrap();
+    let options = VerifyOptions { settings: settings(), ..VerifyOptions::default() };
+    let found = verify(Cluster::from_files().await.environment(), TREE, options).await.unwrap();
     assert_eq!((found.nodes, found.problems, found.repairs), (model().0.nodes.len() as u64, vec![], vec![]));
+    // Levels that cannot be read change no answer, so only this shows that their format has changed.
+    assert_eq!(found.level_problems, [""; 0]);
+    assert!(found.spans > 0);
 }
 
 #[tokio::test]
