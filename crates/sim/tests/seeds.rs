@@ -2,14 +2,27 @@
 //! `examples/sweep.rs` runs more.
 
 use rootline_sim::workload::{Tally, run_seed};
+use rootline_sim::world::Ending;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const SEEDS_PER_THREAD: usize = 7;
+
+fn endings(seeds: impl IntoIterator<Item = u64>) -> Vec<Ending<Tally>> {
+    let start = |seeds: &[u64]| {
+        let seeds = seeds.to_vec();
+        std::thread::spawn(|| Vec::from_iter(seeds.into_iter().map(run_seed)))
+    };
+    let threads = Vec::from_iter(Vec::from_iter(seeds).chunks(SEEDS_PER_THREAD).map(start));
+    let endings = threads.into_iter().flat_map(|thread| thread.join().unwrap());
+    endings.map(|ending| ending.unwrap_or_else(|failure| panic!("{failure}"))).collect()
+}
+
 fn run(seeds: impl IntoIterator<Item = u64>) -> Tally {
     let mut total = Tally::default();
-    for seed in seeds {
-        total += run_seed(seed).unwrap_or_else(|failure| panic!("{failure}")).value;
+    for ending in endings(seeds) {
+        total += ending.value;
     }
     total
 }
@@ -39,9 +52,8 @@ fn every_seed_that_ever_failed_passes() {
 
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
-    let hashes = || (0..25).map(|seed| run_seed(seed).unwrap().trace_hash).collect::<Vec<_>>();
-    let elsewhere = std::thread::spawn(hashes);
-    let here = hashes();
-    assert_eq!(here, elsewhere.join().unwrap());
-    assert!(here.windows(2).all(|pair| pair[0] != pair[1]));
+    // Backwards, each seed follows others on its thread.
+    let hashes = Vec::from_iter(endings((0..25).chain((0..25).rev())).iter().map(|ending| ending.trace_hash));
+    assert!(hashes.iter().eq(hashes.iter().rev()), "{hashes:?}");
+    assert!(hashes[..25].windows(2).all(|pair| pair[0] != pair[1]));
 }
