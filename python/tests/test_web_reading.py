@@ -131,6 +131,13 @@ def test_the_ends_of_a_lane_lead_to_its_first_and_last_event(visit: Visit, tree:
         expect(marked(page, depth)).to_be_in_viewport()
 
 
+def test_stepping_to_a_kind_that_the_filter_hides_shows_it(visit: Visit, deep: Campaign) -> None:
+    page = visit(f"deep/path/{deep.crash}?kinds=fault&top=0")
+    expect(row(page, 0)).to_be_in_viewport()
+    page.get_by_role("button", name="Next crash").click()
+    expect(marked(page, DEPTH)).to_contain_text("disk full")
+
+
 def test_a_trace_is_copied_whole_from_its_excerpt(visit: Visit, tree: rootline.Tree) -> None:
     with tree.writer() as w:
         w.append(None, [("crash", TRACE)])

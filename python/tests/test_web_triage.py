@@ -2,10 +2,12 @@
 
 import csv
 import re
+import subprocess
 from dataclasses import dataclass
 
 import pytest
 from browsing import TRACE, Visit, marked, row, saved
+from cluster import Cluster, program
 from playwright.sync_api import expect
 
 import rootline
@@ -107,6 +109,24 @@ def test_the_share_of_crashes_leads_to_the_fault_and_the_branch_without_it(visit
     page.go_back()
     page.get_by_role("link", name="diff").click()
     expect(page.locator("h1")).to_have_text("The paths part after depth 599")
+
+
+def test_the_page_and_the_command_line_name_the_same_depth(
+    visit: Visit, bugs: Bugs, cluster: Cluster
+) -> None:
+    command = [
+        str(program()),
+        "outcomes",
+        "bugs",
+        str(bugs.leaf),
+        "--kinds",
+        "crash,pass",
+        "--url",
+        cluster.url,
+    ]
+    printed = subprocess.check_output(command, text=True, stderr=subprocess.STDOUT)
+    [depth] = re.findall(r"From depth (\d+) on", printed)
+    expect(visit(f"bugs/path/{bugs.leaf}").locator(".finding button")).to_have_text(f"depth {depth}")
 
 
 def test_the_kinds_that_end_a_run_can_be_named(visit: Visit, bugs: Bugs) -> None:

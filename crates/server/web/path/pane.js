@@ -1,7 +1,7 @@
 // A path, or its part after a fork: the strip, the rows, the mark, and the ways to move that.
 
-import { describeTree, readNode, readPath } from "../api.js";
-import { count, h, number, sum, visible } from "../dom.js";
+import { describeTree, readNode } from "../api.js";
+import { count, h } from "../dom.js";
 import { filterValues, hasText, isFiltered } from "../filter.js";
 import { changedLink, go, keepPlace, notePlace, notePlaceSoon, pathLink, remember } from "../links.js";
 import { outcomeKinds } from "../parts/kinds.js";
@@ -11,6 +11,7 @@ import { branchesButton } from "./branches.js";
 import { Footer } from "./footer.js";
 import { NodeList } from "./node-list.js";
 import { loadOutcomes } from "./outcomes.js";
+import { Seeker } from "./seeker.js";
 import { DEEPEST, parseDepth, PathSource } from "./source.js";
 import { Strip } from "./strip.js";
 
@@ -30,8 +31,7 @@ export class PathPane {
   #marked;
   #opensAtLeaf;
   #nodes = new WeakMap();
-  /** Steps run in turn, since each starts from the mark that the last one left. */
-  #seeking = Promise.resolve();
+  seeker = new Seeker(this);
 
   /** A whole path opens at its leaf. A `side` of a diff opens at `firstDepth`, where the paths part. */
   constructor({ tree, filter, params }, leaf, branches, signal, { firstDepth = 0, side = "" } = {}) {
@@ -72,8 +72,15 @@ export class PathPane {
     this.#footer.say(text);
   }
 
-  /** Marks the node at `depth`, and brings it into view. */
-  mark(depth) {
+  get marked() {
+    return this.#marked;
+  }
+
+  /** Marks the node at `depth`, and brings it into view. A filter that would hide its `kind` gains that. */
+  mark(depth, kind = null) {
+    const { kinds } = this.filter;
+    if (kind && kinds.length > 0 && !kinds.includes(kind))
+      return go(changedLink({ kinds: [...kinds, kind], [this.#params.at]: depth, [this.#params.top]: null }));
     this.#setMark(depth);
     this.#list.jumpTo(depth, MARK_SHARE);
   }
@@ -87,49 +94,11 @@ export class PathPane {
     this.#branches.open(this.source.leaf, depth, () => this.#list.scroller.focus());
   }
 
-  /** Marks the nearest node with an event of `kind`, or with any match if that is null, in `direction`. */
-  seek(kind, direction, start = null) {
-    const step = () => this.#seek(kind, direction, start ?? this.stepFrom(direction));
-    this.#seeking = this.#seeking.then(step).catch((error) => this.say(error.message));
-  }
-
   /** A step starts beside the marked node if that is in view, and otherwise takes in the whole screen. */
   stepFrom(direction) {
     if (this.#isMarkInView) return this.#marked + direction;
     const { top, bottom } = this.#list.position ?? { top: this.source.firstDepth, bottom: DEEPEST };
     return direction > 0 ? top : bottom;
-  }
-
-  async #seek(kind, direction, start) {
-    const { tree, leaf, firstDepth, signal } = this.source;
-    const { kinds } = this.filter;
-    const sought = new PathSource(
-      tree,
-      leaf,
-      { ...this.filter, kinds: kind ? [kind] : kinds },
-      firstDepth,
-      signal,
-    );
-    const [node] = (await (direction > 0 ? sought.from(start) : sought.upTo(start, 1))).nodes;
-    if (!node) {
-      this.say(`No ${direction > 0 ? "later" : "earlier"} ${kind ? `${visible(kind)} event` : "match"}.`);
-    } else if (kind && kinds.length > 0 && !kinds.includes(kind)) {
-      go(changedLink({ kinds: [...kinds, kind], [this.#params.at]: node.depth, [this.#params.top]: null }));
-    } else {
-      this.mark(node.depth);
-      if (!kind && this.#strip.matches) await this.#sayRank(node.depth);
-    }
-  }
-
-  /** The strip has counted the buckets before the match, so only its own is read. */
-  async #sayRank(depth) {
-    const { tree, leaf, firstDepth, signal } = this.source;
-    const { counts, bucketDepths } = this.#strip.matches;
-    const bucket = Math.floor((depth - firstDepth) / bucketDepths);
-    const range = { from_depth: firstDepth + bucket * bucketDepths, to_depth: depth };
-    const { nodes } = await readPath(tree, leaf, this.filter, range, signal);
-    const before = sum(counts.slice(0, bucket)) + sum(nodes.slice(0, -1).map((node) => node.events.length));
-    if (depth === this.#marked) this.say(`Match ${number(before + 1)} of ${number(sum(counts))}`);
   }
 
   async #readOutcomes(params) {
@@ -231,7 +200,7 @@ export class PathPane {
     };
     const stepMatch = (direction) =>
       isFiltered(this.filter)
-        ? this.seek(null, direction)
+        ? this.seeker.seek(null, direction)
         : this.say("Choose a kind or a text to step through.");
     const action = {
       j: () => stepRow(+1),

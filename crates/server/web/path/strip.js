@@ -22,8 +22,6 @@ export class Strip {
   #scale = null;
   #outcomeLane = null;
   #position = null;
-  /** The matches of the text in each bucket, once they are counted. */
-  matches = null;
 
   constructor(pane) {
     this.#pane = pane;
@@ -44,7 +42,7 @@ export class Strip {
         eventLane(attributes, {
           scale,
           bucketDepths,
-          seek: (...where) => this.#pane.seek(kind, ...where),
+          seek: (...where) => this.#pane.seeker.seek(kind, ...where),
           ...parts,
         });
       const lanes = kinds.map((kind) => {
@@ -57,7 +55,7 @@ export class Strip {
       const chosen = kinds.filter(isChosen).map((kind) => counts[kind]);
       if (hasText(filter) && chosen.length > 0) {
         const all = chosen[0].map((_, bucket) => sum(chosen.map((ofKind) => ofKind[bucket])));
-        this.matches = outline.kinds_truncated ? null : { counts: all, bucketDepths };
+        this.#pane.seeker.matches = outline.kinds_truncated ? null : { counts: all, bucketDepths };
         const label = h("span", { class: "lane-label" }, "matches");
         lanes.unshift(
           lane({ class: "lane match-lane hue-match" }, null, { name: "match", label, counts: all }),
