@@ -19,6 +19,7 @@ use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Freshness, Tree, lifecycle};
 use crate::cluster::{Command, Membership, Reply, Request};
 use crate::compact::Compactor;
+use crate::format::names::PartitionKey;
 use crate::format::record::Record;
 use crate::format::roster::Member;
 use crate::ingest::Routed;
@@ -58,6 +59,7 @@ impl Node {
         storage.witness.start().await?;
         storage.runtime.spawn(storage.store.clone().keep_time());
         let membership = Membership::join(storage.store.clone(), environment.peers, role, url).await?;
+        storage.membership.get_or_init(|| Arc::downgrade(&membership));
         let (catalog, outbox) =
             (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
         let node = Node(Arc::new(Parts {
@@ -304,6 +306,10 @@ impl Node {
                 let lifetime = self.0.storage.settings.descriptor_lifetime;
                 self.0.storage.witness.confirm(lifetime / 2, &Trace::default()).await?;
                 Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, &ids)))
+            }
+            Request::Tail { tree, partition, from } => {
+                let tail = self.0.ingest.tail(PartitionKey { tree, number: partition }, from);
+                Ok(tail.map_or(Reply::Done, Reply::Tail))
             }
             Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),
             Request::Liveness(message) => self.0.membership.answer(message),

@@ -57,6 +57,11 @@ pub struct Args {
     #[arg(default_value_t = Limits::DEFAULT_CPU_WAIT_MS, value_parser = clap::value_parser!(u64).range(100..))]
     max_cpu_wait: u64,
 
+    /// Milliseconds between two writes of a busy partition's log. More costs less, and delays acknowledgements by as much
+    #[arg(long, env = "ROOTLINE_COMMIT_INTERVAL", value_name = "MS")]
+    #[arg(default_value_t = Settings::DEFAULT_COMMIT_INTERVAL_MS, value_parser = clap::value_parser!(u64).range(..=900))]
+    commit_interval: u64,
+
     #[command(flatten, next_help_heading = "Access")]
     tokens: TokenArgs,
 
@@ -84,8 +89,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config()?;
     let overhead = if args.role == Role::Ingest { INGEST_OVERHEAD.min(config.memory / 4) } else { 0 };
     let for_the_engine = config.memory - overhead;
-    let settings =
-        Settings { one_write_a_second: args.store.limits_rewrites(), ..Settings::for_memory(for_the_engine) };
+    let settings = Settings {
+        one_write_a_second: args.store.limits_rewrites(),
+        commit_interval: Duration::from_millis(args.commit_interval),
+        ..Settings::for_memory(for_the_engine)
+    };
     let server = Server::listen(config)?;
     server.follow_tokens(args.tokens);
     // For scripts that asked for port 0.

@@ -4,8 +4,10 @@
 //! - [`Cluster`]: engine nodes in that world.
 //! - [`model`]: what the writers sent, and the answers that follow from it by a walk along parents.
 //! - [`Tree`]: a client whose every call is checked against the model.
+//! - [`bill`]: the price of steady appends.
 //! - [`workload`]: the random story that a seed stands for. The directed stories are in `tests/`.
 
+pub mod bill;
 mod client;
 mod cluster;
 pub mod layout;

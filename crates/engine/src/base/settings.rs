@@ -34,8 +34,8 @@ pub struct Settings {
     pub rare_kinds_share: usize,
     pub table: TableSettings,
 
-    /// The least time between two log slots, which bounds their number on a fast store.
-    pub slot_interval: Duration,
+    /// The time between two slots of a busy log. Requests fall and acknowledgements slow down as it grows.
+    pub commit_interval: Duration,
     /// Batches join a slot until it is this big.
     pub slot_bytes: usize,
     /// How long a batch that arrives early waits for those before it.
@@ -45,6 +45,8 @@ pub struct Settings {
 
     /// How long a log waits to be merged, unless it holds `file_bytes` first.
     pub merge_interval: Duration,
+    /// The same for a log that goes on gaining little, since each merge takes three writes.
+    pub light_merge_interval: Duration,
     /// Runs of one size tier that are merged into one.
     pub merge_fan_in: usize,
     /// Runs under this size form the lowest tier.
@@ -132,6 +134,9 @@ pub(crate) struct Shares {
 }
 
 impl Settings {
+    /// About the longest that keeps the p99 of acknowledgements under 0.3 s on S3.
+    pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 140;
+
     /// Production settings for a process that may use `bytes` in all. A quarter is left to the server.
     pub fn for_memory(bytes: u64) -> Self {
         Settings {
@@ -157,11 +162,12 @@ impl Settings {
                 level_growth: 8,
                 root_segments: 32,
             },
-            slot_interval: Duration::from_millis(4),
+            commit_interval: Duration::from_millis(Settings::DEFAULT_COMMIT_INTERVAL_MS),
             slot_bytes: 8 << 20,
             gap_wait: Duration::from_secs(2),
             idle_after: Duration::from_secs(120),
             merge_interval: Duration::from_secs(2),
+            light_merge_interval: Duration::from_secs(10),
             merge_fan_in: 8,
             smallest_tier_bytes: 4 * MIB,
             full_run_bytes: 256 * MIB,
@@ -217,6 +223,7 @@ impl Settings {
             slot_bytes: 2048,
             idle_after: Duration::from_secs(10),
             merge_interval: Duration::from_millis(300),
+            light_merge_interval: Duration::from_millis(500),
             merge_fan_in: 2,
             smallest_tier_bytes: 1024,
             full_run_files: 3,

@@ -106,6 +106,7 @@ impl Tree {
         let mut size = self.size.write();
         if is_live && descriptor.banks.partitions.len() > size.banks.partitions.len() {
             *size = Size::of(descriptor);
+            self.partitions.read().values().for_each(|known| known.set_partition_count(size.partitions));
         }
         is_live
     }
@@ -134,8 +135,10 @@ impl Tree {
         if let Some(partition) = self.partitions.read().get(&number) {
             return partition.clone();
         }
-        let new = || Partition::new(self.storage.clone(), self.key(number));
-        self.partitions.write().entry(number).or_insert_with(new).clone()
+        let (size, new) = (self.size.read(), || Partition::new(self.storage.clone(), self.key(number)));
+        let partition = self.partitions.write().entry(number).or_insert_with(new).clone();
+        partition.set_partition_count(size.partitions);
+        partition
     }
 
     /// The number of the partition for `id`, as far as this node has heard of the tree's growth.

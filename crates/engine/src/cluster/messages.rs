@@ -30,6 +30,28 @@ pub enum Request {
         url: String,
         request: Bytes,
     },
+    /// To an owner: its log from this slot on.
+    Tail {
+        tree: u64,
+        partition: u16,
+        from: u64,
+    },
+}
+
+/// What an owner has committed lately.
+#[derive(Serialize, Deserialize)]
+pub struct Tail {
+    /// Consecutive, from the slot that was asked for. None if the owner no longer has that one at hand.
+    pub slots: Vec<SlotStart>,
+    /// The first slot that it has not committed.
+    pub end: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SlotStart {
+    /// The slot's index and heads, as they are stored.
+    pub bytes: Bytes,
+    pub slot_bytes: u64,
 }
 
 /// A change to one partition's log.
@@ -87,6 +109,7 @@ pub enum Reply {
     },
     /// To a probe, and as "yes" to a poll.
     Member(Member),
+    Tail(Tail),
 }
 
 impl Record for Request {

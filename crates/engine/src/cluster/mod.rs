@@ -27,7 +27,7 @@ mod roster;
 mod timing;
 
 pub use membership::Membership;
-pub use messages::{Command, Nudge, Reply, Request};
+pub use messages::{Command, Nudge, Reply, Request, SlotStart, Tail};
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;

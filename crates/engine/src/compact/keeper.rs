@@ -1,7 +1,6 @@
 //! Looks after one partition until it has nothing left to do.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rootline_protocol::Result;
 use tokio::time::Instant;
@@ -14,12 +13,15 @@ use crate::jobs::{Search, Worker, holder};
 use crate::levels;
 use crate::lsm::View;
 
+/// A partition that wakes up has this many merges before a light log has to wait longer.
+const PROMPT_MERGES: u32 = 3;
+
 pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> Result<()> {
     let (storage, partition) = (&tree.storage, tree.partition(number));
     let mut worker =
         Worker::new(storage.clone(), partition.key.folder(), holder(&compactor.membership.me.url));
     let (mut search, mut log_merged) = (Search::new(storage.clone()), Instant::now());
-    let mut floor = 0;
+    let (mut floor, mut log_merges) = (0, 0);
 
     while compactor.keeps(tree, number).await? {
         let view = match partition.prove(&Trace::default()).await {
@@ -28,9 +30,14 @@ pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> 
             view => view?,
         };
         compactor.note_waiting(tree, view.key, view.unmerged_since_ms());
-        let log_merge = policy::log_merge(&view, log_merged.elapsed(), &storage.settings);
+        let (settings, is_light) = (&storage.settings, policy::is_light(&view, &storage.settings));
+        let interval = match is_light && log_merges >= PROMPT_MERGES {
+            true => settings.light_merge_interval.max(settings.merge_interval),
+            false => settings.merge_interval,
+        };
+        let log_merge = policy::log_merge(&view, log_merged.elapsed() >= interval, settings);
         if log_merge.is_some() {
-            log_merged = Instant::now();
+            (log_merged, log_merges) = (Instant::now(), log_merges + 1);
         }
         let held_from = levels::cursor(tree, number).await;
         let next =
@@ -53,12 +60,9 @@ pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> 
         if search.is_over(known.manifest.jobs.next, is_settled, || orphans::search(partition.clone())) {
             break;
         }
-        worker.wait(until_next_survey(storage.settings.merge_interval, log_merged)).await;
+        let longest = settings.merge_interval / if is_light { 1 } else { 2 };
+        let until_due = interval.saturating_sub(log_merged.elapsed());
+        worker.wait(if until_due.is_zero() { longest } else { until_due.min(longest) }).await;
     }
     Ok(())
-}
-
-fn until_next_survey(interval: Duration, log_merged: Instant) -> Duration {
-    let until_due = interval.saturating_sub(log_merged.elapsed());
-    if until_due.is_zero() { interval / 2 } else { until_due.min(interval / 2) }
 }

@@ -78,10 +78,6 @@ pub async fn merge(
         .filter(|slot| runs.is_empty() && claimed.contains(&slot.header.number))
         .cloned()
         .collect();
-    let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
-    let from_slots =
-        slots.iter().map(|slot| (vec![view.slot_source(slot)], slot.index.sum, [slot.header.written_ms; 2]));
-    let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();
 
     let output_bytes = (UPLOADS_IN_FLIGHT + 2) as u64 * storage.settings.file_bytes as u64;
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
@@ -98,6 +94,12 @@ pub async fn merge(
         let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
         budgets.runs.reserve(needs(run_bytes, held)).await
     };
+
+    let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
+    let read_slots = try_join_all(slots.iter().map(|slot| view.whole_slot_source(&storage, slot))).await?;
+    let from_slots = slots.iter().zip(read_slots);
+    let from_slots = from_slots.map(|(slot, read)| (vec![read], slot.index.sum, [slot.header.written_ms; 2]));
+    let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();
 
     let rarity = if runs.is_empty() { RARER_IN_LOG } else { 1 };
     let share = storage.settings.rare_kinds_share.saturating_mul(rarity);

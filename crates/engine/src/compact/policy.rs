@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crate::base::{Settings, TableSettings};
 use crate::format::manifest::{Manifest, Run, Work};
@@ -12,6 +11,8 @@ use crate::lsm::{Slot, View};
 const MOST_RUNS_IN_A_MERGE: usize = 24;
 /// A merge of the log holds its input in memory, up to this many files' worth.
 const MOST_FILES_IN_A_LOG_MERGE: u64 = 4;
+/// A reader that the owner does not answer has to read each slot.
+const LIGHT_SLOTS: usize = 64;
 
 /// Runs wait to be archived while one of the archive's tables has this many runs to merge.
 const MOST_TABLE_BACKLOG: usize = 24;
@@ -68,10 +69,16 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
         .or_else(|| manifest.archive.rows.next_merge(of_rows, &eager).map(Work::Rows))
 }
 
+/// Whether the log would make only a small run.
+pub fn is_light(view: &View, settings: &Settings) -> bool {
+    view.tail_bytes() < settings.file_bytes as u64 / 4
+        && view.tail.len() < LIGHT_SLOTS.min(settings.backlog_slots / 4)
+}
+
 /// The slots at the start of the log that are due to become a run.
-pub fn log_merge(view: &View, waited: Duration, settings: &Settings) -> Option<Range<u64>> {
+pub fn log_merge(view: &View, has_waited: bool, settings: &Settings) -> Option<Range<u64>> {
     let floor = view.manifest.floor;
-    let is_due = waited >= settings.merge_interval
+    let is_due = has_waited
         || view.tail_bytes() >= settings.file_bytes as u64
         || view.tail.len() >= settings.backlog_slots / 2;
     if view.tail.is_empty() || !is_due || view.manifest.is_claimed(&(floor..u64::MAX)) {

@@ -59,6 +59,13 @@ impl LevelsManifest {
             .count()
     }
 
+    /// Records that the marks of these slots of each partition need no more work.
+    pub fn take(&mut self, window: &[Range<u64>]) {
+        self.taken.resize(self.taken.len().max(window.len()), Default::default());
+        let taken = self.taken.iter_mut().zip(window).filter(|(_, slots)| !slots.is_empty());
+        taken.for_each(|(taken, slots)| taken.insert(slots.clone()));
+    }
+
     pub fn files(&self) -> u64 {
         self.levels.iter().map(Level::files).sum()
     }

@@ -1,4 +1,4 @@
-//! Group commit: everything that is waiting goes into the partition's next slot, one slot at a time.
+//! Group commit: everything that is waiting when a slot is due goes into it, one slot at a time.
 //!
 //! A store that was restored takes any slot, though no reader could reach it. So a commit also needs a read,
 //! begun after its batches came, which shows that the slot before is still there.
@@ -11,8 +11,10 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared, join, ready, try_join};
 use rootline_protocol::{Error, Result};
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::pace::Pace;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Reservation, Trace};
@@ -21,11 +23,13 @@ use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::jobs::Nudger;
-use crate::lsm::Partition;
+use crate::lsm::{Partition, RecentSlots};
 use crate::skiptree::Topology;
 
 /// After a silence this long, a restore may have spared this log and still have lost the parents of its next nodes.
 const SILENCE: Duration = Duration::from_secs(1);
+/// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
+const MEMORY_IN_SLOTS: usize = 256;
 
 /// What is committed whole or not at all.
 #[derive(Default)]
@@ -57,13 +61,17 @@ impl Commit {
 pub struct Log {
     partition: Arc<Partition>,
     pub nudger: Arc<Nudger>,
+    pub recent: RecentSlots,
     state: Mutex<State>,
+    /// Told when a group becomes worth a slot of its own.
+    filled: Notify,
 }
 
 struct State {
     last: Written,
     /// When the write of the last slot began.
     last_began: Instant,
+    pace: Pace,
     waiting: VecDeque<Group>,
     writing: bool,
     /// A write lost its slot or may still land, so this log may never write again.
@@ -73,6 +81,8 @@ struct State {
 struct Group {
     entries: Vec<BoxFuture<'static, Entry>>,
     bytes: usize,
+    /// When an entry last came that was not the first.
+    last_joined: Option<Instant>,
     succeeded: oneshot::Sender<()>,
     commit: Commit,
 }
@@ -82,11 +92,13 @@ impl Log {
         let state = State {
             last: fence,
             last_began: Instant::now(),
+            pace: Pace::new(partition.storage.settings.commit_interval),
             waiting: VecDeque::new(),
             writing: false,
             failed: false,
         };
-        Arc::new(Log { partition, nudger, state: Mutex::new(state) })
+        let recent = RecentSlots::after(partition.clone(), fence.number);
+        Arc::new(Log { partition, nudger, recent, state: Mutex::new(state), filled: Notify::new() })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -107,13 +119,18 @@ impl Log {
             state.waiting.push_back(Group {
                 entries: Vec::new(),
                 bytes: 0,
+                last_joined: None,
                 succeeded,
                 commit: Commit(outcome.shared()),
             });
         }
         let group = state.waiting.back_mut().expect("a group was just ensured");
         group.bytes += bytes;
+        group.last_joined = (!group.entries.is_empty()).then(Instant::now);
         group.entries.push(entry);
+        if self.is_full(group) {
+            self.filled.notify_waiters();
+        }
         let commit = group.commit.clone();
         if state.failed {
             state.waiting.clear();
@@ -129,8 +146,8 @@ impl Log {
     }
 
     async fn write_waiting(self: Arc<Self>) {
-        while let Some(group) = self.next_group() {
-            let pace = sleep(self.partition.storage.settings.slot_interval);
+        while let Some(group) = self.next_group().await {
+            let began = Instant::now();
             if let Err(error) = self.write(group.entries, group.bytes).await {
                 tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
                 // The slot may have landed all the same.
@@ -141,11 +158,33 @@ impl Log {
             }
             let _ = group.succeeded.send(());
             self.nudger.nudge();
-            pace.await;
+            self.state.lock().pace.note_slot(began);
         }
     }
 
-    fn next_group(&self) -> Option<Group> {
+    fn is_full(&self, group: &Group) -> bool {
+        let settings = &self.partition.storage.settings;
+        group.bytes >= (settings.slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS)
+    }
+
+    async fn wait_until_due(&self) {
+        let filled = self.filled.notified();
+        let (earliest, due) = {
+            let State { pace, waiting, .. } = &*self.state.lock();
+            let Some(group) = waiting.front() else { return };
+            (pace.earliest(), if self.is_full(group) { pace.earliest() } else { pace.due() })
+        };
+        if due > earliest.max(Instant::now()) && timeout_at(due, filled).await.is_err() {
+            let State { pace, waiting, .. } = &mut *self.state.lock();
+            pace.note_wait(waiting.front().and_then(|group| group.last_joined));
+        }
+        if earliest > Instant::now() {
+            sleep_until(earliest).await;
+        }
+    }
+
+    async fn next_group(&self) -> Option<Group> {
+        self.wait_until_due().await;
         let mut state = self.state.lock();
         let group = state.waiting.pop_front();
         state.writing = group.is_some();
@@ -183,7 +222,9 @@ impl Log {
         };
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
         let file = storage.runtime.compute(bytes / 16, assemble).await;
+        let start = RecentSlots::start_of(&file);
         self.commit(file, Written { number, nonce }).await?;
+        self.recent.push(start);
         heads.into_iter().for_each(|head| storage.cache_head(self.partition.key.tree, head));
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&self.nudger.tree.name)).inc_by(nodes);

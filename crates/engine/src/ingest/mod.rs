@@ -1,8 +1,8 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
-//! parents, `build` turns them into blocks, and the `log` commits them in groups. `numbering` opens streams,
-//! and `growth` adds partitions.
+//! parents, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`. A `slow` append
+//! outlives its request. `numbering` opens streams, and `growth` adds partitions.
 
 mod build;
 mod growth;
@@ -10,11 +10,13 @@ mod log;
 mod named;
 mod numbering;
 mod owner;
+mod pace;
 mod parents;
 #[cfg(test)]
 mod races;
 mod room;
 mod route;
+mod slow;
 mod stream;
 
 use std::collections::BTreeMap;
@@ -32,7 +34,7 @@ use tokio::time::timeout;
 
 use crate::base::{Budget, Flights, Trace};
 use crate::catalog::Tree;
-use crate::cluster::{Command, Membership};
+use crate::cluster::{Command, Membership, Tail};
 use crate::format::names::PartitionKey;
 use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
@@ -54,7 +56,7 @@ pub struct Ingest {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     parents: Arc<Parents>,
-    room: Room,
+    room: Arc<Room>,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
     next_partition: AtomicU16,
@@ -68,7 +70,7 @@ impl Ingest {
         budget: Budget,
     ) -> Arc<Self> {
         Arc::new(Ingest {
-            room: Room::new(budget),
+            room: Arc::new(Room::new(budget)),
             parents: Parents::new(membership.clone(), storage.settings.memory_bytes),
             owners: Mutex::default(),
             takeovers: Flights::default(),
@@ -113,6 +115,12 @@ impl Ingest {
         timeout(COMMAND_DEADLINE, run)
             .await
             .map_err(|_| Error::unavailable("the append is taking too long"))?
+    }
+
+    /// Answers [`crate::cluster::Request::Tail`], if this node has been the owner.
+    pub fn tail(&self, key: PartitionKey, from: u64) -> Option<Tail> {
+        let owner = self.owners.lock().get(&key).cloned();
+        owner.filter(|owner| owner.is_working()).map(|owner| owner.tail(from))
     }
 
     /// Lets go of partitions that have moved, failed or fallen silent, and of silent streams.

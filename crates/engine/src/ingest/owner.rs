@@ -6,7 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::ready;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready, try_join};
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
@@ -18,17 +19,21 @@ use super::log::{Entry, Log};
 use super::numbering::Numbering;
 use super::parents::{Parents, outside_parents};
 use super::room::Room;
+use super::slow::SlowAppends;
 use super::stream::{Stream, Turn, Waited};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id;
 use crate::catalog::{Tree, fence, unknown_tree};
+use crate::cluster::Tail;
 use crate::format::file::{Item, SlotKind};
 use crate::jobs::Nudger;
 use crate::lsm::Partition;
 
 /// A partition that knows more streams than one for each of these bytes of memory forgets them much sooner.
 const MEMORY_PER_STREAM: u64 = 64 << 10;
+/// A resend is compared with up to this many saved blocks at once.
+const COMPARISONS_IN_FLIGHT: usize = 32;
 
 pub struct Owner {
     pub tree: Arc<Tree>,
@@ -36,6 +41,7 @@ pub struct Owner {
     log: Arc<Log>,
     numbering: Numbering,
     growth: Arc<Growth>,
+    slow_appends: SlowAppends,
     /// By [`id::stream_start`]. Only streams in use: the others' progress is read from the partition's files.
     streams: Mutex<FxHashMap<NodeId, (Arc<Stream>, Instant)>>,
     last_used: Mutex<Instant>,
@@ -70,6 +76,7 @@ impl Owner {
             log,
             numbering,
             growth,
+            slow_appends: SlowAppends::default(),
             streams: Mutex::default(),
             last_used: Mutex::new(Instant::now()),
         })
@@ -92,6 +99,8 @@ impl Owner {
         let kept_for = idle_after / if is_crowded { 120 } else { 4 };
         streams.retain(|_, (stream, used)| used.elapsed() < kept_for || !is_settled(stream));
         drop(streams);
+        self.slow_appends.forget_old();
+        self.log.recent.forget_old();
         // Each takeover leaves a fence behind for good, so an owner outlasts long pauses in its work.
         !self.log.has_failed() && self.last_used.lock().elapsed() < 10 * idle_after
     }
@@ -119,8 +128,43 @@ impl Owner {
         stream.finish(turn, commit, Vec::new()).await
     }
 
+    pub async fn append(
+        self: &Arc<Self>,
+        batch: &Arc<Batch>,
+        parents: &Arc<Parents>,
+        room: &Arc<Room>,
+    ) -> Result<()> {
+        if let Some(outcome) = self.slow_appends.earlier_outcome(batch).await
+            && Box::pin(self.still_holds(&outcome, parents)).await?
+        {
+            return outcome;
+        }
+        let (owner, sent, parents, room) = (self.clone(), batch.clone(), parents.clone(), room.clone());
+        let attempt = async move { owner.try_append(&sent, &parents, &room).await };
+        self.slow_appends.run(&self.tree.storage.runtime, batch, attempt.boxed()).await
+    }
+
+    /// The starts of the newest slots, from slot `from` on.
+    pub fn tail(&self, from: u64) -> Tail {
+        self.log.recent.from(from)
+    }
+
+    /// Whether an earlier attempt's outcome is also this one's.
+    async fn still_holds(&self, outcome: &Result<()>, parents: &Arc<Parents>) -> Result<bool> {
+        let holds = match outcome {
+            Ok(()) | Err(Error { code: Code::Conflict | Code::TooLarge, .. }) => true,
+            &Err(Error { code: Code::UnknownParent, parent: Some(parent), .. }) => {
+                // One of the batch's own stream may be only queued.
+                self.log.barrier().await?;
+                parents.look_up(&self.tree, vec![parent], &[]).await?.is_empty()
+            }
+            Err(_) => false,
+        };
+        if holds { self.log.barrier().await.map(|()| true) } else { Ok(false) }
+    }
+
     /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.
-    pub async fn append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
+    async fn try_append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         self.check_stream_limit(batch).await?;
         self.check_backlog().await?;
@@ -231,26 +275,48 @@ impl Owner {
     /// Succeeds if these `ids` of the batch, which are saved or queued, are saved with the same content.
     async fn compare_with_saved(&self, batch: &Batch, ids: Range<NodeId>) -> Result<()> {
         self.log.barrier().await?;
-        let (mut id, trace) = (ids.start, &Trace::default());
-        while id < ids.end {
-            let Some(head) = self.partition.head(id, trace).await? else {
-                // Ids before a stream's first are not its own.
-                return self.first_id_of(id).await.and(Err(broken_links(id)));
-            };
-            let parents = head.topology.parents().ok_or_else(|| broken_links(id))?;
-            let saved = self.partition.payloads(id, &head, None, trace).await?;
-            for position in saved.positions(id..ids.end.min(head.ids().end)) {
-                let sent = (id - batch.first_id) as usize;
-                let same_parent = parents[(id - head.ids().start) as usize] == batch.parents[sent];
-                if !same_parent || saved.payloads.get(position) != batch.payloads.get(sent) {
-                    return Err(
-                        Code::Conflict.error(format!("node {id} is already saved with other content"))
-                    );
+        self.compare_in_parts(batch, ids, COMPARISONS_IN_FLIGHT).await
+    }
+
+    /// Only a block tells where the next begins. So what is left is halved for as long as it seems to hold several.
+    fn compare_in_parts<'a>(
+        &'a self,
+        batch: &'a Batch,
+        mut ids: Range<NodeId>,
+        parts: usize,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            while !ids.is_empty() {
+                let block = self.compare_with_block(batch, ids.clone()).await?;
+                ids.start = block.end.min(ids.end);
+                if parts > 1 && ids.end - ids.start > block.end - block.start {
+                    let middle = ids.start.midpoint(ids.end);
+                    let [first, second] = [ids.start..middle, middle..ids.end]
+                        .map(|half| self.compare_in_parts(batch, half, parts / 2));
+                    return try_join(first, second).await.map(drop);
                 }
-                id += 1;
+            }
+            Ok(())
+        })
+    }
+
+    /// Compares as many of `ids` as the block of the first holds, and returns that block's ids.
+    async fn compare_with_block(&self, batch: &Batch, ids: Range<NodeId>) -> Result<Range<NodeId>> {
+        let (first, trace) = (ids.start, &Trace::default());
+        let Some(head) = self.partition.head(first, trace).await? else {
+            // Ids before a stream's first are not its own.
+            return self.first_id_of(first).await.and(Err(broken_links(first)));
+        };
+        let parents = head.topology.parents().ok_or_else(|| broken_links(first))?;
+        let saved = self.partition.payloads(first, &head, None, trace).await?;
+        for (id, position) in (first..).zip(saved.positions(first..ids.end.min(head.ids().end))) {
+            let sent = (id - batch.first_id) as usize;
+            let same_parent = parents[(id - head.ids().start) as usize] == batch.parents[sent];
+            if !same_parent || saved.payloads.get(position) != batch.payloads.get(sent) {
+                return Err(Code::Conflict.error(format!("node {id} is already saved with other content")));
             }
         }
-        Ok(())
+        Ok(head.ids().start..head.ids().end.min(saved.ids.end))
     }
 
     async fn check_backlog(&self) -> Result<()> {

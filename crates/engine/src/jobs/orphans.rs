@@ -36,6 +36,10 @@ impl Search {
         Search { storage, began: Instant::now(), running: None, covers: None }
     }
 
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
     /// Whether the root has settled and been searched since. Starts a search if one is due.
     pub fn is_over<F>(&mut self, next_job: u64, is_settled: bool, search: impl FnOnce() -> F) -> bool
     where

@@ -104,7 +104,10 @@ impl<T: Root> Worker<T> {
         let (storage, deleted) = (self.storage.clone(), self.collector.deleted());
         let (holder, seen, mine, mut tokens) = (self.holder, &self.seen, &mut self.jobs, Vec::new());
         let mut change = |root: &mut T, is_rehearsal: bool| {
-            root.jobs_mut().forget_garbage_before(deleted);
+            // Until the last of it is gone, that alone is not worth a swap.
+            if !is_rehearsal || deleted >= root.jobs().garbage_positions().end {
+                root.jobs_mut().forget_garbage_before(deleted);
+            }
             for (&number, job) in mine.iter_mut() {
                 let claim = root.jobs().claims.iter().find(|claim| claim.job == number).cloned();
                 match (job, claim) {

@@ -1,6 +1,7 @@
 //! One compact node's share of building a tree's levels. Any number of nodes do this side by side.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,7 @@ use crate::format::jobs::{Claim, Jobs};
 use crate::format::levels::{LevelsManifest, SpanRow, Work};
 use crate::format::manifest::Run;
 use crate::format::names::Folder;
+use crate::format::rows::MARKS;
 use crate::jobs::{Root, Search, Worker};
 use crate::lsm::View;
 use crate::lsm::table::{Files, Merged, Writer};
@@ -85,12 +87,20 @@ impl Builder {
                 Err(error) if error.is_retryable() && !worker.is_idle() => continue,
                 survey => survey?,
             };
-            if !manifest.has_begun() {
-                let begin = |manifest: &mut LevelsManifest| {
+            let is_light = !is_far_behind
+                && manifest.jobs.claims.is_empty()
+                && runs.iter().flatten().map(Run::bytes).sum::<u64>()
+                    < storage.settings.file_bytes as u64 / 4;
+            let needs_no_job = is_light && have_no_marks(tree, &views, &runs).await;
+            if !manifest.has_begun() || needs_no_job {
+                let without_job = |manifest: &mut LevelsManifest| {
                     manifest.begin(storage.runtime.unix_ms());
+                    if needs_no_job && manifest.has_begun() {
+                        manifest.take(&runs.iter().map(|runs| slots_of(runs)).collect_vec());
+                    }
                     Ok(())
                 };
-                storage.store.swap(&Folder::Levels(tree.id).manifest(), begin).await?;
+                storage.store.swap(&Folder::Levels(tree.id).manifest(), without_job).await?;
                 continue;
             }
             let now = views.iter().map(|view| view.manifest.floor).sum();
@@ -141,7 +151,9 @@ impl Builder {
             }
             yielding_since = has_yielded.into_inner().then(|| yielding_since.unwrap_or_else(Instant::now));
             // Together the members look about seven times in a window, however many they are.
-            let turn = storage.settings.window_interval / 7 * roster.count(Role::Compact).max(1) as u32;
+            // With little to do, none looks more than twice.
+            let least = if is_light && !search.is_running() { 4 } else { 1 };
+            let turn = storage.settings.window_interval / 7 * roster.count(Role::Compact).max(least) as u32;
             worker.wait(storage.runtime.jitter(turn)).await;
         }
     }
@@ -203,6 +215,24 @@ impl Builder {
     }
 }
 
+/// Whether there are `runs`, and their rows show that there is nothing to build for them.
+async fn have_no_marks(tree: &Tree, views: &[Arc<View>], runs: &[Vec<Run>]) -> bool {
+    let first_mark = async |view: &View, run: &Run| {
+        let files = view.run_sources_with_rows(run, &MARKS);
+        tree.partition(view.key.number).scan(files, &MARKS, 1, Trace::default()).await
+    };
+    let mut scans = Vec::new();
+    for (view, runs) in views.iter().zip(runs) {
+        scans.extend(runs.iter().map(|run| first_mark(view, run)));
+    }
+    !scans.is_empty() && try_join_all(scans).await.is_ok_and(|marks| marks.iter().all(Vec::is_empty))
+}
+
+/// Of neighbouring runs.
+fn slots_of(runs: &[Run]) -> Range<u64> {
+    runs.first().zip(runs.last()).map_or(0..0, |(first, last)| first.slots.start..last.slots.end)
+}
+
 impl Root for LevelsManifest {
     type Work = Work;
     type Output = Output;
@@ -217,11 +247,7 @@ impl Root for LevelsManifest {
 
     fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {
         match (work, output) {
-            (Work::Window(window), _) => {
-                self.taken.resize(self.taken.len().max(window.len()), Default::default());
-                let taken = self.taken.iter_mut().zip(window).filter(|(_, slots)| !slots.is_empty());
-                taken.for_each(|(taken, slots)| taken.insert(slots.clone()));
-            }
+            (Work::Window(window), _) => self.take(window),
             (Work::Lists { level, files }, _) => {
                 self.levels[*level].waiting.retain(|list| !files.contains(&list.file));
                 self.jobs.discard_files(files.iter().copied());

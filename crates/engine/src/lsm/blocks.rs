@@ -140,7 +140,7 @@ impl Partition {
         Ok(best)
     }
 
-    /// Looks in the view at hand, then in the newest slots, then in a proven view.
+    /// Looks in the view at hand, then in the newest slots from the owner and from the store, then in a proven view.
     pub async fn locate(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
         let holds = |location: &Location| location.entry.ids().contains(&id);
         let view = self.view(trace).await?;
@@ -148,6 +148,11 @@ impl Partition {
             return Ok(Some(location));
         }
         *self.node_sought.lock() = Some(Instant::now());
+        self.replace_stale_manifest(trace).await?;
+        self.ask_owner(trace).await?;
+        if let Some(location) = in_tail(&self.known(), id).filter(holds) {
+            return Ok(Some(location));
+        }
         let arrival = async {
             loop {
                 let extended = pin!(self.extended.notified());

@@ -17,7 +17,7 @@ use crate::base::wire::unframe;
 use crate::base::{Budget, Trace, id};
 use crate::format::file::{BlockEntry, Extent};
 use crate::format::names::{FileName, job_of};
-use crate::store::{self, BULK_GAP_BYTES};
+use crate::store::{self, JOB_GAP_BYTES};
 
 const STREAMS_IN_FLIGHT: usize = 32;
 const READS_IN_FLIGHT: usize = 64;
@@ -85,7 +85,7 @@ impl Partition {
             };
             self.storage.runtime.for_long_job().compute(work, visit).await
         };
-        let requests = store::neighbours(&blocks, BULK_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
+        let requests = store::neighbours(&blocks, JOB_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
         let visits = requests.map(visit_together).collect_vec();
         stream::iter(visits).buffer_unordered(READS_IN_FLIGHT).try_collect().await
     }
@@ -139,8 +139,7 @@ impl Partition {
                     try_join_all(again).await?.into_iter().flatten().collect()
                 }
             };
-            let requests =
-                store::neighbours(&blocks, BULK_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
+            let requests = store::neighbours(&blocks, JOB_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
             Ok(try_join_all(requests.map(&read).collect_vec()).await?.concat())
         };
         self.despite_compaction(&Trace::default(), read_all).await

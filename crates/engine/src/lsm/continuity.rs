@@ -17,7 +17,7 @@ use crate::format::file::SlotKind;
 use crate::format::names::FileName;
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
-const TRUSTED_FOR: Duration = Duration::from_secs(1);
+pub(super) const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// How many void slots a listing looks past. Each restore under a running owner may leave one.
 const VOIDS: usize = 16;
 /// A listing costs as much as twelve probes.

@@ -19,6 +19,7 @@ pub mod run_writer;
 pub mod scan;
 mod storage;
 pub mod table;
+mod tail;
 mod view;
 
 pub use bulk::{Visit, Visitor};
@@ -27,4 +28,5 @@ pub use file_blocks::{FileBlocks, StampedHead};
 pub use partition::Partition;
 pub use region::{Region, RegionFile};
 pub use storage::Storage;
+pub use tail::RecentSlots;
 pub use view::{Slot, Source, View};

@@ -12,6 +12,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, ready, try_join3};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
@@ -20,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::continuity::{Continuity, Holes};
+use super::tail::Follower;
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::sync::Mutex;
@@ -35,7 +37,9 @@ use crate::store::Fetched;
 const SLOT_PREFIX_BYTES: std::ops::Range<u32> = (16 << 10)..(1 << 20);
 /// How many slots are probed at once.
 const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
-/// About how often a busy log gains a slot, and how long a silent one still counts as busy.
+/// A log that may have gained more slots than this is asked of its owner first.
+const WORTH_A_CALL: u64 = 3;
+/// About the least time between two slots, and how long a silent log still counts as busy.
 const BUSY_SLOT_INTERVAL: Duration = Duration::from_millis(50);
 const BUSY_FOR: Duration = Duration::from_secs(6);
 
@@ -48,6 +52,7 @@ pub struct Partition {
     manifest_reads: Refresher<()>,
     log_reads: Refresher<End>,
     pub(super) continuity: Continuity,
+    pub(super) follower: Follower,
     log_probed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
@@ -81,6 +86,7 @@ impl Partition {
             manifest_reads: Refresher::default(),
             log_reads: Refresher::default(),
             continuity: Continuity::default(),
+            follower: Follower::default(),
             log_probed: Mutex::default(),
             node_sought: Mutex::default(),
             slot_prefix_bytes: [1, 4].map(|times| AtomicU32::new(times * SLOT_PREFIX_BYTES.start)),
@@ -145,10 +151,16 @@ impl Partition {
 
     /// Reads slots until one is missing. Proves nothing, but finds a recent node a round sooner.
     pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<End> {
+        self.replace_stale_manifest(trace).await?;
+        self.log_reads.fresh(&self.storage.runtime, trace, |trace| self.clone().read_to_end(trace)).await
+    }
+
+    /// The floor of an old manifest would have slots read that are merged by now.
+    pub(super) async fn replace_stale_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         if self.manifest_age() > 3 * self.storage.settings.manifest_refresh {
             self.load_manifest(trace).await?;
         }
-        self.log_reads.fresh(&self.storage.runtime, trace, |trace| self.clone().read_to_end(trace)).await
+        Ok(())
     }
 
     pub fn was_followed_within(&self, time: Duration) -> bool {
@@ -178,7 +190,7 @@ impl Partition {
     }
 
     /// Adds the slot that follows the view's end. A slot that this node wrote also replaces what was read.
-    fn install_slot(&self, slot: Slot, written_here: bool) {
+    pub(super) fn install_slot(&self, slot: Slot, written_here: bool) {
         let mut state = self.state.lock();
         let view = Arc::make_mut(&mut state.view);
         let Some(position) = slot.header.number.checked_sub(view.manifest.floor) else { return };
@@ -242,7 +254,13 @@ impl Partition {
     }
 
     async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<End> {
-        let mut window = self.expected_slots().clamp(PROBE_WINDOW.start, PROBE_WINDOW.end);
+        let mut window = self.expected_slots();
+        if window > WORTH_A_CALL
+            && let Some(end) = self.ask_owner(&trace).await?
+        {
+            window = end.saturating_sub(self.known().end()) + 2;
+        }
+        window = window.clamp(PROBE_WINDOW.start, PROBE_WINDOW.end);
         loop {
             let view = self.known();
             if view.manifest.closed {
@@ -268,28 +286,39 @@ impl Partition {
 
     /// A guess at how many slots to probe to pass the log's end.
     fn expected_slots(&self) -> u64 {
-        let view = self.known();
-        let silence = self
-            .storage
-            .runtime
-            .age(view.tail.last().map_or(view.manifest.floor_ms(), |last| last.header.written_ms));
+        let (view, Storage { runtime, settings, .. }) = (self.known(), &*self.storage);
+        let last_ms = view.tail.last().map_or(view.manifest.floor_ms(), |last| last.header.written_ms);
+        let silence = runtime.age(last_ms);
         let probed_lately =
             self.log_probed.lock().replace(Instant::now()).map_or(Duration::MAX, |at| at.elapsed());
-        if silence > BUSY_FOR {
-            0
-        } else {
-            2 + silence.min(probed_lately).div_duration_f32(BUSY_SLOT_INTERVAL) as u64
+        let unseen = silence.min(probed_lately);
+        // Since the last slot that is known, it has been seen silent, or would have been merged again.
+        if silence - unseen > BUSY_FOR / 3 || silence > BUSY_FOR + settings.light_merge_interval {
+            return 0;
+        }
+        2 + unseen.div_duration_f32(settings.commit_interval.max(BUSY_SLOT_INTERVAL)) as u64
+    }
+
+    /// A node that is looking for recent nodes keeps the heads that come with a slot's index, which its next
+    /// lookups are about to need. They are a tenth of the log, so others leave them.
+    fn follows_heads(&self) -> bool {
+        self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR)
+    }
+
+    pub(super) fn keep_heads(&self, index: &Index, start: &Bytes) {
+        if self.follows_heads() {
+            let heads = index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(start, 0)?));
+            heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
         }
     }
 
-    /// Reads a slot's index. A node that is looking for recent nodes also keeps the heads that come with
-    /// it, which its next lookups are about to need. They are a tenth of the log, so others leave them.
+    /// Reads a slot's index.
     pub async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
         let path = self.key.slot(number).path();
-        let follows_heads = self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
+        let follows_heads = self.follows_heads();
         let prefix_bytes = &self.slot_prefix_bytes[usize::from(follows_heads)];
         let mut extent = Extent::first(prefix_bytes.load(SeqCst));
-        let (mut index, read) = loop {
+        let (index, read) = loop {
             let decode = |read: Fetched| match Prelude::decode(&read.bytes)?.index_end {
                 end if end > extent.len => Some(Err(end)),
                 _ => Index::decode(&read.bytes)
@@ -306,24 +335,14 @@ impl Partition {
         if index.slot.as_ref().is_some_and(|slot| slot.kind != SlotKind::Void) {
             self.continuity.furthest.fetch_max(number, SeqCst);
         }
-        if follows_heads {
-            let heads =
-                index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(&read.bytes, 0)?));
-            heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
-        }
+        self.keep_heads(&index, &read.bytes);
         if let Some((first, last)) = index.blocks.first().zip(index.blocks.last()) {
             let needed = if follows_heads { last.head.end() } else { first.head.start };
             // Slots vary in size, so aim well above this one and come down slowly.
             let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
             prefix_bytes.store(prefix.clamp(SLOT_PREFIX_BYTES.start, SLOT_PREFIX_BYTES.end), SeqCst);
         }
-        let slot = index.slot.take().zip(Prelude::decode(&read.bytes));
-        Ok(slot.map(|(header, Prelude { nonce, .. })| Slot {
-            header,
-            nonce,
-            index: Arc::new(index),
-            bytes: read.meta.size,
-        }))
+        Ok(Slot::new(index, &read.bytes, read.meta.size))
     }
 }
 

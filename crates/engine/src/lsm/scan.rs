@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -11,8 +12,7 @@ use crate::base::chunks;
 use crate::base::fault::Outcome;
 use crate::base::wire::unframe;
 use crate::format::block::{Block, Head};
-use crate::format::file::{BlockEntry, Index, Item, PageEntry};
-use crate::format::names::FileKey;
+use crate::format::file::{BlockEntry, Extent, Index, Item, PageEntry};
 use crate::format::rows::{Row, decode_page};
 use crate::lsm::Source;
 use crate::lsm::Storage;
@@ -44,14 +44,16 @@ fn scan<E: Send + 'static, T: Send + 'static, F: Future<Output = Outcome<Vec<T>>
     storage: &Arc<Storage>,
     files: Vec<Source>,
     windows: fn(&Index) -> Vec<Vec<E>>,
-    read: fn(Arc<Storage>, FileKey, Vec<E>) -> F,
+    read: fn(Arc<Storage>, Source, Vec<E>) -> F,
 ) -> Scan<T> {
     let (for_indexes, storage) = (storage.clone(), storage.clone());
     let plan = move |source: Source| {
         let storage = for_indexes.clone();
         async move {
             let index = source.index(&storage, &Trace::default()).await?;
-            Outcome::Ok(stream::iter(windows(&index)).map(move |window| Outcome::Ok((source.file, window))))
+            Outcome::Ok(
+                stream::iter(windows(&index)).map(move |window| Outcome::Ok((source.clone(), window))),
+            )
         }
     };
     let start = move |(file, window)| storage.runtime.spawn_child(read(storage.clone(), file, window));
@@ -65,12 +67,25 @@ fn windows<E: Clone>(entries: &[E], bytes: fn(&E) -> u32) -> Vec<Vec<E>> {
         .collect()
 }
 
-async fn read_items(storage: Arc<Storage>, file: FileKey, entries: Vec<BlockEntry>) -> Outcome<Vec<Item>> {
+async fn read_frames<T>(
+    storage: &Storage,
+    file: &Source,
+    extents: Vec<Extent>,
+    decode: impl Fn(Bytes) -> Option<T>,
+) -> Outcome<Vec<T>> {
+    let at_hand = |whole| extents.iter().map(|extent| decode(extent.within(whole, 0)?)).collect();
+    match file.whole.as_ref().and_then(at_hand) {
+        Some(frames) => Ok(frames),
+        None => storage.store.read_frames(file.file, extents, decode).await,
+    }
+}
+
+async fn read_items(storage: Arc<Storage>, file: Source, entries: Vec<BlockEntry>) -> Outcome<Vec<Item>> {
     let blocks: Vec<_> = entries.iter().filter(|entry| !entry.is_seal()).collect();
-    let heads = storage.store.read_frames(file, blocks.iter().map(|entry| entry.head).collect(), |frame| {
+    let heads = read_frames(&storage, &file, blocks.iter().map(|entry| entry.head).collect(), |frame| {
         Some((Head::decode(&frame)?, frame))
     });
-    let bodies = storage.store.read_frames(file, blocks.iter().map(|entry| entry.body).collect(), |frame| {
+    let bodies = read_frames(&storage, &file, blocks.iter().map(|entry| entry.body).collect(), |frame| {
         unframe(&frame).is_some().then_some(frame)
     });
     let (heads, bodies) = try_join(heads, bodies).await?;
@@ -85,10 +100,7 @@ async fn read_items(storage: Arc<Storage>, file: FileKey, entries: Vec<BlockEntr
     Ok(entries.iter().filter_map(item).collect())
 }
 
-async fn read_rows(storage: Arc<Storage>, file: FileKey, pages: Vec<PageEntry>) -> Outcome<Vec<Row>> {
-    Ok(storage
-        .store
-        .read_frames(file, pages.iter().map(|page| page.extent).collect(), |frame| decode_page(&frame))
-        .await?
-        .concat())
+async fn read_rows(storage: Arc<Storage>, file: Source, pages: Vec<PageEntry>) -> Outcome<Vec<Row>> {
+    let extents = pages.iter().map(|page| page.extent).collect();
+    Ok(read_frames(&storage, &file, extents, |frame| decode_page(&frame)).await?.concat())
 }

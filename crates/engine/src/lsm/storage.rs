@@ -1,14 +1,18 @@
 //! A node's way to stored files: the store, and the caches that only this folder reads through.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use rootline_protocol::{NodeId, Role};
 
 use super::head_cache::HeadCache;
 use crate::base::metrics::Metrics;
-use crate::base::{Environment, Runtime, Settings};
+use crate::base::{Budget, Environment, Runtime, Settings};
+use crate::cluster::Membership;
 use crate::format::block::Head;
 use crate::store::{Cache, Store, Witness};
+
+/// The starts of recent slots get one part in this many of the memory.
+const RECENT_SLOTS_SHARE: u64 = 50;
 
 pub struct Storage {
     pub settings: Settings,
@@ -16,6 +20,9 @@ pub struct Storage {
     pub store: Store,
     pub witness: Arc<Witness>,
     pub metrics: Metrics,
+    /// The way to the logs' owners, in a node that has joined a cluster.
+    pub membership: OnceLock<Weak<Membership>>,
+    pub(super) recent_slots: Budget,
     pub(super) heads: HeadCache,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub(super) indexes: Cache,
@@ -32,6 +39,8 @@ impl Storage {
         Arc::new(Storage {
             witness: Witness::new(store.clone()),
             store,
+            membership: OnceLock::new(),
+            recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
             heads: HeadCache::new(shares.heads),
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),

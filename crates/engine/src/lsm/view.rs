@@ -3,12 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rootline_protocol::NodeId;
 
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::base::id;
-use crate::format::file::{Extent, Index, SlotHeader, SlotKind};
+use crate::format::file::{Extent, Index, Prelude, SlotHeader, SlotKind};
 use crate::format::manifest::{Manifest, Run, RunFile};
 use crate::format::names::{FileKey, PartitionKey};
 use crate::format::rows::Row;
@@ -31,11 +32,21 @@ pub struct Slot {
     pub bytes: u64,
 }
 
+impl Slot {
+    /// From the `start` of a slot of so many `bytes`, and the index that is in it.
+    pub(super) fn new(mut index: Index, start: &[u8], bytes: u64) -> Option<Slot> {
+        let (header, nonce) = (index.slot.take()?, Prelude::decode(start)?.nonce);
+        Some(Slot { header, nonce, index: Arc::new(index), bytes })
+    }
+}
+
 /// A file to read from, with its index or the way to it.
 #[derive(Clone)]
 pub struct Source {
     pub file: FileKey,
     index: Result<Arc<Index>, Extent>,
+    /// The whole file, if it has been read. It is not verified.
+    pub(super) whole: Option<Bytes>,
 }
 
 impl View {
@@ -74,7 +85,16 @@ impl View {
     }
 
     pub fn slot_source(&self, slot: &Slot) -> Source {
-        Source { file: self.key.slot(slot.header.number), index: Ok(slot.index.clone()) }
+        Source { file: self.key.slot(slot.header.number), index: Ok(slot.index.clone()), whole: None }
+    }
+
+    /// For scans, which would otherwise read its heads, bodies and rows apart.
+    pub async fn whole_slot_source(&self, storage: &Storage, slot: &Slot) -> Outcome<Source> {
+        let mut source = self.slot_source(slot);
+        if !slot.index.blocks.is_empty() {
+            source.whole = Some(storage.store.read_whole(source.file, Some).await?);
+        }
+        Ok(source)
     }
 
     pub fn run_source(&self, file: &RunFile) -> Source {
@@ -110,7 +130,7 @@ impl View {
 
 impl Source {
     pub(super) fn unread(file: FileKey, index_end: u32) -> Source {
-        Source { file, index: Err(Extent::first(index_end)) }
+        Source { file, index: Err(Extent::first(index_end)), whole: None }
     }
 
     pub fn cached_index(&self, storage: &Storage) -> Option<Arc<Index>> {

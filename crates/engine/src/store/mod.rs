@@ -14,11 +14,12 @@ mod window;
 mod witness;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
 use futures::{StreamExt, TryStreamExt};
-pub use neighbours::{BULK_GAP_BYTES, neighbours};
+pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
@@ -47,6 +48,8 @@ pub const PAGE_OBJECTS: usize = 1000;
 const DELETES_IN_FLIGHT: usize = 16;
 /// A slot this large means that appends are queueing, and its copy would take the network from them.
 const LARGE_SLOT_BYTES: usize = 1 << 20;
+/// From this commit interval on, a batch seldom waits for two writes, and fewer of them are worth a copy.
+const LONG_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -81,15 +84,17 @@ impl Store {
         settings: &Settings,
     ) -> Self {
         let pacer = Pacer::new(settings.one_write_a_second);
+        let [small, large] =
+            if settings.commit_interval < LONG_COMMIT_INTERVAL { [0.6, 0.95] } else { [0.9, 0.9] };
         Store(Arc::new(Inner {
             objects,
             racer: Racer::new(runtime, metrics.clone(), settings.store_deadline, pacer),
             metrics,
             reads: Lane::new(settings.store_reads_in_flight, 0.9),
             bulk_reads: Lane::bulk(settings.store_reads_in_flight),
-            commits: Lane::new(512, 0.6).urgent(),
-            large_commits: Lane::new(512, 0.95).urgent(),
-            swaps: Lane::new(512, 0.6).urgent(),
+            commits: Lane::new(512, small).urgent(),
+            large_commits: Lane::new(512, large).urgent(),
+            swaps: Lane::new(512, 0.95).urgent(),
             control: Lane::new(128, 0.9).urgent(),
             uploads: Lane::new(64, 0.98),
             deletes: Lane::new(256, 0.98),
@@ -264,7 +269,7 @@ impl Store {
     /// The first objects under `prefix` whose keys follow `after`. Fewer than asked for are the last.
     pub async fn list_page(&self, prefix: &Path, after: &Path, most: usize) -> Result<Vec<ObjectMeta>> {
         let attempt = || {
-            self.0.metrics.store_reads.inc();
+            self.0.metrics.count_request(Verb::List);
             let listing = self.0.objects.list_with_offset(Some(prefix), after);
             async move { Ok(listing.take(most).try_collect().await?) }
         };

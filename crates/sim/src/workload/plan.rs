@@ -45,6 +45,7 @@ impl Plan {
                 latency_ms: dice.pick(&[2, 30, 150]),
                 rates: mishaps.into_iter().filter_map(|mishap| Some((mishap, rate()?))).collect(),
                 outage: false,
+                is_like_s3: false,
                 short_pages: dice.maybe(0.3, || dice.roll(2..12)),
             },
             network: NetworkFaults {

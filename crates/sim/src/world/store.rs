@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::path::Path;
 use object_store::{Error, Result};
@@ -53,6 +54,8 @@ impl fmt::Display for Request {
 pub struct StoreFaults {
     /// The longest ordinary trip, one way.
     pub latency_ms: u64,
+    /// Adds the delays of the stand-in store's `s3` profile.
+    pub is_like_s3: bool,
     pub rates: Vec<(Mishap, f64)>,
     pub outage: bool,
     /// The most keys in a page of a listing, if not S3's 1,000.
@@ -102,6 +105,16 @@ impl Store {
     pub async fn all_writes_landed(&self) {
         let writes = std::mem::take(&mut *self.writes.lock());
         futures::future::join_all(writes).await;
+    }
+
+    /// The time that a write of so many bytes, or a read, takes besides its trips.
+    pub(super) async fn imitate_s3(&self, written: Option<usize>, dice: &Dice) {
+        if self.faults.lock().is_like_s3 {
+            // Log-normal, with a p99 of five times the median.
+            let normal = (0..12).map(|_| dice.roll(0.0..1.0)).sum::<f64>() - 6.0;
+            let wait = if written.is_some() { 0.040 } else { 0.020 } * 5f64.powf(normal / 2.326);
+            sleep(Duration::from_secs_f64(wait + written.unwrap_or(0) as f64 / 90e6)).await;
+        }
     }
 
     fn set(&self, trap: Trap) -> Trap {

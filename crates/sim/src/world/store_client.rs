@@ -60,6 +60,7 @@ impl ObjectStore for StoreClient {
             PutMode::Update(_) => Verb::Swap,
         };
         let (request, key) = (self.request(verb, key), key.clone());
+        self.world.store.imitate_s3(Some(payload.content_length()), &self.world.dice).await;
         let e_tag = send(self.world.clone(), request, move |world, _| {
             world.store.bucket.lock().put(&key, payload.into(), &options.mode, world.unix_ms())
         });
@@ -72,6 +73,7 @@ impl ObjectStore for StoreClient {
             request.range = Some(range.clone());
         }
         let key = key.clone();
+        self.world.store.imitate_s3(None, &self.world.dice).await;
         let read = send(self.world.clone(), request, move |world, corrupt| {
             let (meta, object) = world.store.bucket.lock().get(key.as_ref())?;
             options.check_preconditions(&meta)?;

@@ -28,7 +28,7 @@ fn a_folder_that_takes_long_to_list_is_collected_from_a_store_that_fails_now_and
         // Listing these takes twice as long as one request may, and deleting them takes thousands of requests.
         let rates = vec![(Mishap::Error, 0.01)];
         *world.store.faults.lock() =
-            StoreFaults { latency_ms: 100, rates, short_pages: Some(100), outage: false };
+            StoreFaults { latency_ms: 100, rates, short_pages: Some(100), ..Default::default() };
         tree.cluster.resume("compact-0");
         wait(120.0).await;
         assert_eq!(world.stored(Object::Slot).len(), 2, "only the owner's fence and the closing one stay");

@@ -100,8 +100,11 @@ fn a_damaged_slot_is_not_the_end_of_the_log() {
         let (tree, mut pen) = runs_and_log(&world).await;
         let (key, leaf) = (world.commits().remove(0), pen.leaf());
         let check = async || {
-            assert_corrupt(tree.path("query-0", leaf).await, &key);
+            // The owner has a sound copy of the slot's start, until it restarts.
+            assert_eq!(tree.path("query-0", leaf).await.unwrap().nodes, 50);
             tree.cluster.restart("ingest-0").await;
+            tree.cluster.restart("query-0").await;
+            assert_corrupt(tree.path("query-0", leaf).await, &key);
             assert_corrupt(pen.attempt("ingest-0", 5).await.unwrap(), &key);
         };
         while_damaged(&tree, &key, |bytes| bytes[8] ^= 1, check).await;
@@ -133,6 +136,19 @@ fn a_hole_in_a_log_gives_corrupt_and_no_shorter_log() {
             hole.iter().for_each(|key| world.store.bucket.lock().delete(key));
             *cluster.excuses_corrupt.lock() = true;
 
+            // While the owner has the lost slots' starts, an answer may still be whole.
+            let third = cluster.add(Role::Query).await;
+            match tree.describe(&third).await {
+                Ok(whole) => assert_eq!(whole.nodes, tree.model.lock().saved().len() as u64),
+                refusal => assert_corrupt(refusal, &hole[0]),
+            }
+            if let Err(refusal) = tree.path(&third, pen.leaf()).await {
+                assert!(
+                    refusal.code == Code::Corrupt && hole.iter().any(|key| refusal.message.contains(key))
+                );
+            }
+            cluster.restart("ingest-0").await;
+
             // The second has listed the log lately. Its probes show a narrow hole at once.
             if width == 1 {
                 assert_corrupt(tree.describe("query-1").await, &hole[0]);
@@ -140,7 +156,6 @@ fn a_hole_in_a_log_gives_corrupt_and_no_shorter_log() {
             assert_corrupt(tree.path("query-1", pen.leaf()).await, &hole[0]);
             assert_corrupt(tree.describe("query-0").await, &hole[0]);
             assert_corrupt(tree.find_key("query-0", "any").await, &hole[0]);
-            cluster.restart("ingest-0").await;
             assert_corrupt(pen.attempt("ingest-0", 5).await.unwrap(), &hole[0]);
             assert!(!exists(&world, &hole[0]), "a fence has filled the hole");
 

@@ -22,8 +22,11 @@ mod named_streams;
 mod properties;
 mod reads;
 mod repairs;
+mod requests;
 mod restores;
+mod slow_appends;
 mod streaming;
+mod tails;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -222,3 +222,22 @@ fn the_witness_of_a_node_that_has_ended_is_deleted_after_a_week() {
         assert!(exists(&world, "witnesses/6") && !exists(&world, "witnesses/8"));
     });
 }
+
+#[test]
+fn a_new_reader_takes_no_lost_slot_from_an_owner_that_has_not_noticed_the_restore() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        cluster.kill("compact-0");
+        let backup = Backup::of(&tree);
+        let lost = pen.write(5).await;
+        backup.restore_unwitnessed(&tree);
+        cluster.restart("query-0").await;
+        wait(0.5).await;
+        let ask =
+            |node: rootline_engine::Node| async move { node.common_ancestor("main", &[lost, lost]).await };
+        let refusal = cluster.call("query-0", ask).await.expect_err("a lost node");
+        assert_eq!(refusal.code, rootline_protocol::Code::UnknownNode);
+    });
+}

@@ -17,7 +17,7 @@ use crate::format::levels::{Place, SpanCopy, SpanRow};
 use crate::format::span::SpanHead;
 use crate::levels::usable;
 use crate::skiptree::{Link, SpanKey};
-use crate::store::{self, BULK_GAP_BYTES};
+use crate::store::{self, JOB_GAP_BYTES};
 
 /// Spans are built in the order of their cells, as files hold them, so small parts read no byte twice.
 const PARTS_IN_FLIGHT: usize = 2;
@@ -137,7 +137,7 @@ impl Job {
             let frames = usable(&self.tree, read.await)?.unwrap_or_default();
             Ok(places.iter().map(|place| (file, section(place).start)).zip(frames).collect::<Frames>())
         };
-        let requests = store::neighbours(places, BULK_GAP_BYTES, |place| (place.file, section(place)));
+        let requests = store::neighbours(places, JOB_GAP_BYTES, |place| (place.file, section(place)));
         stream::iter(requests.map(read).collect_vec()).buffer_unordered(READS_IN_FLIGHT).try_concat().await
     }
 }

@@ -1,0 +1,55 @@
+//! Prints the store requests of steady appends by role, verb and object, with their price.
+//!
+//! ```text
+//! cargo run --release -p rootline-sim --example bill                                  # 1.5M nodes/s; takes minutes
+//! cargo run --release -p rootline-sim --example bill -- --writers 100 --batch-nodes 1 # 400 nodes/s
+//! ```
+
+use std::time::Duration;
+
+use clap::Parser;
+use rootline_engine::Settings;
+use rootline_sim::Cluster;
+use rootline_sim::bill::{Bill, Load};
+use rootline_sim::world::simulate;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Args {
+    /// Each sends four batches a second.
+    #[arg(long, default_value_t = 4000)]
+    writers: usize,
+    #[arg(long, default_value_t = 94)]
+    batch_nodes: u64,
+    /// The share of batches that fork from another writer's.
+    #[arg(long, default_value_t = 0.2)]
+    forks: f64,
+    #[arg(long)]
+    partitions: Option<u16>,
+    /// As in `rootline serve`.
+    #[arg(long, value_name = "MS")]
+    commit_interval: Option<u64>,
+    #[arg(long, default_value_t = 20)]
+    warmup: u64,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() {
+    let Args { writers, batch_nodes, forks, partitions, commit_interval, warmup, seconds, seed } =
+        Args::parse();
+    let [warmup, measured] = [warmup, seconds].map(Duration::from_secs);
+    let batch_interval = Duration::from_millis(250);
+    let load = Load { partitions, writers, batch_nodes, batch_interval, forks, warmup, measured };
+    let mut settings = Settings::for_memory(4 << 30);
+    settings.commit_interval = commit_interval.map_or(settings.commit_interval, Duration::from_millis);
+    let run = simulate(seed, |world| async move {
+        world.network.faults.lock().latency_ms = 1;
+        Bill::of(&Cluster::start(&world, settings, [2, 2, 2]).await, load).await
+    });
+    println!("{}", run.unwrap_or_else(|failure| panic!("{failure}")).value);
+}

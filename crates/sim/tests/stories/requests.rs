@@ -1,0 +1,64 @@
+//! What appends cost in requests, and what that costs in time. The clock is simulated, so both are exact.
+
+use std::time::Duration;
+
+use rootline_engine::Settings;
+use rootline_sim::bill::{Bill, Load};
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::{Cluster, Tree};
+
+use crate::kit::*;
+
+/// 400 nodes a second, each a batch of its own.
+const TRICKLE: Load = Load {
+    partitions: Some(2),
+    writers: 100,
+    batch_nodes: 1,
+    batch_interval: Duration::from_millis(250),
+    forks: 0.2,
+    warmup: Duration::from_secs(15),
+    measured: Duration::from_secs(30),
+};
+
+#[test]
+fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
+    stories(0..1, |world| async move {
+        let bill =
+            Bill::of(&Cluster::start(&world, Settings::for_memory(4 << 30), [2, 2, 2]).await, TRICKLE).await;
+        assert!(bill.dollars_a_month() < 400.0 && bill.acknowledgement(0.99).as_millis() < 300, "{bill}");
+    });
+}
+
+#[test]
+fn a_writer_that_waits_for_each_acknowledgement_is_not_paced() {
+    story(|world| async move {
+        let (_, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+        world.store.faults.lock().is_like_s3 = true;
+        let (mut pen, began) = (Pen::start(&tree, 1).await, world.now());
+        for _ in 0..200 {
+            pen.write(1).await;
+        }
+        let each = (world.now() - began) / 200;
+        assert!(each < Duration::from_millis(80), "{each:?} each");
+    });
+}
+
+#[test]
+fn a_tree_without_marks_only_begins_its_levels() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 1, 1]).await;
+        wait(2.0).await;
+        let tree = Tree::create(&cluster, "small", 8).await;
+        let life = async {
+            Pen::start(&tree, 500).await;
+            fall_silent(&cluster).await;
+        };
+        let mut requests = world.store.requests_during(life).await;
+        requests.retain(|request| !request.concerns(Object::Roster) && !request.concerns(Object::Witness));
+        let swaps = requests.iter().filter(|request| request.writes(Object::LevelsManifest)).count();
+        println!("{} requests", requests.len());
+        assert!(swaps == 2 && requests.len() < 250, "{swaps} swaps among {} requests", requests.len());
+        assert_intact(&tree).await;
+    });
+}

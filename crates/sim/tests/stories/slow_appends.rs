@@ -1,0 +1,99 @@
+//! An append gets done however much it has to read, and however soon its client gives an attempt up.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::Settings;
+use rootline_protocol::{Code, NodeId, Result};
+use rootline_sim::Tree;
+use rootline_sim::workload::{fall_silent, inputs};
+use rootline_sim::world::World;
+use tokio::time::timeout;
+
+use crate::kit::*;
+
+/// A chain in blocks of two nodes, which no node has in memory or can keep there.
+async fn uncached_chain(world: &Arc<World>, nodes: usize) -> (Arc<Tree>, Range<NodeId>) {
+    let settings = Settings { block_nodes: 2, most_cache_bytes: 0, ..Settings::for_memory(256 << 20) };
+    let (cluster, tree) = scene_with(world, [1, 1, 1], settings).await;
+    let pen = Pen::start(&tree, nodes).await;
+    fall_silent(&cluster).await;
+    (tree, pen.stream..pen.leaf() + 1)
+}
+
+/// Gives each attempt ten seconds.
+async fn retry_impatiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
+    for _ in 0..30 {
+        if let Ok(Ok(value)) = timeout(Duration::from_secs(10), attempt()).await {
+            return value;
+        }
+        wait(2.0).await;
+    }
+    panic!("no attempt gets any further than the last");
+}
+
+#[test]
+fn a_resend_is_compared_with_many_blocks_at_once() {
+    story(|world| async move {
+        let (tree, ids) = uncached_chain(&world, 201).await;
+        world.store.faults.lock().latency_ms = 150;
+        let began = world.now();
+        tree.append("ingest-0", ids.clone()).await.unwrap();
+        assert!(world.now() - began < Duration::from_secs(8), "it took {:?}", world.now() - began);
+
+        for wrong in [1, 77, 200] {
+            let mut batch = tree.model.lock().batch(ids.clone());
+            batch.parents[wrong] = None;
+            let refusal = tree.append_wrongly("ingest-0", batch, Code::Conflict).await.unwrap();
+            assert!(refusal.message.contains(&(ids.start + wrong as u64).to_string()), "{refusal}");
+        }
+    });
+}
+
+#[test]
+fn a_resend_that_outlasts_every_attempt_is_acknowledged_and_its_likeness_is_not() {
+    stories(0..2, |world| async move {
+        let (tree, ids) = uncached_chain(&world, 2000).await;
+        world.store.faults.lock().latency_ms = 1000;
+        let _given_up = timeout(Duration::from_secs(10), tree.append("ingest-0", ids.clone())).await;
+        let mut other = tree.model.lock().batch(ids.clone());
+        other.parents[1999] = None;
+        retry_impatiently(|| tree.append_wrongly("ingest-0", other.clone(), Code::Conflict)).await;
+        retry_impatiently(|| tree.append("ingest-0", ids.clone())).await;
+    });
+}
+
+#[test]
+fn a_batch_whose_parents_outlast_every_attempt_is_saved_or_refused() {
+    stories(0..2, |world| async move {
+        let (tree, parents) = uncached_chain(&world, 4000).await;
+        let stream = Pen::open(&tree, "ingest-0").await.stream;
+        for parent in parents.clone() {
+            tree.model.lock().add(stream, Some(parent), inputs::payload(tree.dice()));
+        }
+        let ids = stream..stream + 4000;
+        world.store.faults.lock().latency_ms = 2500;
+        let mut orphaned = tree.model.lock().batch(ids.clone());
+        orphaned.parents[3999] = Some(parents.end);
+        retry_impatiently(|| tree.append_wrongly("ingest-0", orphaned.clone(), Code::UnknownParent)).await;
+        retry_impatiently(|| tree.append("ingest-0", ids.clone())).await;
+        world.store.faults.lock().latency_ms = 10;
+        tree.path("query-0", ids.end - 1).await.unwrap();
+    });
+}
+
+#[test]
+fn a_slow_attempts_success_is_not_passed_on_once_the_tree_is_dropped() {
+    stories(0..2, |world| async move {
+        let (tree, ids) = uncached_chain(&world, 2000).await;
+        world.store.faults.lock().latency_ms = 400;
+        assert!(timeout(Duration::from_secs(4), tree.append("ingest-0", ids.clone())).await.is_err());
+        world.store.faults.lock().latency_ms = 10;
+        wait(5.0).await;
+        // The owner goes on trusting the descriptor that this makes it read.
+        tree.describe("ingest-0").await.unwrap();
+        tree.drop_tree().await;
+        tree.append("ingest-0", ids).await.unwrap_err();
+    });
+}

@@ -1,0 +1,64 @@
+//! A log's newest slots come from its owner, and its end only from the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::Settings;
+use rootline_sim::Tree;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::World;
+
+use crate::kit::*;
+
+/// A log of 50 slots that is not merged, after some that are.
+async fn long_tail(world: &Arc<World>, ingest_nodes: usize) -> (Arc<Tree>, Pen) {
+    let (cluster, tree) = scene_with(world, [ingest_nodes, 1, 1], Settings::for_memory(256 << 20)).await;
+    let mut pen = Pen::start(&tree, 5).await;
+    fall_silent(&cluster).await;
+    cluster.kill("compact-0");
+    for _ in 0..50 {
+        pen.write(5).await;
+    }
+    (tree, pen)
+}
+
+#[test]
+fn a_fresh_leaf_takes_one_read_of_the_log_or_all_of_them_if_its_owner_is_frozen() {
+    story(|world| async move {
+        let (tree, pen) = long_tail(&world, 1).await;
+        let restart = || async {
+            tree.cluster.restart("query-0").await;
+            wait(0.5).await;
+        };
+        let ids = [pen.leaf(), pen.leaf() - 200];
+        let ask = || async { tree.common_ancestor("query-0", &ids).await.unwrap() };
+        restart().await;
+        let reads = reads_of(&world.store.requests_during(ask()).await, Object::Slot);
+        assert!(reads <= 2, "{reads} reads");
+
+        restart().await;
+        tree.cluster.pause("ingest-0");
+        let began = world.now();
+        assert!(reads_of(&world.store.requests_during(ask()).await, Object::Slot) >= 50);
+        assert!(world.now() - began < Duration::from_millis(300), "it took {:?}", world.now() - began);
+    });
+}
+
+#[test]
+fn a_replaced_owners_tail_hides_nothing_that_its_successor_saved() {
+    story(|world| async move {
+        let (tree, mut pen) = long_tail(&world, 2).await;
+        // The reader goes on asking the old owner: neither hears that it is replaced.
+        let deposed = pen.owner.clone();
+        let _darkness = [&deposed, "query-0"].map(|node| keep_in_the_dark(&world, node));
+        pen.via = rival_of(&deposed);
+        wait_until_presumed_dead().await;
+        let leaf = pen.write(5).await;
+        assert_ne!(pen.owner, deposed);
+        world.network.mend("query-0", &deposed);
+        world.network.mend(&deposed, "query-0");
+        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 260);
+        assert_eq!(tree.path("query-0", leaf).await.unwrap().nodes, 260);
+    });
+}
