@@ -17,29 +17,39 @@ use crate::kit::*;
 
 #[test]
 fn a_frozen_owner_cannot_commit_after_takeover_and_collection() {
-    story(|world| async move {
-        let (cluster, tree) = scene(&world, [2, 1, 1]).await;
-        let mut pen = Pen::start(&tree, 5).await;
-        let old_owner = pen.owner.clone();
+    // After a long sleep the commit is past its deadline, so only a short one leaves it all to the fence.
+    for sleeps_long in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [2, 1, 1]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let old_owner = pen.owner.clone();
 
-        // The owner freezes with a commit on its way.
-        let commit = hold(&world, &old_owner, |request| request.writes(Object::Slot));
-        let append = pen.attempt(&old_owner, 5);
-        commit.sprung().await;
-        cluster.pause(&old_owner);
+            // The owner freezes with a commit on its way.
+            let commit = hold(&world, &old_owner, |request| request.writes(Object::Slot));
+            let append = pen.attempt(&old_owner, 5);
+            commit.sprung().await;
+            wait(0.1).await;
+            cluster.pause(&old_owner);
 
-        // Its rival takes over, and the whole log is merged and collected.
-        assert_eq!(Pen::start(&tree, 5).await.owner, rival_of(&old_owner));
-        fall_silent(&cluster).await;
-        assert_eq!(world.commits(), [""; 0]);
+            // Its rival takes over, and the whole log is merged and collected.
+            assert_eq!(Pen::start(&tree, 5).await.owner, rival_of(&old_owner));
+            let began = world.now();
+            while !world.commits().is_empty() && world.now() - began < Duration::from_secs(3) {
+                wait(0.01).await;
+            }
+            if sleeps_long {
+                fall_silent(&cluster).await;
+            }
+            assert_eq!(world.commits(), [""; 0]);
 
-        // The commit arrives. Whatever the old owner now acknowledges must survive.
-        commit.release();
-        wait(0.1).await;
-        cluster.resume(&old_owner);
-        let _judged_by_the_client = append.await;
-        assert_intact(&tree).await;
-    });
+            // The commit arrives. Whatever the old owner now acknowledges must survive.
+            commit.release();
+            wait(0.1).await;
+            cluster.resume(&old_owner);
+            let _judged_by_the_client = append.await;
+            assert_intact(&tree).await;
+        });
+    }
 }
 
 /// The owner falls silent, and its rival freezes with its fence on the way, for the sake of the append returned.
