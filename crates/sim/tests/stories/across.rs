@@ -254,7 +254,7 @@ fn cost_follows_the_answer_and_not_the_tree() {
             .await,
             cold_bytes(&tree, async { assert_eq!(tree.counts(&small).await.unwrap().total, 241) }).await,
         ];
-        assert!(costs.iter().all(|&cost| cost < whole / 4), "{costs:?} of {whole} bytes");
+        assert!(costs[0].max(costs[1]) < whole / 6 && costs[2] < whole / 4, "{costs:?} of {whole} bytes");
 
         let path = |to_time| {
             let filter = EventFilter { regex: "line".parse().ok(), to_time, ..EventFilter::default() };
