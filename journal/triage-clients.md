@@ -37,3 +37,14 @@ after its digest. Two copies with different leaves do not share their trunks. Fi
 A record cannot say which snapshot a count saw. But whether an event is selected depends only on its ancestors, so every count only grows as nodes are saved, and lies between
 that of the nodes which must be saved and that of those which may be. For outcomes the bound is put on what branches off at each depth, because the sums near the root are loose enough to hide a misplaced crash. After the last seal the
 two bounds meet. `newest` is only checked to be a member, since it depends on the ingest nodes' clocks, which the run skews.
+
+## What the timings showed
+
+The [figures](../docs/performance.md#questions-across-the-tree) put the interfaces within noise of each other, as they should be, except for Python's 10,000 groups, which went
+through a generic constructor; they are now built directly, and that was not timed again.
+
+The guess was that the export would be bound by Parquet encoding. Python, which encodes nothing, took the same 12 s: the query nodes, at low priority on a full machine, were the limit.
+With one of three query nodes killed and another frozen two seconds in, the file had the same 31,053,600 rows and the same hash over all columns.
+
+DuckDB wins where the recursion is short. "Within 50" is 50 joins on a table in memory, while Rootline reads each crash's own blocks from the store. Its cost grows with the depth
+of the recursion, which is why outcomes on a path of 400,000 are the clearest gain.

@@ -202,10 +202,19 @@ class Tree:
         query = of_selection(kinds, where, self.node)
         reply = self._transport.json("GET", f"{self._path}/counts", group_by=group_by, limit=limit, **query)
         self._warn(reply["unknown_kinds"])
-        for group in reply["groups"]:
-            group["body"] = tables.json_body(group) if group_by == "body" else None
-            group["shallowest"], group["newest"] = int(group["shallowest"]), int(group["newest"])
-        return from_json(Counts, {**reply, "groups": [from_json(Group, group) for group in reply["groups"]]})
+        groups = [
+            Group(
+                group["kind"],
+                tables.json_body(group) if group_by == "body" else None,
+                group["count"],
+                int(group["shallowest"]),
+                group["shallowest_depth"],
+                int(group["newest"]),
+                group["newest_ms"],
+            )
+            for group in reply["groups"]
+        ]
+        return Counts(reply["total"], reply["total_groups"], groups)
 
     def outcomes(self, leaf: NodeName, kinds: str | Iterable[str], **where: Unpack[Selection]) -> Outcomes:
         """The selected events of each kind below the root, and below each fork of the path to `leaf`."""
