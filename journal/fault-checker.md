@@ -32,3 +32,51 @@ All of these showed on a shared machine with a load average of 100 to 220 on 32 
 
 Only what a reply holds now counts towards its limit, a page's time is bounded, and no member is dropped while writes stall. None of the
 three came back when those seeds ran again, though the machine was less busy by then.
+
+# A second checker, before 0.3.0
+
+All judgements here are model-labelled.
+
+## The problem
+`rootline chaos` and the simulation were written beside the product, and chaos does not ask the questions across a tree. Many fault
+tests had also changed with the code. A shared mistake would pass them all.
+
+## Method
+A recorder and a checker in Python were written from the documents alone, before any reading of the engine, and kept outside the repository.
+They speak plain HTTP to a cluster from `rootline up`, and keep every reply whole.
+
+- **Load.** Seven writers pass 3 deep, 40 middling and 720 thin lineages between streams, shuffled within batches, and add to a hot fork.
+  A run has 0.6 to 1.3 million nodes, paths of 100,000 to 230,000 and spans in all three levels. Writers also hang up and race a seal, send the later
+  of two batches first, resend recut or changed, and name absent parents. Eight readers ask every question in all three formats, three followers use
+  `since`, and a second tree is dropped and created again under its writers. For overload, 96 more callers flood nodes of 64 MiB.
+- **Faults.** Each role and the store are killed and frozen, some for 24 s, and all at once. The store has outages, errors, lost replies, stalls, corrupt
+  reads and late writes. The upgrade from 0.2.0 follows the changelog under the same load.
+- **Check.** The final seals say what is saved. A reply must hold the batches acknowledged before it began, the batches of the nodes that it
+  shows, and all that those depend on, and nothing sent after it ended. Counts and outcomes lie between those two sets, and are exact at the end.
+  Each of 32 doctored records was caught.
+
+## What it found
+| fault | how it showed | cure |
+|---|---|---|
+| Each page of children took its own snapshot | a third page held a child that was sent after the first had ended | the cursor holds the first page's cut. Bare log ends would be cheaper than a snapshot, but can hold a batch without one that it depends on |
+| A stream's receipt named a dropped tree | once in some 50 drops: a node that remembered the old tree forwarded the opening, and the owner answered from the new one. Our clients would refuse every later receipt | the owner's reply names its incarnation |
+| `newest` was not the last committed, where 0.2.0 had merged all of a group | its runs keep no time for a node | the API now says so, and the check exempts such groups |
+| 3,000 small trees settle slowly | they were still busy after 125 s in one run and quiet after 124 s in another, at 600 requests a tree. The load average was near 190 | open |
+
+Replacing the query nodes last makes them answer `corrupt`, so the changelog's order matters.
+
+## The changed tests
+A test was held to be as strict if it still failed with its guard removed, or kept every assertion. Guards were removed for the fence, the
+contender's floor check, the refilled slot, the identical retry, the owner's freshness and the merge's balance.
+
+| test | judgement |
+|---|---|
+| `a_frozen_owner_cannot_commit_after_takeover_and_collection` | **Unchanged, yet it had stopped testing the fence.** Falling silent had come to take 20 s, so the frozen commit was past its deadline. It now also wakes early |
+| the check of documented metrics | It skipped a series that no test named. That series is now checked |
+| `cost_follows_the_answer_and_not_the_tree` | A sixth had become a quarter for all three costs. Two have their sixth back. A subtree's count reads 18%, and keeps the wider bound |
+| `many_small_trees_wait…`, and late moves in balancing | Their first bounds, 80 requests a tree and no move, were never met. The story takes 195 of its 200, so it guards against worse and does not show that the cost is good |
+| files of two rows, left out of the random settings | With them, 14 of 500 seeds are still busy after 90 s. Given longer, all 14 fall silent and pass the audit: such tables are slow, and no livelock was hidden |
+| the packs' stories, the path past its budget, the twin imports | obsolete; their successors assert as much or more |
+| the others | only the set-up followed a changed protocol or format |
+
+A guard's removal should be held against the story that the documents name for it. That some test notices hid the first row.
