@@ -75,6 +75,9 @@ An owner keeps the index and heads of its recent slots, and a reader fetches all
 warm query node would then call for each of 16,000 blocks a second. A fresh leaf behind 50 slots takes at most 2 reads of the log instead of over 50. One is
 the check that the store has the last slot given: an idle owner does not notice a restore.
 
+With real processes on a crowded machine, and the levels up to 28 s behind, a cold fresh leaf still took 184 reads in 7 rounds at the median, and an
+older one 84. What the others read was not traced.
+
 A slot that is damaged or deleted in the store is now noticed later, by its merge or by a read of its bodies. Until then answers are whole.
 
 **A key in one round is still not done.** Any two reads that are sent together can be served in the wrong order, around a collection. The owner's word is no

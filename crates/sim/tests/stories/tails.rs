@@ -7,7 +7,7 @@ use rootline_engine::Settings;
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::World;
+use rootline_sim::world::{Mishap, World};
 
 use crate::kit::*;
 
@@ -49,15 +49,21 @@ fn a_fresh_leaf_takes_one_read_of_the_log_or_all_of_them_if_its_owner_is_frozen(
 fn a_replaced_owners_tail_hides_nothing_that_its_successor_saved() {
     story(|world| async move {
         let (tree, mut pen) = long_tail(&world, 2).await;
+        tree.describe("query-0").await.unwrap();
+
         // The reader goes on asking the old owner: neither hears that it is replaced.
-        let deposed = pen.owner.clone();
-        let _darkness = [&deposed, "query-0"].map(|node| keep_in_the_dark(&world, node));
-        pen.via = rival_of(&deposed);
-        wait_until_presumed_dead().await;
+        let (deposed, successor) = (pen.owner.clone(), rival_of(&pen.owner));
+        let _darkness = [&deposed, "query-0"].map(|node| {
+            world.network.cut(node, &successor);
+            world.network.cut(&successor, node);
+            let node = node.to_owned();
+            world.store.trap_all(Mishap::Error, move |request| {
+                request.is_from(&node) && request.concerns(Object::Roster)
+            })
+        });
+        pen.via.clone_from(&successor);
         let leaf = pen.write(5).await;
-        assert_ne!(pen.owner, deposed);
-        world.network.mend("query-0", &deposed);
-        world.network.mend(&deposed, "query-0");
+        assert_eq!(pen.owner, successor);
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 260);
         assert_eq!(tree.path("query-0", leaf).await.unwrap().nodes, 260);
     });
