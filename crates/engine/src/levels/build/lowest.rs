@@ -24,6 +24,7 @@ const NODE_BYTES: u64 = 12;
 const BUCKETS_IN_FLIGHT: usize = 2;
 
 /// A span, with where its ids are among those of all the stretches.
+#[derive(Clone)]
 struct Cut {
     part: Part,
     row: SpanRow,
@@ -71,22 +72,36 @@ impl Job {
 
         let (ids, cuts) = self.cut(stretches).await?;
         let cuts = self.unbuilt(0, cuts, |cut| (cut.row.key, cut.is_old)).await?;
-        let (cuts, holes): (Vec<_>, Vec<_>) = cuts.into_iter().partition(|cut| cut.guessed_bytes <= largest);
-        self.keep_rows(0, holes.into_iter().map(|cut| cut.row));
-        let cuts = self.share_trunks(&ids, cuts).await;
+        let alone = (stretches.len() == 1).then(|| cuts.clone());
+        let parts = self.share_trunks(&ids, cuts).await;
+        let cuts = match (self.copy_cuts(&ids, parts, is_compressed, guess + 2 * largest).await, alone) {
+            (Err(error), Some(cuts)) if error.code == Code::TooLarge => cuts,
+            (copied, _) => return copied,
+        };
+        // Only a span's own size makes it a hole, so that every job that builds it agrees.
+        for cut in cuts {
+            let hole = cut.row.clone();
+            match self.copy_cuts(&ids, vec![cut], false, 2 * largest).await {
+                Err(error) if error.code == Code::TooLarge => self.keep_rows(0, [hole].into_iter()),
+                copied => copied?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_cuts(
+        &self,
+        ids: &Arc<Vec<NodeId>>,
+        cuts: Vec<Cut>,
+        is_compressed: bool,
+        room: u64,
+    ) -> Result<()> {
         let weight = |cut: &Cut| cut.guessed_bytes + 2 * NODE_BYTES * cut.ids.len() as u64;
         let buckets = even_parts(cuts, self.bucket_bytes(), weight);
         let indexes = buckets.iter().map(|cuts| cuts.iter().map(|cut| cut.ids.clone()).collect()).collect();
-        let order = Order { ids: ids.clone(), buckets: indexes, is_compressed, room: guess + 2 * largest };
-        let chunks = match self.gather(order).await {
-            Err(error) if error.code == Code::TooLarge && stretches.len() == 1 => {
-                self.keep_copies(0, buckets.into_iter().flatten().map(|cut| (cut.part, cut.row)).collect());
-                return Ok(());
-            }
-            chunks => chunks?,
-        };
+        let chunks = self.gather(Order { ids: ids.clone(), buckets: indexes, is_compressed, room }).await?;
         let copies =
-            buckets.into_iter().zip(chunks).map(|(cuts, chunks)| self.copy_bucket(&ids, cuts, chunks));
+            buckets.into_iter().zip(chunks).map(|(cuts, chunks)| self.copy_bucket(ids, cuts, chunks));
         let copies =
             stream::iter(copies.collect_vec()).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await?;
         self.keep_copies(0, copies);
@@ -124,7 +139,7 @@ impl Job {
     async fn cut(&self, stretches: &Arc<Vec<Stretch>>) -> Result<(Arc<Vec<NodeId>>, Vec<Cut>)> {
         let (Climbed { ids, tops }, stretches, stored) =
             (self.climb(stretches).await?, stretches.clone(), self.stored);
-        let work = size_of_val(&ids[..]);
+        let (work, largest) = (size_of_val(&ids[..]), self.tree.storage.settings.largest_span_bytes);
         let cut = move || {
             let (mut cuts, mut seen, mut end, root) = (Vec::new(), FxHashSet::default(), 0, Above::default());
             for stretch in stretches.iter() {
@@ -135,7 +150,7 @@ impl Job {
                 for row in stretch.cut(&ids[start..end], above, stored) {
                     let (first, nodes) =
                         (start as u32 + row.depths().start - depths.start, row.depths().len() as u32);
-                    let guessed_bytes = u64::from(nodes) * u64::from(stretch.sizes.plain);
+                    let guessed_bytes = largest.min(u64::from(nodes) * u64::from(stretch.sizes.plain));
                     let is_old = above.is_old && row.key.node != stretch.end;
                     if seen.insert(row.key.node.id) {
                         cuts.push(Cut {

@@ -143,7 +143,7 @@ async fn find(tree: &Tree, level: usize, nodes: &[Link]) -> Result<Vec<Result<Sp
         .await
 }
 
-/// Whether a hole here is too large cannot be told: the builder guessed that from blocks that may be merged by now.
+/// A hole here is taken to be too large: a span whose blocks were unreadable has no row at all.
 async fn compare_with_blocks(tree: &Arc<Tree>, rows: &[SpanRow]) -> Result<Vec<Option<Flaw>>> {
     let read = sums::read(tree, rows.iter()).await?;
     let ids = rows.iter().map(|row| Some(read.get(&row.key.node.id)?.as_ref().ok()?.ids.clone()));
