@@ -1,7 +1,7 @@
 //! The contract's table of errors. Whether a reason was true is for the checks of each call.
 
 use super::promises::{Findings, Line, Promise};
-use crate::history::{Call, Fault, Harm, Problem, Refusal, SECOND};
+use crate::history::{Call, Fault, Harm, Problem, Refusal, SECOND, Search};
 
 /// How long after corrupt reads stop a failed read may still be answering callers.
 const CORRUPTION_ECHO: u64 = 2 * SECOND;
@@ -19,7 +19,10 @@ pub fn check(line: Line, faults: &[&Fault], findings: &mut Findings) {
 fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
     let append = matches!(line.call, Call::Append(_));
     let (retryable, fits) = match (refusal.status, refusal.code.as_str()) {
-        (400, "bad_request") => (false, append || matches!(line.call, Call::Seal { .. })),
+        (400, "bad_request") => (
+            false,
+            append || matches!(line.call, Call::Seal { .. } | Call::Search(Search { cursor: Some(_), .. })),
+        ),
         (404, "unknown_tree") => (false, !matches!(line.call, Call::Create { .. } | Call::List)),
         (404, "unknown_node") => {
             (false, matches!(line.call, Call::Path { .. } | Call::Ancestor { .. } | Call::Ask { .. }))

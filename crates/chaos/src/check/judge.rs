@@ -8,7 +8,7 @@ use super::forest::Forest;
 use super::model::{READ_GRACE, Tree};
 use super::promises::{Findings, Line, Promise};
 use crate::content::Id;
-use crate::history::{Call, Filter, Micros, Outcome, Reply};
+use crate::history::{Call, Filter, Micros, Outcome, Reply, Search};
 use crate::questions::{Answer, Question};
 
 pub struct Judge<'a> {
@@ -48,6 +48,9 @@ impl<'a> Judge<'a> {
             }
             (Call::Key { key }, Outcome::Ok(Reply::Ids(ids))) => self.key(line, key, ids),
             (Call::Search(search), Outcome::Ok(Reply::Page(page))) => self.page(line, search, page),
+            (Call::Search(search), outcome) if outcome.is_refused_as("bad_request") => {
+                self.refused_cursor(line, search)
+            }
             (Call::Ancestor { ids }, &Outcome::Ok(Reply::Ancestor(found))) => self.ancestor(line, ids, found),
             (Call::Describe, Outcome::Ok(Reply::Totals(totals))) => self.describe(line, totals),
             (&Call::Path { leaf, .. }, outcome) if outcome.is_refused_as("unknown_node") => {
@@ -81,6 +84,12 @@ impl<'a> Judge<'a> {
             // A plan is checked with its parts.
             _ => {}
         }
+    }
+
+    /// A cursor is good until its tree is dropped.
+    fn refused_cursor(&mut self, line: Line, search: &Search) {
+        let lasted = self.tree.must_exist_throughout(search.since, line.end);
+        self.findings.require(Promise::Errors, !lasted, line, || "a cursor of this tree is refused".into());
     }
 
     fn one_absent(&mut self, line: Line, ids: &[Id]) {

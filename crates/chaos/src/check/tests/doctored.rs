@@ -170,6 +170,9 @@ const LIES: &[(Promise, &str, Plot)] = &[
         s.call(path(109), refused(Refusal { retryable: true, ..refusal(503, "unavailable") }))
     }),
     (Errors, "open stream", |s| s.call(chain(110..111, Some(109)), refused(refusal(400, "bad_request")))),
+    (Errors, "good cursor", |s| {
+        s.call(s.search(Filter::default(), Some(104)), refused(refusal(400, "bad_request")))
+    }),
     (Errors, "malformed", |s| s.call(path(109), Outcome::Unknown(Problem::Malformed("cut".into())))),
     (Resumes, "never answers", |s| s.note(Entry::GaveUp { at: 1, what: "append".into() })),
     (NoCrashes, "panic", |s| s.note(Entry::Crashed { at: 1, what: "ingest".into() })),

@@ -97,6 +97,16 @@ fn a_dropped_tree_may_be_read_for_ten_seconds() {
 }
 
 #[test]
+fn a_cursor_may_be_refused_by_the_next_tree_of_its_name() {
+    allowed(|s| {
+        let next_page = s.search(Filter::default(), Some(104));
+        s.call(Call::Drop, DONE)
+            .call(Call::Create { partitions: 1 }, DONE)
+            .call(next_page, refused(refusal(400, "bad_request")))
+    });
+}
+
+#[test]
 fn a_drop_without_a_reply_may_strike_after_a_later_create() {
     allowed(|s| {
         s.call(Call::Drop, timed_out())
