@@ -30,6 +30,7 @@ pub struct Spans {
 }
 
 /// A span that is no hole.
+#[derive(Clone)]
 pub struct Longest {
     level: usize,
     pub row: Arc<SpanRow>,
@@ -195,7 +196,7 @@ impl Longest {
 }
 
 impl Placed {
-    fn name(&self, tree: &Tree) -> SpanName {
+    pub fn name(&self, tree: &Tree) -> SpanName {
         let (id, depth) = (self.copy.end.id, self.copy.depths().start);
         SpanName { tree: tree.id, level: self.level as u8, id, depth }
     }

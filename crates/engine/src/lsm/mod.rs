@@ -25,6 +25,7 @@ mod view;
 pub use bulk::{Visit, Visitor};
 pub use continuity::Holes;
 pub use file_blocks::{FileBlocks, StampedHead};
+pub use head_cache::HeadCache;
 pub use partition::Partition;
 pub use region::{Region, RegionFile};
 pub use storage::Storage;

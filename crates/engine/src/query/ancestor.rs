@@ -80,7 +80,11 @@ impl Paths<'_> {
         let allowance = &Allowance::new(&self.admission, self.in_flight(), depths.len());
         let resolve_one = |leaf: Found| {
             let trace = self.trace.fork();
-            async move { Path { queries, tree, leaf: &leaf, allowance }.resolve(wanted.clone(), &trace).await }
+            async move {
+                Path { queries, tree, leaf: &leaf, allowance, recall: None }
+                    .resolve(wanted.clone(), &trace)
+                    .await
+            }
         };
         let mut paths = stream::iter(self.leaves.to_vec()).map(resolve_one).buffer_unordered(PATHS_IN_FLIGHT);
         let first = paths.try_next().await?.unwrap_or_default();

@@ -24,6 +24,7 @@ mod piece;
 mod pipeline;
 mod plan;
 mod read_ahead;
+mod recall;
 mod reply;
 mod resolve;
 mod segments;

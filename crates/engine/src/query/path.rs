@@ -46,7 +46,7 @@ pub(super) struct Question {
 
 impl Question {
     pub fn path<'a>(&'a self, allowance: &'a Allowance) -> Path<'a> {
-        Path { queries: &self.queries, tree: &self.tree, leaf: &self.leaf, allowance }
+        Path { queries: &self.queries, tree: &self.tree, leaf: &self.leaf, allowance, recall: None }
     }
 
     /// How much of the forgotten steps is resolved again at once.

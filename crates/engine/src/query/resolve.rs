@@ -14,6 +14,7 @@ use rootline_protocol::{Code, NodeId, Result};
 use super::Queries;
 use super::allowance::Allowance;
 use super::piece::{Nodes, Piece, check_gap_free};
+use super::recall::Recall;
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
@@ -43,6 +44,7 @@ pub struct Path<'a> {
     pub tree: &'a Arc<Tree>,
     pub leaf: &'a Found,
     pub allowance: &'a Allowance,
+    pub recall: Option<&'a Recall>,
 }
 
 impl<'a> Path<'a> {
@@ -147,7 +149,7 @@ impl<'a> Resolver<'a> {
 
     /// Long spans get their depths first, since a whole span is cached as it is sent.
     async fn finish(mut self) -> Result<Vec<Piece>> {
-        let (Path { queries, tree, leaf, .. }, mut coverage) =
+        let (Path { queries, tree, leaf, recall, .. }, mut coverage) =
             (self.path, Coverage::new(self.depths.clone()));
         self.spans.sort_unstable_by_key(|span| Reverse(span.copy.depths().len()));
         let parts = self
@@ -157,7 +159,11 @@ impl<'a> Resolver<'a> {
         let (parts, rows): (Vec<_>, Vec<_>) =
             parts.sorted_unstable_by_key(|(depths, _)| depths.start).unzip();
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
-        for (depths, span) in parts.into_iter().zip(queries.spans.open(tree, &rows, &self.trace).await?) {
+        let spans = match recall {
+            Some(recall) => Box::pin(recall.open(&queries.spans, tree, &rows, &self.trace)).await?,
+            None => queries.spans.open(tree, &rows, &self.trace).await?,
+        };
+        for (depths, span) in parts.into_iter().zip(spans) {
             match span {
                 Some(span) => pieces.push(Piece { depths, nodes: Nodes::Span(span) }),
                 None => damaged.push(depths),
@@ -179,12 +185,22 @@ impl<'a> Resolver<'a> {
     }
 }
 
-async fn look_up(Path { queries, tree, .. }: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer> {
+async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer> {
+    let Path { queries, tree, recall, .. } = path;
     Ok(match lookup {
-        Lookup::Span(key) => Answer::Span(key.node, queries.spans.longest(tree, key, trace).await?),
+        Lookup::Span(key) => {
+            let span = match recall {
+                Some(recall) => recall.longest(&queries.spans, tree, key, trace).await?,
+                None => queries.spans.longest(tree, key, trace).await?,
+            };
+            Answer::Span(key.node, span)
+        }
         Lookup::Block(link) => {
-            let head = tree.head(link.id, trace).await?.ok_or_else(|| broken_links(link.id))?;
-            Answer::Block(Found { link, head })
+            let head = match recall {
+                Some(recall) => recall.head(tree, link.id, trace).await?,
+                None => tree.head(link.id, trace).await?,
+            };
+            Answer::Block(Found { link, head: head.ok_or_else(|| broken_links(link.id))? })
         }
     })
 }

@@ -324,6 +324,32 @@ fn a_crowd_of_heavy_questions_on_a_small_node_all_get_their_answers() {
     });
 }
 
+/// Nothing precedes any hit, so each one's whole path must be looked at.
+#[test]
+fn a_node_without_a_cache_does_not_look_up_the_same_ancestors_for_each_hit() {
+    for stored_levels in [[12, 13, 14, 17], [1, 2, 3, 4]] {
+        story(move |world| async move {
+            let starved = Settings { most_cache_bytes: 0, lookups_in_flight: 2, ..Settings::tiny() };
+            let settings = Settings { memory_bytes: 1 << 20, block_nodes: 2, stored_levels, ..starved };
+            let (tree, [mut pen, _]) = two_partitions(&world, settings).await;
+            for _ in 0..10 {
+                write(&tree, &mut pen, logs(40)).await;
+            }
+            write(&tree, &mut pen, [("crash", "at last")]).await;
+            fall_silent(&tree.cluster).await;
+            world.store.faults.lock().latency_ms = 30;
+            let selection =
+                Selection { preceded_by: Some(["crash".to_owned()].into()), ..Selection::default() };
+            let query = SearchQuery { selection, limit: 1000, ..SearchQuery::default() };
+            let search = async {
+                tree.follow(&mut Follower { query, ..Follower::default() }).await.unwrap();
+            };
+            let requests = world.store.requests_during(search).await.len();
+            assert!(requests < 4 * 400, "{requests} requests for 400 nodes");
+        });
+    }
+}
+
 /// No path here has a link in a stored level, so hits share only their highest.
 #[test]
 fn a_node_with_hardly_any_cache_counts_what_is_preceded_in_time() {

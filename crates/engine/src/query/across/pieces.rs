@@ -52,7 +52,7 @@ impl Survey {
     }
 
     fn path<'a>(&'a self, leaf: &'a Found, allowance: &'a Allowance) -> Path<'a> {
-        Path { queries: &self.queries, tree: &self.tree, leaf, allowance }
+        Path { queries: &self.queries, tree: &self.tree, leaf, allowance, recall: self.recall() }
     }
 
     /// The selected nodes of a piece, with their parents.

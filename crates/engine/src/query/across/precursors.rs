@@ -21,6 +21,7 @@ use super::survey::Survey;
 use crate::base::fault::broken_links;
 use crate::levels::SpanName;
 use crate::query::piece::{Nodes, Piece};
+use crate::query::recall::Recall;
 use crate::query::resolve::Found;
 use crate::query::select::Selector;
 use crate::skiptree::{Ancestry, IdRuns, Link};
@@ -50,7 +51,9 @@ impl Precursors {
         within: Option<u32>,
         subjects: &EventFilter,
     ) -> Self {
-        let memo_bytes = survey.admission.most_bytes() / 3;
+        // A question has up to two of these, each with three memos.
+        let spare_bytes = survey.begin_to_recall().map_or(0, |_| Recall::SPARE_BYTES / 2);
+        let memo_bytes = (survey.admission.most_bytes() + spare_bytes) / 3;
         Precursors {
             survey: survey.clone(),
             kinds: subjects.kinds.as_ref().zip(filter.kinds.as_ref()).map(|(a, b)| a | b),

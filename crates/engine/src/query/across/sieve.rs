@@ -110,6 +110,7 @@ impl Sieve {
     }
 
     pub async fn keep(&self, found: Vec<Hits>) -> Result<Vec<Hits>> {
+        found.iter().filter_map(Hits::head).for_each(|head| self.survey.keep_head(head));
         let hits_in_flight = HITS_IN_FLIGHT.div_ceil(found.len().clamp(1, BLOCKS_IN_FLIGHT));
         let kept = stream::iter(found).map(|hits| self.keep_among(hits, hits_in_flight));
         kept.buffer_unordered(BLOCKS_IN_FLIGHT).try_collect().await

@@ -1,7 +1,7 @@
 //! What the work for one question shares, and the memory that all such questions share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, EventFilter, NodeId, Result, Selection};
@@ -16,6 +16,7 @@ use crate::query::Queries;
 use crate::query::admission::{Admission, Lane};
 use crate::query::kinds::unknown_in;
 use crate::query::read_ahead::ReadAhead;
+use crate::query::recall::{RECALL_BYTES, Recall};
 
 const STREAM_PLACES: u64 = 16;
 /// However small the node.
@@ -38,6 +39,8 @@ pub struct Surveys {
     decoding: Budget,
     /// For what grows with an answer. Nobody waits for it.
     kept: Budget,
+    /// For what questions have looked up. Those that find no room do without.
+    recalled: Budget,
 }
 
 impl Surveys {
@@ -46,8 +49,9 @@ impl Surveys {
         Surveys {
             streams: Lane::new("exports and unions of paths", percent(25), STREAM_PLACES),
             streaming: Arc::new(Budget::new(percent(10))),
-            decoding: Budget::new(percent(30)),
+            decoding: Budget::new(percent(25)),
             kept: Budget::new(percent(35).max(LEAST_KEPT_BYTES)),
+            recalled: Budget::new(percent(5).max(2 * RECALL_BYTES)),
         }
     }
 }
@@ -64,6 +68,7 @@ pub(super) struct Survey {
     /// For a path that takes the whole place.
     pub long_path_turn: Semaphore,
     head_turns: Semaphore,
+    recall: OnceLock<Option<Recall>>,
     kept: Mutex<(usize, Vec<Reservation>)>,
 }
 
@@ -82,6 +87,7 @@ impl Survey {
             path_turns: Semaphore::new(paths_at_once),
             long_path_turn: Semaphore::new(1),
             head_turns: Semaphore::new(HEADS_IN_FLIGHT),
+            recall: OnceLock::new(),
             kept: Mutex::default(),
         })
     }
@@ -117,13 +123,33 @@ impl Survey {
         Ok(())
     }
 
+    /// For a question that is about to resolve many paths.
+    pub fn begin_to_recall(&self) -> Option<&Recall> {
+        self.recall.get_or_init(|| Recall::new(&self.queries.surveys.recalled, &self.tree)).as_ref()
+    }
+
+    pub fn recall(&self) -> Option<&Recall> {
+        self.recall.get()?.as_ref()
+    }
+
+    pub fn keep_head(&self, head: &Arc<Head>) {
+        if let Some(recall) = self.recall() {
+            recall.keep_head(&self.tree, head);
+        }
+    }
+
     /// Of a node that is known to exist.
     pub async fn head(&self, id: NodeId) -> Result<Arc<Head>> {
-        if let Some(head) = self.tree.storage.cached_head(self.tree.id, id) {
+        let cached = match self.recall() {
+            Some(recall) => recall.cached_head(&self.tree, id),
+            None => self.tree.storage.cached_head(self.tree.id, id),
+        };
+        if let Some(head) = cached {
             return Ok(head);
         }
         let _turn = self.head_turns.acquire().await;
         let head = Box::pin(self.tree.head(id, &Trace::default())).await?.ok_or_else(|| broken_links(id))?;
+        self.keep_head(&head);
         self.admission.work(head.memory_bytes()).await.map(|()| head)
     }
 

@@ -1,0 +1,107 @@
+//! What one question has looked up, for a question that resolves many paths with the same ancestors.
+//!
+//! The node's caches are shared, and may have dropped a block by the time that the next path needs it. Such a question
+//! would then read each block once for every path through it.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rootline_protocol::{NodeId, Result};
+
+use crate::base::{Budget, Reservation, Trace};
+use crate::catalog::Tree;
+use crate::format::block::Head;
+use crate::levels::{Longest, Placed, Span, SpanName, Spans};
+use crate::lsm::HeadCache;
+use crate::skiptree::SpanKey;
+use crate::store::{Cache, Cached};
+
+/// In all. Heads get a half, spans and their rows a quarter, and the rest is [`Recall::SPARE_BYTES`].
+pub const RECALL_BYTES: u64 = 3 << 20;
+
+pub struct Recall {
+    heads: HeadCache,
+    /// Also those that were not found. Blocks stand in for a span, so that is never wrong.
+    rows: Cache<NodeId>,
+    spans: Cache<SpanName>,
+    _memory: Reservation,
+}
+
+impl Recall {
+    /// For what the question works out from its lookups.
+    pub const SPARE_BYTES: usize = RECALL_BYTES as usize / 4;
+
+    /// `None` if the budget is used up.
+    pub fn new(budget: &Budget, tree: &Tree) -> Option<Recall> {
+        let runtime = &tree.storage.runtime;
+        budget.try_reserve(RECALL_BYTES).map(|memory| Recall {
+            heads: HeadCache::new(RECALL_BYTES / 2),
+            rows: Cache::new(RECALL_BYTES / 12, runtime.clone()),
+            spans: Cache::new(RECALL_BYTES / 6, runtime.clone()),
+            _memory: memory,
+        })
+    }
+
+    /// The head of the block that holds `id`, if the node or the question has it in memory.
+    pub fn cached_head(&self, tree: &Tree, id: NodeId) -> Option<Arc<Head>> {
+        tree.storage.cached_head(tree.id, id).or_else(|| self.heads.get(tree.id, id))
+    }
+
+    /// The block must be committed.
+    pub fn keep_head(&self, tree: &Tree, head: &Arc<Head>) {
+        self.heads.insert(tree.id, head.clone());
+    }
+
+    /// As [`Tree::head`].
+    pub async fn head(&self, tree: &Tree, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
+        match self.cached_head(tree, id) {
+            None => Ok(tree.head(id, trace).await?.inspect(|head| self.keep_head(tree, head))),
+            head => Ok(head),
+        }
+    }
+
+    /// As [`Spans::longest`].
+    pub async fn longest(
+        &self,
+        spans: &Spans,
+        tree: &Tree,
+        key: SpanKey,
+        trace: &Trace,
+    ) -> Result<Option<Longest>> {
+        let row = match self.rows.get::<Option<Longest>>(&key.node.id) {
+            Some(row) => row,
+            None => self.rows.insert(key.node.id, spans.longest(tree, key, trace).await?),
+        };
+        Ok(Option::clone(&row))
+    }
+
+    /// As [`Spans::open`].
+    pub async fn open(
+        &self,
+        spans: &Spans,
+        tree: &Tree,
+        rows: &[Placed],
+        trace: &Trace,
+    ) -> Result<Vec<Option<Arc<Span>>>> {
+        let kept = |row: &Placed| self.spans.get::<Arc<Span>>(&row.name(tree)).map(Arc::unwrap_or_clone);
+        let mut all = rows.iter().map(kept).collect_vec();
+        let (positions, unread): (Vec<_>, Vec<_>) =
+            rows.iter().copied().enumerate().filter(|(at, _)| all[*at].is_none()).unzip();
+        for (at, span) in positions.into_iter().zip(spans.open(tree, &unread, trace).await?) {
+            all[at] = span.inspect(|span| drop(self.spans.insert(span.name, span.clone())));
+        }
+        Ok(all)
+    }
+}
+
+impl Cached for Option<Longest> {
+    fn weight(&self) -> usize {
+        self.as_ref().map_or(0, |longest| longest.row.weight())
+    }
+}
+
+impl Cached for Arc<Span> {
+    fn weight(&self) -> usize {
+        Span::weight(self)
+    }
+}
