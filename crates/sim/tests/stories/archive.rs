@@ -81,3 +81,22 @@ fn a_listing_that_never_ends_stops_no_collection_and_is_passed_over() {
         assert_intact(&tree).await;
     });
 }
+
+/// The rows of every run go all over the archive's table, so its merges go one after another.
+#[test]
+fn an_archive_that_has_fallen_behind_catches_up_with_larger_merges() {
+    stories(0..2, |world| async move {
+        let settings = Settings { block_nodes: 2, file_bytes: 4096, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        world.store.faults.lock().latency_ms = 150;
+        let write = async |_| {
+            let mut pen = Pen::start(&tree, 10).await;
+            for _ in 0..12 {
+                pen.write(24).await;
+            }
+        };
+        futures::future::join_all((0..8).map(write)).await;
+        fall_silent(&cluster).await;
+        assert_intact(&tree).await;
+    });
+}

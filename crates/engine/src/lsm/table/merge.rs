@@ -9,7 +9,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::plan::{REWRITES_IN_FLIGHT, RIPE_FILES};
+use super::plan::{REWRITES_IN_FLIGHT, RIPE_FILES, fitting};
 use super::{Merge, Row, Segment, Table, Writer, in_order, owner};
 use crate::base::fault::Outcome;
 use crate::base::{TableSettings, Trace};
@@ -36,7 +36,13 @@ impl<R: Row> Table<R> {
         let named = |names: &[u64]| -> Segments<R> {
             self.segments().filter(|segment| names.contains(&segment.name)).cloned().collect()
         };
-        let job = Job { writer, replaced: Mutex::default(), rewrites: Semaphore::new(REWRITES_IN_FLIGHT) };
+        let catch_up_rows = self.catch_up_rows(&writer.files.storage.settings.table);
+        let job = Job {
+            writer,
+            catch_up_rows,
+            replaced: Mutex::default(),
+            rewrites: Semaphore::new(REWRITES_IN_FLIGHT),
+        };
         let (left, output) = match merge {
             Merge::Young { files } => {
                 (Vec::new(), writer.run(job.take_rows::<R>(&named(files)).await?).await?)
@@ -84,6 +90,7 @@ fn replace<K: Clone>(run: &mut Vec<Segment<K>>, old: &[u64], new: &[Segment<K>])
 
 struct Job<'a> {
     writer: &'a Writer,
+    catch_up_rows: u64,
     replaced: Mutex<Vec<u64>>,
     rewrites: Semaphore,
 }
@@ -115,6 +122,22 @@ impl Job<'_> {
         self.entries::<R>(list).await
     }
 
+    /// The files of rows under segments that this job replaces.
+    async fn take_lists<R: Row>(&self, mut segments: Segments<R>) -> Outcome<Segments<R>> {
+        while segments.iter().any(Segment::is_list) {
+            segments = self.open_lists::<R>(segments).await?;
+        }
+        Ok(segments)
+    }
+
+    /// Puts each list's entries in its place.
+    async fn open_lists<R: Row>(&self, segments: Segments<R>) -> Outcome<Segments<R>> {
+        let open = async |segment: Segment<R::Key>| {
+            if segment.is_list() { self.take_list::<R>(&segment).await } else { Ok(vec![segment]) }
+        };
+        Ok(try_join_all(segments.into_iter().map(open)).await?.concat())
+    }
+
     async fn entries<R: Row>(&self, list: &Segment<R::Key>) -> Outcome<Segments<R>> {
         let files = &self.writer.files;
         files.forgive(files.list(list, &Trace::default()).await.map(|list| list.0.clone()))
@@ -128,10 +151,8 @@ impl Job<'_> {
         };
         let fit = segments.iter().map(entries).sum::<usize>()
             <= self.writer.files.storage.settings.table.list_entries;
-        let open = async |segment: Segment<R::Key>| {
-            if fit && segment.is_list() { self.take_list::<R>(&segment).await } else { Ok(vec![segment]) }
-        };
-        Ok(self.writer.lists(try_join_all(segments.into_iter().map(open)).await?.concat()).await?)
+        let entries = if fit { self.open_lists::<R>(segments).await? } else { segments };
+        Ok(self.writer.lists(entries).await?)
     }
 
     /// Rewrites only the lists above the `damaged`.
@@ -170,18 +191,20 @@ impl Job<'_> {
         async move {
             if let [list] = &sources[..]
                 && list.is_list()
+                && fitting([list], self.catch_up_rows) == 0
             {
                 let mut entries = self.take_list::<R>(list).await?;
                 let Some(oldest) = entries.iter().position_min_by_key(|entry| entry.name) else {
                     return Ok((Vec::new(), targets.to_vec()));
                 };
                 let files = entries[oldest..].iter().take(RIPE_FILES).take_while(|entry| !entry.is_list());
-                let moving = oldest..oldest + files.count().max(1);
+                let moving = oldest
+                    ..oldest + files.count().max(fitting(&entries[oldest..], self.catch_up_rows)).max(1);
                 let (left, output) = self.move_down::<R>(entries[moving.clone()].to_vec(), targets).await?;
                 entries.splice(moving, left);
                 return Ok((self.writer.lists(entries).await?, output));
             }
-            let mut rows = self.take_rows::<R>(&sources).await?;
+            let mut rows = self.take_rows::<R>(&self.take_lists::<R>(sources).await?).await?;
             if targets.is_empty() {
                 return Ok((Vec::new(), self.writer.run(rows).await?));
             }

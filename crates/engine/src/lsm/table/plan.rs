@@ -8,8 +8,13 @@ use crate::base::TableSettings;
 
 /// A merge that has fallen behind takes up to this many young runs.
 const MOST_YOUNG_INPUTS: usize = 32;
-/// A run of this many full files is ripe. One merge moves up to as many down.
+/// A run of this many full files is ripe. One merge moves up to as many down, unless the table is behind.
 pub const RIPE_FILES: usize = 4;
+/// A table is behind once so many ripe files wait. For every so many, a merge moves one more ripe run's rows...
+const WAITING_FILES: u64 = 16;
+/// ...up to this many runs'. Larger rows would take too much memory for that.
+const MOST_RUNS_MOVED: u64 = 4;
+const SMALL_ROW_BYTES: usize = 32;
 /// The segments that become one list.
 const GROUPED: usize = 4;
 /// The files that a merge rewrites at once.
@@ -17,6 +22,16 @@ pub const REWRITES_IN_FLIGHT: usize = 2;
 
 pub fn ripe_rows(settings: &TableSettings) -> u64 {
     (RIPE_FILES * settings.file_rows) as u64
+}
+
+/// How many of the first segments have no more than `rows` together.
+pub fn fitting<'a, K: 'a>(segments: impl IntoIterator<Item = &'a Segment<K>>, rows: u64) -> usize {
+    let mut sum = 0;
+    let fits = |segment: &&Segment<K>| {
+        sum += segment.rows;
+        rows > 0 && sum <= rows
+    };
+    segments.into_iter().take_while(fits).count()
 }
 
 struct Planner<'a, R: Row> {
@@ -43,12 +58,23 @@ impl<R: Row> Table<R> {
             .or_else(|| planner.ripe())
     }
 
+    /// How many rows one merge may move down in whole segments, which is none unless the table is behind. Merges
+    /// into the same segments go one after another, so only larger ones catch up.
+    pub(super) fn catch_up_rows(&self, settings: &TableSettings) -> u64 {
+        let waiting: u64 = self.ripe.iter().map(|segment| segment.files).sum();
+        if waiting < WAITING_FILES || size_of::<R>() > SMALL_ROW_BYTES {
+            return 0;
+        }
+        ripe_rows(settings) * MOST_RUNS_MOVED.min(1 + waiting / WAITING_FILES)
+    }
+
     /// About the most that the merge holds at once.
     pub fn merge_memory_bytes(&self, merge: &Merge, settings: &TableSettings) -> u64 {
         let rows = match merge {
             Merge::Young { files } => 2 * rows_of(self.segments().filter(|file| files.contains(&file.name))),
             Merge::Down { .. } => {
-                2 * ripe_rows(settings) + (2 * REWRITES_IN_FLIGHT * settings.file_rows) as u64
+                2 * ripe_rows(settings).max(self.catch_up_rows(settings))
+                    + (2 * REWRITES_IN_FLIGHT * settings.file_rows) as u64
             }
             Merge::Group { .. } | Merge::Prune { .. } => (GROUPED * settings.list_entries) as u64,
         };
@@ -104,7 +130,9 @@ impl<R: Row> Planner<'_, R> {
         (0..run.len()).sorted_by_key(|&at| run[at].name).find_map(|at| {
             let is_free_file = |next: &&Segment<_>| !next.is_list() && !self.busy.contains(&next.name);
             let files = run[at..].iter().take(RIPE_FILES).take_while(is_free_file).count();
-            self.down(level + 1, run[at..at + files.max(1)].iter().collect())
+            let free = run[at..].iter().take_while(|next| !self.busy.contains(&next.name));
+            let down = |count: usize| self.down(level + 1, run[at..at + count.max(1)].iter().collect());
+            down(files.max(fitting(free, self.table.catch_up_rows(self.settings)))).or_else(|| down(files))
         })
     }
 
@@ -119,8 +147,23 @@ impl<R: Row> Planner<'_, R> {
                     && oldest.first <= other.last
             };
             let together = free[at..].iter().copied().filter(is_beside).take(RIPE_FILES).collect();
-            self.down(0, together).or_else(|| self.down(0, vec![oldest]))
+            (self.catch_up(&free[at..]))
+                .or_else(|| self.down(0, together))
+                .or_else(|| self.down(0, vec![oldest]))
         })
+    }
+
+    /// The first of these ripe segments, with the others that it would keep waiting, as far as they fit.
+    fn catch_up(&self, ripe: &[&Segment<R::Key>]) -> Option<Merge> {
+        let run = self.table.levels.first()?;
+        let targets = |segment: &Segment<R::Key>| (owner(run, &segment.first), owner(run, &segment.last));
+        let (first, last) = targets(ripe[0]);
+        let waiting = ripe.iter().copied().filter(|other| {
+            let theirs = targets(other);
+            first <= theirs.0 && theirs.1 <= last
+        });
+        let count = fitting(waiting.clone(), self.table.catch_up_rows(self.settings));
+        self.down(0, waiting.take(count).collect())
     }
 
     fn down(&self, level: usize, sources: Vec<&Segment<R::Key>>) -> Option<Merge> {
