@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootline_engine::{Node, Settings};
-use rootline_protocol::{ChildrenQuery, PathQuery, Payloads, SearchQuery, Selection};
+use rootline_protocol::{ChildrenQuery, Leaves, PathQuery, PathsQuery, Payloads, SearchQuery, Selection};
 use rootline_protocol::{Code, CountsQuery, Event, EventFilter, Format, GroupBy, NodeId, OutcomesQuery};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{ask_every_question, fall_silent};
@@ -324,9 +324,9 @@ fn a_crowd_of_heavy_questions_on_a_small_node_all_get_their_answers() {
     });
 }
 
-/// Nothing precedes any hit, so each one's whole path must be looked at.
+/// Nothing precedes any hit, so each one's whole path must be looked at, as each leaf's must for a union.
 #[test]
-fn a_node_without_a_cache_does_not_look_up_the_same_ancestors_for_each_hit() {
+fn a_node_without_a_cache_does_not_look_up_the_same_ancestors_for_each_path() {
     for stored_levels in [[12, 13, 14, 17], [1, 2, 3, 4]] {
         story(move |world| async move {
             let starved = Settings { most_cache_bytes: 0, lookups_in_flight: 2, ..Settings::tiny() };
@@ -345,7 +345,13 @@ fn a_node_without_a_cache_does_not_look_up_the_same_ancestors_for_each_hit() {
                 tree.follow(&mut Follower { query, ..Follower::default() }).await.unwrap();
             };
             let requests = world.store.requests_during(search).await.len();
-            assert!(requests < 4 * 400, "{requests} requests for 400 nodes");
+            assert!(requests < 4 * 400, "{requests} requests for a search of 400 nodes");
+
+            let leaves = Leaves::Ids((0..100).map(|above| pen.leaf() - above).collect());
+            let query = PathsQuery { leaves, path: PathQuery::default() };
+            let union = async { tree.paths(&query, Format::Json).await.unwrap() };
+            let requests = world.store.requests_during(union).await.len();
+            assert!(requests < 4 * 400, "{requests} requests for a union of 400 nodes");
         });
     }
 }

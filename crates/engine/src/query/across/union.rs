@@ -46,6 +46,7 @@ pub async fn union(
         Leaves::Ids(ids) => ids.iter().copied().collect(),
         Leaves::Keys(keys) => nodes_with(&tree, keys).await?,
     };
+    survey.begin_to_recall();
     let selector = Arc::new(Selector::new(query.path.filter.clone(), query.path.matching_only));
     let resolve = |leaf| {
         queries.runtime.spawn_child(pieces(survey.clone(), leaf, query.path.clone(), selector.clone()))
@@ -134,6 +135,7 @@ async fn pieces(
     selector: Arc<Selector>,
 ) -> Result<Vec<Piece>> {
     let leaf = find(&survey.tree, leaf, &Trace::default()).await?;
+    survey.keep_head(&leaf.head);
     let mut depths: Range<u32> =
         query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
     let (mut all, mut matches_left) = (Vec::new(), query.last.filter(|_| query.matching_only));
