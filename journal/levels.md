@@ -101,6 +101,12 @@ half load. The cure would be to space them by the last job's measured rereading.
 - The search for orphans took a file for a run's by its magic number alone. `RLTF` and `RLDF` are one bit apart, and a corrupt read
   deleted a live file of the archive.
 
+### Five minutes with no compact node
+
+The backlog drained in 46 s beside appends at 1.5 times the full rate. But it was a backlog of 40 s of appends, not of 300: a log refuses
+appends at 256 MiB, since every query node must hold it. To go on through the outage, ingest nodes would have to merge their own logs
+when no compact node does. That was not tried.
+
 ## What is not done
 
 **Covered spans stay.** A tree that is all trunk stores its events four times, 1.6 to 1.7 bytes for each byte of body, against a floor

@@ -86,10 +86,12 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// A cursor is good until its tree is dropped.
+    /// Only a later tree of the same name may refuse a cursor.
     fn refused_cursor(&mut self, line: Line, search: &Search) {
-        let lasted = self.tree.must_exist_throughout(search.since, line.end);
-        self.findings.require(Promise::Errors, !lasted, line, || "a cursor of this tree is refused".into());
+        let gave_it = |earlier: &&Line| matches!(&earlier.outcome, Outcome::Ok(Reply::Page(page)) if page.cursor == search.cursor);
+        let given = self.tree.lines.iter().filter(gave_it).map(|earlier| earlier.start).max();
+        let replaced = given.is_some_and(|given| self.tree.may_be_replaced_between(given, line.end));
+        self.findings.require(Promise::Errors, replaced, line, || "a cursor of this tree is refused".into());
     }
 
     fn one_absent(&mut self, line: Line, ids: &[Id]) {

@@ -164,6 +164,12 @@ impl<'a> Tree<'a> {
         self.drops.iter().any(|drop| drop.start < to && drop.end > from)
     }
 
+    /// Whether a drop and then a create may have taken effect.
+    pub fn may_be_replaced_between(&self, from: Micros, to: Micros) -> bool {
+        let follows_a_drop = |end| end > from && self.may_be_dropped_between(from, to.min(end));
+        self.creates.iter().any(|(create, _)| create.start < to && follows_a_drop(create.end))
+    }
+
     fn is_dropped_between(&self, from: Micros, to: Micros) -> bool {
         self.drops.iter().any(|drop| drop.start > from && drop.end < to)
     }

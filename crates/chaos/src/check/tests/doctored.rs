@@ -170,8 +170,10 @@ const LIES: &[(Promise, &str, Plot)] = &[
         s.call(path(109), refused(Refusal { retryable: true, ..refusal(503, "unavailable") }))
     }),
     (Errors, "open stream", |s| s.call(chain(110..111, Some(109)), refused(refusal(400, "bad_request")))),
-    (Errors, "good cursor", |s| {
-        s.call(s.search(Filter::default(), Some(104)), refused(refusal(400, "bad_request")))
+    (Errors, "good cursor", |s| s.first_page().refused_page()),
+    (Errors, "cursor, but no next tree", |s| s.first_page().call(Call::Drop, DONE).refused_page()),
+    (Errors, "the next tree's own cursor", |s| {
+        s.call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE).first_page().refused_page()
     }),
     (Errors, "malformed", |s| s.call(path(109), Outcome::Unknown(Problem::Malformed("cut".into())))),
     (Resumes, "never answers", |s| s.note(Entry::GaveUp { at: 1, what: "append".into() })),

@@ -99,10 +99,7 @@ fn a_dropped_tree_may_be_read_for_ten_seconds() {
 #[test]
 fn a_cursor_may_be_refused_by_the_next_tree_of_its_name() {
     allowed(|s| {
-        let next_page = s.search(Filter::default(), Some(104));
-        s.call(Call::Drop, DONE)
-            .call(Call::Create { partitions: 1 }, DONE)
-            .call(next_page, refused(refusal(400, "bad_request")))
+        s.first_page().call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE).refused_page()
     });
 }
 

@@ -76,6 +76,17 @@ impl Story {
         self.note(Entry::Finished { at: self.now });
     }
 
+    pub fn first_page(&mut self) -> &mut Self {
+        self.call(self.search(Filter::default(), None), page(&ids_with_events()[..1], true))
+    }
+
+    pub fn refused_page(&mut self) -> &mut Self {
+        self.call(
+            self.search(Filter::default(), Some(ids_with_events()[0])),
+            refused(refusal(400, "bad_request")),
+        )
+    }
+
     pub fn search(&self, filter: Filter, after: Option<Id>) -> Call {
         let cursor = after.map(|_| "more".into());
         Call::Search(Search { filter, limit: None, cursor, since: self.now + 1, after })
