@@ -38,7 +38,7 @@ three came back when those seeds ran again, though the machine was less busy by 
 All judgements here are model-labelled.
 
 ## The problem
-`rootline chaos` and the simulation were written beside the product, and chaos does not ask the questions across a tree. Many fault
+`rootline chaos` and the simulation were written beside the product, and chaos did not yet ask the questions across a tree. Many fault
 tests had also changed with the code. A shared mistake would pass them all.
 
 ## Method
@@ -61,7 +61,18 @@ They speak plain HTTP to a cluster from `rootline up`, and keep every reply whol
 | Each page of children took its own snapshot | a third page held a child that was sent after the first had ended | the cursor holds the first page's cut. Bare log ends would be cheaper than a snapshot, but can hold a batch without one that it depends on |
 | A stream's receipt named a dropped tree | once in some 50 drops: a node that remembered the old tree forwarded the opening, and the owner answered from the new one. Our clients would refuse every later receipt | the owner's reply names its incarnation |
 | `newest` was not the last committed, where 0.2.0 had merged all of a group | its runs keep no time for a node | the API now says so, and the check exempts such groups |
-| 3,000 small trees settle slowly | they were still busy after 125 s in one run and quiet after 124 s in another, at 600 requests a tree. The load average was near 190 | open |
+| 3,000 small trees settle slowly | they were still busy after 125 s in one run and quiet after 124 s in another, at 600 requests a tree. The load average was near 190 | none. At a load average near 30 they were quiet after 61 s |
+| A restore under a busy ingest node left a hole in the log | in 1 of 7 tries the tree answered `corrupt` after all nodes had restarted. Nothing had been acknowledged | open. Perhaps the roster's check ends the node between its commit and the void that should replace it |
+
+The last runs, on 15176f8, broke no promise. Nor did `rootline chaos --seed 9202`, in 42,983 calls under 40 faults.
+
+| run | calls | faults | nodes | deepest |
+|---|---|---|---|---|
+| faults, 256 MiB | 8,739 | 31 | 1,023,880 | 180,302 |
+| overload and faults, 64 MiB | 10,081 | 26 | 909,429 | 163,091 |
+| upgrade, then faults | 8,772 | 15 | 1,126,614 | 196,503 |
+
+At `--memory 64MiB`, nodes peaked at 74 to 139 MiB. This checker cuts no network, and leaves out tokens, TLS, limits, backups and the cost headers.
 
 Replacing the query nodes last makes them answer `corrupt`, so the changelog's order matters.
 
