@@ -5,7 +5,7 @@ use rootline_protocol::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::Job;
-use crate::format::levels::{Shared, SpanRow};
+use crate::format::levels::{Place, Shared, SpanRow};
 use crate::skiptree::Link;
 
 /// Sharing costs each of their queries another read, so a few siblings rather copy.
@@ -49,12 +49,16 @@ impl Job {
             copies.into_iter().partition(|(part, _)| *part == Part::AboveFork);
         let above: FxHashMap<_, _> =
             above.iter().map(|(_, row)| ((row.key.node, row.links.last().copied()), row.place)).collect();
+        let largest = self.tree.storage.settings.largest_span_bytes;
         let join = |(part, mut row): (Part, SpanRow)| {
             if part == Part::BelowFork {
                 let fork = row.links.pop()?;
                 let place = *above.get(&(fork, row.links.last().copied()))?;
-                row.shared =
-                    place.filter(|_| row.place.is_some()).map(|place| Box::new(Shared { fork, place }));
+                // Both parts count, or a job that does not share would find the same span too large.
+                let fits = |above: &Place| {
+                    row.place.is_some_and(|own| u64::from(own.weight + above.weight) <= largest)
+                };
+                row.shared = place.filter(fits).map(|place| Box::new(Shared { fork, place }));
                 row.place = row.place.filter(|_| row.shared.is_some());
             }
             Some(row)
