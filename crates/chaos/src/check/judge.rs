@@ -91,6 +91,7 @@ impl<'a> Judge<'a> {
         let gave_it = |earlier: &&Line| matches!(&earlier.outcome, Outcome::Ok(Reply::Page(page)) if page.cursor == search.cursor);
         let given = self.tree.lines.iter().filter(gave_it).map(|earlier| earlier.start).max();
         let replaced = given.is_some_and(|given| self.tree.may_be_replaced_between(given, line.end));
+        exists(self.tree, line, READ_GRACE, self.findings);
         self.findings.require(Promise::Errors, replaced, line, || "a cursor of this tree is refused".into());
     }
 

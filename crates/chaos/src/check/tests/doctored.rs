@@ -172,6 +172,10 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Errors, "open stream", |s| s.call(chain(110..111, Some(109)), refused(refusal(400, "bad_request")))),
     (Errors, "good cursor", |s| s.first_page().refused_page()),
     (Errors, "cursor, but no next tree", |s| s.first_page().call(Call::Drop, DONE).refused_page()),
+    (Drops, "cursor, but the next tree is gone too", |s| {
+        s.first_page().call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE);
+        s.call(Call::Drop, DONE).wait(11 * SECOND).refused_page()
+    }),
     (Errors, "the next tree's own cursor", |s| {
         s.call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE).first_page().refused_page()
     }),
