@@ -49,6 +49,7 @@ marks therefore reads 70 + W seconds of blocks, and the heads, which are as larg
 | up to 35M nodes, two passes | 3, with 12 stores | 240 | about 50, then up to 110 | 665 by the compact nodes |
 | the same | 6 | 600 | 39, 61, 81, 108 | 1,180 |
 | windows spaced out, and upper jobs waiting for slow paths | 6 | 300 | 35, 39, 52, 45 | 690 |
+| paced commits, gaps of 1 MiB read over, and 200 queriers in place of 40 | 6 | 600 | 48, 87, 97, 113 | not counted |
 
 - **Larger windows.** Payloads are dealt into buckets and kept compressed, so a job holds 36 bytes a node in place of 130. A node runs
   one such job at a time, so windows grow by themselves when it is behind.
@@ -61,6 +62,9 @@ marks therefore reads 70 + W seconds of blocks, and the heads, which are as larg
 
 With six nodes and that last version, over 300 s: *sleepers* 18, 29, 50, 50; *scatter*, whose four million lineages reach their anchors
 in waves, 53, 75, 34, 77; *rerun* 16 to 18 s at the end.
+
+The last row is **not flat**, and ingest reached 1.22M nodes/s in it against 1.38M in the row before. Three things changed at once, so the
+cause is open. Paced commits slow writers that wait for one another's nodes, and wider gaps cost the bandwidth that these jobs lack.
 
 The wrong guess was the reach. On paper it was 35 s and the heads a third of a block, which gave 190 bytes a node; it was twice that.
 A second wrong guess was that the first cluster was short of CPU. Its compact nodes were half idle, and waited for their slowest link.
