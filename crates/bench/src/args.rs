@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rootline_protocol::limits;
+use serde_json::{Map, Value};
 
 use crate::phases::Phase;
-use crate::traffic::BATCH_INTERVAL_S;
+use crate::traffic::{BATCH_INTERVAL_S, UNEVEN_SPEEDS};
 use crate::tree::{Shape, Spec};
 
 const TREE: &str = "Tree";
@@ -44,6 +45,9 @@ pub struct Args {
     /// One history node in this many crashes; best a prime [default: 100003, or what was loaded before]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), help_heading = TREE)]
     crash_every: Option<u64>,
+    /// Give every node a key of 32 hex digits [default: one node in 10,007, or what was loaded before]
+    #[arg(long, help_heading = TREE)]
+    keys: bool,
     /// The tree's name [default: bench-SHAPE]
     #[arg(long, help_heading = TREE)]
     tree: Option<String>,
@@ -57,6 +61,12 @@ pub struct Args {
     /// Nodes a second from all writers together; 0 for no writers. In trickle, at most four for each writer
     #[arg(long, default_value = "1.5M", value_parser = count, help_heading = TRAFFIC)]
     rate: u64,
+    /// Give the writers four speeds, from 0.1 to 2.7 times their mean
+    #[arg(long, help_heading = TRAFFIC)]
+    pub(crate) uneven: bool,
+    /// Restart all writers together this often, with new connections and streams
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..), help_heading = TRAFFIC)]
+    pub(crate) restart_every: Option<u32>,
     /// Queriers, each with one query in flight; also the size of a burst
     #[arg(long, default_value = "200", value_parser = count, help_heading = TRAFFIC)]
     pub(crate) queriers: u64,
@@ -97,6 +107,9 @@ pub struct Args {
     /// The stand-in stores' profile once the history is loaded, such as new-bucket
     #[arg(long, value_name = "PROFILE", default_value = "s3")]
     pub(crate) store_profile: String,
+    /// The stand-in stores' faults once the history is loaded, such as '{"links": {"compact": 45e6}}'
+    #[arg(long, value_name = "JSON", default_value = "{}", value_parser = object)]
+    pub(crate) store_faults: Map<String, Value>,
     /// The `rootline` program that the cluster runs, to compare builds [default: this one]
     #[arg(long, conflicts_with = "url", help_heading = LOCAL)]
     pub(crate) program: Option<PathBuf>,
@@ -161,6 +174,7 @@ impl Args {
             depth,
             writer_changes: writer_changes.unwrap_or(depth.div_ceil(100)),
             crash_every: self.crash_every.or(loaded.map(|spec| spec.crash_every)).unwrap_or(100_003),
+            keys: self.keys || loaded.is_some_and(|spec| spec.keys),
         }
     }
 
@@ -173,12 +187,17 @@ impl Args {
         let (fewest, most) = (self.shard.count, 100_000 * self.shard.count);
         ensure!((fewest..=most).contains(&self.writers), "--writers must be from {fewest} to {most}");
         ensure!((fewest..=most).contains(&self.queriers), "--queriers must be from {fewest} to {most}");
-        let batch_nodes = self.rate() as f64 * BATCH_INTERVAL_S / self.writers as f64;
-        ensure!(
-            self.rate == 0 || (1.0..=limits::BATCH_NODES as f64).contains(&batch_nodes),
-            "--rate and --writers make batches of {batch_nodes:.1} nodes; a batch has 1 to {}",
-            limits::BATCH_NODES
-        );
+        let speeds: &[f64] = if self.uneven { &UNEVEN_SPEEDS } else { &[1.0] };
+        let fewest = fewest * speeds.len() as u64;
+        ensure!(self.writers >= fewest, "--uneven needs at least {fewest} writers");
+        for speed in speeds {
+            let batch_nodes = speed * self.rate() as f64 * BATCH_INTERVAL_S / self.writers as f64;
+            ensure!(
+                self.rate == 0 || (1.0..=limits::BATCH_NODES as f64).contains(&batch_nodes),
+                "--rate and --writers make batches of {batch_nodes:.1} nodes; a batch has 1 to {}",
+                limits::BATCH_NODES
+            );
+        }
         let phase_s = self.warmup.saturating_add(self.seconds);
         ensure!(
             self.no_compact_for.is_none_or(|seconds| seconds < phase_s),
@@ -216,6 +235,10 @@ fn count(text: &str) -> Result<u64, String> {
     let value =
         number.parse::<f64>().ok().map(|number| number * unit).filter(|value| (0.0..1e15).contains(value));
     value.map(|value| value.round() as u64).ok_or("expected a number such as 4000, 400k, 1.5M or 30G".into())
+}
+
+fn object(text: &str) -> serde_json::Result<Map<String, Value>> {
+    serde_json::from_str(text)
 }
 
 fn shard(text: &str) -> Result<Shard, String> {

@@ -9,6 +9,7 @@ use futures::future::{join_all, try_join_all};
 use rootline_client::{Client, Options};
 use rootline_local::{Cluster, Config, Role};
 use serde::Deserialize;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -58,7 +59,9 @@ impl Target {
         let watched = if args.url.is_empty() { &ingest_urls } else { &args.url };
         let watcher = Client::with_options(&watched.join(","), options.clone())?;
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(30));
-        let stores = Stores { http: http.build()?, urls: store_urls, profile: args.store_profile.clone() };
+        let mut usual = Value::Object(args.store_faults.clone());
+        usual["profile"] = args.store_profile.as_str().into();
+        let stores = Stores { http: http.build()?, urls: store_urls, usual };
         let tree = args.tree_name();
         let board = Board::open(ingest.fork(), &tree, args.shard).await?;
         Ok(Target {
@@ -170,8 +173,8 @@ async fn discover(urls: &[String], options: &Options) -> Result<[Vec<String>; 2]
 /// The stand-in stores; none if the cluster runs on another store.
 #[derive(Clone)]
 pub struct Stores {
-    /// For all but the load.
-    pub profile: String,
+    /// The profile and faults for all but the load.
+    usual: Value,
     http: reqwest::Client,
     urls: Vec<String>,
 }
@@ -190,11 +193,24 @@ pub struct StoreStats {
 }
 
 impl Stores {
-    pub async fn behave(&self, profile: &str, stall_rate: f64) -> Result<()> {
-        let faults = serde_json::json!({ "profile": profile, "stall_rate": stall_rate }).to_string();
+    pub async fn answer_instantly(&self) -> Result<()> {
+        self.behave(&json!({"profile": "instant"})).await
+    }
+
+    pub async fn behave_as_usual(&self) -> Result<()> {
+        self.behave(&self.usual).await
+    }
+
+    pub async fn stall(&self, rate: f64) -> Result<()> {
+        let mut faults = self.usual.clone();
+        faults["stall_rate"] = rate.into();
+        self.behave(&faults).await
+    }
+
+    async fn behave(&self, faults: &Value) -> Result<()> {
         for url in &self.urls {
             let request =
-                self.http.put(format!("{}/_faults", url.trim_end_matches('/'))).body(faults.clone());
+                self.http.put(format!("{}/_faults", url.trim_end_matches('/'))).body(faults.to_string());
             let reply = request.header("content-type", "application/json").send().await;
             reply
                 .and_then(|reply| reply.error_for_status())

@@ -58,6 +58,16 @@ fn right_answers(shapes: &[&str]) {
 }
 
 #[test]
+fn keyed_writers_of_uneven_speed_restart_together_and_get_right_answers() {
+    let options = "--keys --uneven --restart-every 2 --seconds 5 --phases all,features";
+    let figures = figures(bench(None, &format!("{TREE} {SMALL_CLUSTER} {options}")));
+    assert!(number(&figures["all"]["query_fresh_ms"]["count"]) > 0.0);
+    // One life has 96 batches.
+    assert!(number(&figures["all"]["ack_ms"]["count"]) > 100.0);
+    assert_eq!(figures["features"]["running_key_ms"]["count"], 1.0);
+}
+
+#[test]
 fn one_load_serves_later_runs_of_each_sort_of_phase() {
     let dir = tempfile::tempdir().unwrap();
     figures(bench(Some(dir.path()), &format!("{TREE} --phases load")));

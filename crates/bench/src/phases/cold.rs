@@ -6,7 +6,7 @@ use rootline_protocol::{Format, PathQuery};
 
 use super::Bench;
 use crate::report::{Costs, PhaseReport};
-use crate::traffic::Answer;
+use crate::traffic::{Answer, Leaf};
 use crate::tree::Kinds;
 
 /// Enough leaves to reach each partition of a tree of the default size.
@@ -35,10 +35,12 @@ impl Bench<'_> {
             }
             self.target.restart_queries(usize::MAX).await?;
             let clients = self.target.queriers(self.args.shard.share(self.args.queriers))?;
-            let asks: Vec<_> =
-                clients.into_iter().map(|client| (client, self.tree.deep_leaf(&mut rand::rng()))).collect();
+            let asks: Vec<_> = clients
+                .into_iter()
+                .map(|client| (client, Leaf::deep(&self.tree, &mut rand::rng())))
+                .collect();
             live.acks.lock().window.start = live.start.elapsed().as_secs_f64();
-            let answers = self.queriers(&self.tree, kinds, kinds.best_format()).burst(asks).await?;
+            let answers = self.queriers(kinds, kinds.best_format()).burst(asks).await?;
             live.acks.lock().window.end = live.start.elapsed().as_secs_f64();
             live.stop.cancel();
             Ok(answers)
@@ -60,14 +62,15 @@ impl Bench<'_> {
 
     pub(super) async fn cold(&self) -> Result<PhaseReport> {
         let mut report = self.cold_report();
-        let leaves: Vec<_> = (0..self.args.samples).map(|_| self.tree.deep_leaf(&mut rand::rng())).collect();
+        let leaves: Vec<_> =
+            (0..self.args.samples).map(|_| Leaf::deep(&self.tree, &mut rand::rng())).collect();
         for (coldness, state) in Coldness::NAMED {
             let mut bytes = Vec::new();
             for (kinds, events) in [(Kinds::Rare, "rare"), (Kinds::All, "all")] {
-                let (queriers, mut answers) =
-                    (self.queriers(&self.tree, kinds, kinds.best_format()), Vec::new());
-                for &leaf in &leaves {
-                    answers.extend(queriers.burst([(self.cold_client(coldness).await?, leaf)]).await?);
+                let (queriers, mut answers) = (self.queriers(kinds, kinds.best_format()), Vec::new());
+                for leaf in &leaves {
+                    answers
+                        .extend(queriers.burst([(self.cold_client(coldness).await?, leaf.clone())]).await?);
                 }
                 report.answers(&format!("{state}_{events}"), &Costs::of(&answers));
                 bytes.push(answers.iter().map(|answer| answer.cost.bytes).sum::<u64>() as f64);
@@ -82,7 +85,7 @@ impl Bench<'_> {
         let live = self.live(self.pace(), self.args.warmup.into()..f64::INFINITY).await?;
         let ask = async {
             live.until(f64::from(self.args.warmup) + f64::from(self.args.seconds)).await;
-            let queriers = self.queriers(&live.leaves.tree, Kinds::Rare, Format::Compact);
+            let queriers = self.queriers(Kinds::Rare, Format::Compact);
             let mut report = self.cold_report();
             for (name, is_fresh) in [("fresh", true), ("older", false)] {
                 let mut answers = Vec::new();

@@ -19,7 +19,7 @@ pub enum Fault {
 impl Fault {
     pub async fn begin(self, target: &Target) -> Result<()> {
         let (role, signal) = match self {
-            Fault::Stalls => return target.stores.behave(&target.stores.profile, STALL_RATE).await,
+            Fault::Stalls => return target.stores.stall(STALL_RATE).await,
             Fault::Kill(role) => (role, Signal::SIGKILL),
             Fault::Freeze(role) => (role, Signal::SIGSTOP),
         };
@@ -32,7 +32,7 @@ impl Fault {
     pub async fn end(self, target: &Target) -> Result<()> {
         eprintln!("the fault ends");
         let (Fault::Kill(role) | Fault::Freeze(role)) = self else {
-            return target.stores.behave(&target.stores.profile, 0.0).await;
+            return target.stores.behave_as_usual().await;
         };
         let mut cluster = target.local.as_ref().context("no local cluster")?.cluster().await;
         match self {

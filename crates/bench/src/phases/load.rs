@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::report::{Monitor, PhaseReport, short};
 use crate::target::Target;
-use crate::traffic::{open_streams, write_history};
+use crate::traffic::{OPENS_IN_FLIGHT, open_streams, write_history};
 use crate::tree::Tree;
 use crate::{Args, board};
 
@@ -22,6 +22,10 @@ const SETTLED_LAG_S: f64 = 1.0;
 
 /// Returns the history, and reports on it and on the load, if there was one. The store then behaves like S3.
 pub async fn load(args: &Args, target: &Target) -> Result<(Tree, Vec<PhaseReport>)> {
+    // Faults that a store refuses must not wait for the end of a long load.
+    if args.shard.count == 1 {
+        target.stores.behave_as_usual().await?;
+    }
     let is_loaded = target.board.read(LOADED).await?.is_some();
     if !is_loaded {
         if args.shard.index == 0 {
@@ -35,12 +39,12 @@ pub async fn load(args: &Args, target: &Target) -> Result<(Tree, Vec<PhaseReport
     ensure!(asked == tree.spec, "{name} is {:?}, not {asked:?}; use another --dir or --tree", tree.spec);
     let mut reports = vec![describe_paths(&tree)];
     if !is_loaded {
-        target.stores.behave("instant", 0.0).await?;
+        target.stores.answer_instantly().await?;
         eprintln!("loading {} nodes into {name}", short(tree.loaded_nodes() as f64));
         let monitor = Monitor { target, shape: args.shape, phase: "load".into(), prices_nodes: true };
         reports.push(monitor.watch(write(args, target, &tree)).await?);
     }
-    target.stores.behave(&target.stores.profile, 0.0).await?;
+    target.stores.behave_as_usual().await?;
     Ok((Arc::unwrap_or_clone(tree), reports))
 }
 
@@ -53,7 +57,7 @@ async fn post_plan(args: &Args, target: &Target) -> Result<()> {
     target.ingest.create_tree(name, args.partitions).await?;
     let mut tree = Tree::plan(args.spec(None));
     for segment in &mut tree.segments {
-        segment.first_ids = open_streams(target, segment.grid.streams).await?;
+        segment.first_ids = open_streams(target, segment.grid.streams, OPENS_IN_FLIGHT).await?;
     }
     target.board.post(PLAN, &serde_json::to_vec(&tree)?).await
 }

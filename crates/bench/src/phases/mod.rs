@@ -3,6 +3,7 @@
 mod cold;
 mod faults;
 mod features;
+mod live;
 mod load;
 mod steady;
 
@@ -173,7 +174,7 @@ impl Bench<'_> {
         (self.args.rate() > 0).then(|| Pace::Steady(self.args.rate() as f64 / self.args.writers as f64))
     }
 
-    fn queriers(&self, tree: &Arc<Tree>, kinds: Kinds, format: Format) -> Arc<Queriers> {
-        Queriers::new(&self.target.tree, tree, &self.checker, kinds, format)
+    fn queriers(&self, kinds: Kinds, format: Format) -> Arc<Queriers> {
+        Queriers::new(&self.target.tree, &self.checker, kinds, format)
     }
 }

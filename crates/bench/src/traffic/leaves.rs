@@ -1,10 +1,11 @@
 //! Which leaf a querier asks for next. All are in the deepest fifth of the tree.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::Writers;
@@ -29,27 +30,46 @@ impl LeafClass {
         [(LeafClass::Hot, "hot"), (LeafClass::Fresh, "fresh"), (LeafClass::Unseen, "unseen")];
 }
 
-pub struct Leaves {
+/// A node, and a tree that has its segment.
+#[derive(Clone)]
+pub struct Leaf {
     pub tree: Arc<Tree>,
-    writers: Option<Arc<Writers>>,
-    hot: Vec<Node>,
+    pub node: Node,
+}
+
+impl Leaf {
+    pub fn deep(history: &Arc<Tree>, rng: &mut impl Rng) -> Leaf {
+        Leaf { tree: history.clone(), node: history.deep_leaf(rng) }
+    }
+}
+
+pub struct Leaves {
+    history: Arc<Tree>,
+    /// The crews at work.
+    writers: Mutex<Vec<Weak<Writers>>>,
+    hot: Vec<Leaf>,
     /// The newest is last.
-    fresh: Mutex<VecDeque<Node>>,
+    fresh: Mutex<VecDeque<Leaf>>,
 }
 
 impl Leaves {
-    pub fn new(history: &Arc<Tree>, writers: Option<Arc<Writers>>) -> Arc<Leaves> {
+    pub fn new(history: &Arc<Tree>) -> Arc<Leaves> {
         let mut rng = SmallRng::seed_from_u64(history.spec.seed);
-        let hot = (0..HOT_LEAVES).map(|_| history.deep_leaf(&mut rng)).collect();
-        let tree = writers.as_ref().map_or(history, |writers| writers.tree()).clone();
-        Arc::new(Leaves { tree, writers, hot, fresh: Mutex::default() })
+        let hot = (0..HOT_LEAVES).map(|_| Leaf::deep(history, &mut rng)).collect();
+        Arc::new(Leaves { history: history.clone(), writers: Mutex::default(), hot, fresh: Mutex::default() })
+    }
+
+    pub fn draw_from(&self, writers: &Arc<Writers>) {
+        let mut all = self.writers.lock();
+        all.retain(|writers| writers.strong_count() > 0);
+        all.push(Arc::downgrade(writers));
     }
 
     /// Takes the first deep leaf among nodes that were just acknowledged.
-    pub fn offer(&self, mut nodes: impl Iterator<Item = Node>) {
-        if let Some(leaf) = nodes.find(|&node| self.tree.is_deep_leaf(node)) {
+    pub fn offer(&self, tree: &Arc<Tree>, mut nodes: impl Iterator<Item = Node>) {
+        if let Some(node) = nodes.find(|&node| tree.is_deep_leaf(node)) {
             let mut fresh = self.fresh.lock();
-            fresh.push_back(leaf);
+            fresh.push_back(Leaf { tree: tree.clone(), node });
             if fresh.len() > FRESH_LEAVES {
                 fresh.pop_front();
             }
@@ -57,32 +77,33 @@ impl Leaves {
     }
 
     /// 40% hot, 30% fresh and 30% unseen. Where no fresh leaf is left, an unseen one takes its place.
-    pub fn pick(&self) -> (LeafClass, Node) {
+    pub fn pick(&self) -> (LeafClass, Leaf) {
         let rng = &mut rand::rng();
         let draw = rng.random_range(0..10);
         if draw < 4 {
             // Squaring makes the first few much hotter than the rest.
-            return (LeafClass::Hot, self.hot[(rng.random::<f64>().powi(2) * HOT_LEAVES as f64) as usize]);
+            let rank = (rng.random::<f64>().powi(2) * HOT_LEAVES as f64) as usize;
+            return (LeafClass::Hot, self.hot[rank].clone());
         }
         let fresh = if draw < 7 { self.fresh() } else { None };
         fresh.map_or_else(|| (LeafClass::Unseen, self.unseen(rng)), |leaf| (LeafClass::Fresh, leaf))
     }
 
-    pub fn fresh(&self) -> Option<Node> {
+    pub fn fresh(&self) -> Option<Leaf> {
         self.fresh.lock().pop_back()
     }
 
-    /// A leaf from any earlier moment of this phase.
-    pub fn older(&self, rng: &mut impl Rng) -> Option<Node> {
-        let writers = self.writers.as_ref()?;
-        (0..LIVE_DRAWS)
-            .filter_map(|_| writers.any_acknowledged(rng))
-            .find(|&node| self.tree.is_deep_leaf(node))
+    /// A leaf from any earlier moment of a crew that is at work.
+    pub fn older(&self, rng: &mut impl Rng) -> Option<Leaf> {
+        let writers = self.writers.lock().choose(rng)?.upgrade()?;
+        let mut nodes = (0..LIVE_DRAWS).filter_map(|_| writers.any_acknowledged(rng));
+        let node = nodes.find(|&node| writers.tree().is_deep_leaf(node))?;
+        Some(Leaf { tree: writers.tree().clone(), node })
     }
 
     /// Half are from the history, and half from any earlier moment of this phase.
-    fn unseen(&self, rng: &mut impl Rng) -> Node {
+    fn unseen(&self, rng: &mut impl Rng) -> Leaf {
         let live = if rng.random() { self.older(rng) } else { None };
-        live.unwrap_or_else(|| self.tree.deep_leaf(rng))
+        live.unwrap_or_else(|| Leaf::deep(&self.history, rng))
     }
 }

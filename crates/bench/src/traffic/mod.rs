@@ -1,5 +1,6 @@
 //! The load: the history's writers, the live writers and the queriers.
 
+mod crews;
 mod feeds;
 mod history;
 mod leaves;
@@ -10,10 +11,11 @@ mod writers;
 use anyhow::Result;
 use tokio::task::JoinSet;
 
+pub use crews::{Crew, UNEVEN_SPEEDS};
 pub use history::write_history;
-pub use leaves::{LeafClass, Leaves};
+pub use leaves::{Leaf, LeafClass, Leaves};
 pub use queriers::{Answer, Queriers};
-pub use streams::open_streams;
+pub use streams::{OPENS_IN_FLIGHT, open_streams};
 pub use writers::{Ack, BATCH_INTERVAL_S, Pace, Writers};
 
 /// Runs the tasks in parallel. The first that fails ends the others.

@@ -9,10 +9,10 @@ use rootline_protocol::{Format, PathQuery, StoreCost};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::{LeafClass, Leaves, run_all};
+use super::{Leaf, LeafClass, Leaves, run_all};
 use crate::check::{Checker, wrong_path};
 use crate::report::QueryTally;
-use crate::tree::{Kinds, Node, Tree};
+use crate::tree::Kinds;
 
 /// One answer, which the checker has.
 #[derive(Clone, Copy)]
@@ -37,21 +37,14 @@ impl Answer {
 
 pub struct Queriers {
     name: String,
-    tree: Arc<Tree>,
     kinds: Kinds,
     format: Format,
     checker: Arc<Checker>,
 }
 
 impl Queriers {
-    pub fn new(
-        name: &str,
-        tree: &Arc<Tree>,
-        checker: &Arc<Checker>,
-        kinds: Kinds,
-        format: Format,
-    ) -> Arc<Self> {
-        Arc::new(Queriers { name: name.into(), tree: tree.clone(), kinds, format, checker: checker.clone() })
+    pub fn new(name: &str, checker: &Arc<Checker>, kinds: Kinds, format: Format) -> Arc<Self> {
+        Arc::new(Queriers { name: name.into(), kinds, format, checker: checker.clone() })
     }
 
     /// Each client asks again as soon as it has an answer, until `stop`.
@@ -83,7 +76,7 @@ impl Queriers {
     /// Each client asks for its leaf at the same moment.
     pub async fn burst(
         self: &Arc<Self>,
-        asks: impl IntoIterator<Item = (Client, Node)>,
+        asks: impl IntoIterator<Item = (Client, Leaf)>,
     ) -> Result<Vec<Answer>> {
         let start = Instant::now();
         let asks = asks.into_iter().map(|(client, leaf)| {
@@ -96,9 +89,8 @@ impl Queriers {
         run_all(asks).await
     }
 
-    async fn ask(&self, client: &Client, leaf: Node, start: Instant) -> Result<Answer> {
-        let (id, query) =
-            (self.tree.id(leaf), PathQuery { filter: self.kinds.filter(), ..PathQuery::default() });
+    async fn ask(&self, client: &Client, Leaf { tree, node }: Leaf, start: Instant) -> Result<Answer> {
+        let (id, query) = (tree.id(node), PathQuery { filter: self.kinds.filter(), ..PathQuery::default() });
         let intake = || self.checker.pieces.intake(self.kinds, self.format);
         let asked = Instant::now();
         let reply = client.path_raw_into(&self.name, id, &query, self.format, intake).await;
@@ -114,7 +106,7 @@ impl Queriers {
             reply_bytes: reply.chunks.received_bytes,
             cost: reply.summary.cost,
         };
-        let taken = self.checker.submit(&self.tree, leaf, &reply.summary, reply.chunks);
-        taken.with_context(|| wrong_path(&self.tree, leaf)).map(|()| answer)
+        let taken = self.checker.submit(&tree, node, &reply.summary, reply.chunks);
+        taken.with_context(|| wrong_path(&tree, node)).map(|()| answer)
     }
 }

@@ -12,12 +12,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use crate::target::Target;
 use crate::tree::{Slice, Tree};
 
-const OPENS_IN_FLIGHT: usize = 512;
+pub const OPENS_IN_FLIGHT: usize = 512;
 
 /// The first ids of `count` new streams.
-pub async fn open_streams(target: &Target, count: u64) -> Result<Vec<NodeId>> {
+pub async fn open_streams(target: &Target, count: u64, in_flight: usize) -> Result<Vec<NodeId>> {
     let opens = stream::iter(0..count).map(async |_| target.ingest.fork().open_stream(&target.tree).await);
-    let opened = opens.buffer_unordered(OPENS_IN_FLIGHT).try_collect().await;
+    let opened = opens.buffer_unordered(in_flight).try_collect().await;
     let mut ids: Vec<NodeId> = opened.context("cannot open a stream")?;
     // One commit answers many opens of a partition together. Reversing the bits of each id's rank puts
     // neighbouring writers far apart, and so in different partitions.

@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::streams::{Streams, open_streams};
-use super::{Leaves, run_all};
+use super::streams::{OPENS_IN_FLIGHT, Streams, open_streams};
+use super::{Crew, Leaves, run_all};
 use crate::report::AppendTally;
 use crate::target::Target;
 use crate::tree::{Node, Shape, Slice, Tree, live_grid};
@@ -27,7 +27,7 @@ const FLAT_OUT_NODES: f64 = 2e6;
 /// The writers' own, so that no acknowledgement waits behind a querier's megabytes.
 static THREADS: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("threads can be started"));
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Pace {
     /// Each writer sends this many nodes a second, a batch every [`BATCH_INTERVAL_S`].
     Steady(f64),
@@ -46,26 +46,28 @@ pub struct Ack {
     pub was_held: bool,
 }
 
+/// One crew at work.
 pub struct Writers {
     streams: Streams,
     segment: usize,
-    count: usize,
-    pace: Pace,
+    crew: Crew,
     batch_nodes: f64,
 }
 
 impl Writers {
-    pub async fn open(target: &Target, history: &Tree, count: u64, pace: Pace) -> Result<Arc<Writers>> {
-        let batch_nodes = match pace {
+    pub async fn open(target: &Target, history: &Tree, crew: Crew) -> Result<Arc<Writers>> {
+        let count = crew.writers.len();
+        let batch_nodes = match crew.pace {
             Pace::Steady(rate) => rate * BATCH_INTERVAL_S,
             Pace::FlatOut if history.spec.shape == Shape::Trickle => 1.0,
             Pace::FlatOut => (FLAT_OUT_NODES / count as f64).min(8192.0),
         };
-        let grid = live_grid(history.spec.shape, count, batch_nodes);
-        let tree = Arc::new(history.with_live(grid, open_streams(target, count).await?));
+        let grid = live_grid(history.spec.shape, count as u64, batch_nodes);
+        let at_once = if crew.comes_late() { count } else { OPENS_IN_FLIGHT };
+        let tree = Arc::new(history.with_live(grid, open_streams(target, count as u64, at_once).await?));
         let segment = history.segments.len();
-        let streams = Streams::new(target, tree, segment, IN_FLIGHT, IN_FLIGHT * count as usize);
-        Ok(Arc::new(Writers { streams, segment, count: count as usize, pace, batch_nodes }))
+        let streams = Streams::new(target, tree, segment, IN_FLIGHT, IN_FLIGHT * count);
+        Ok(Arc::new(Writers { streams, segment, crew, batch_nodes }))
     }
 
     /// The history and this live segment.
@@ -73,7 +75,7 @@ impl Writers {
         &self.streams.tree
     }
 
-    /// Writes from `start` until `stop`.
+    /// Writes until `stop`, in a phase that began at `start`.
     pub async fn run(
         self: &Arc<Self>,
         leaves: &Arc<Leaves>,
@@ -81,7 +83,7 @@ impl Writers {
         start: Instant,
         stop: &CancellationToken,
     ) -> Result<()> {
-        let writers = (0..self.count).map(|stream| {
+        let writers = (0..self.streams.count()).map(|stream| {
             let (writers, leaves, tally, stop) =
                 (self.clone(), leaves.clone(), tally.clone(), stop.child_token());
             async move { writers.write(stream, &leaves, &tally, start, stop).await }
@@ -91,7 +93,7 @@ impl Writers {
 
     /// A random acknowledged node; `None` if the writer that was drawn has none.
     pub fn any_acknowledged(&self, rng: &mut impl Rng) -> Option<Node> {
-        let stream = rng.random_range(0..self.count);
+        let stream = rng.random_range(0..self.streams.count());
         let last = self.streams.acknowledged(stream).checked_sub(1)?;
         Some(self.node(stream, rng.random_range(0..=last)))
     }
@@ -106,10 +108,12 @@ impl Writers {
     ) -> Result<()> {
         let ready = stream::iter(0u32..).then(|number| async move {
             let sequence = |number: u32| (f64::from(number) * self.batch_nodes) as u64;
-            let stagger = stream as f64 / self.count as f64;
-            let due = match self.pace {
+            let stagger =
+                if self.crew.comes_late() { 0.0 } else { stream as f64 / self.streams.count() as f64 };
+            let due_s = self.crew.life_s.start + (f64::from(number) + stagger) * BATCH_INTERVAL_S;
+            let due = match self.crew.pace {
                 Pace::FlatOut if number > 0 => Instant::now(),
-                _ => start + Duration::from_secs_f64((f64::from(number) + stagger) * BATCH_INTERVAL_S),
+                _ => start + Duration::from_secs_f64(due_s),
             };
             sleep_until(due).await;
             let slice =
@@ -121,12 +125,13 @@ impl Writers {
             let done_s = start.elapsed().as_secs_f64();
             let sequences = ready.slice.sequences;
             let newest_first = sequences.clone().rev().map(|sequence| self.node(stream, sequence));
-            leaves.offer(newest_first);
+            leaves.offer(self.tree(), newest_first);
             let (due_s, nodes) = ((due - start).as_secs_f64(), sequences.end - sequences.start);
-            tally.lock().add(Ack { writer: stream, due_s, done_s, nodes, retries, was_held: ready.was_held });
+            let writer = self.crew.writers.start + stream;
+            tally.lock().add(Ack { writer, due_s, done_s, nodes, retries, was_held: ready.was_held });
             Ok(())
         });
-        let in_flight = if matches!(self.pace, Pace::FlatOut) { 1 } else { IN_FLIGHT + 1 };
+        let in_flight = if matches!(self.crew.pace, Pace::FlatOut) { 1 } else { IN_FLIGHT + 1 };
         sent.buffer_unordered(in_flight).try_collect().await
     }
 

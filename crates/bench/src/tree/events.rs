@@ -139,7 +139,7 @@ impl Tree {
         self.every(self.spec.crash_every)
     }
 
-    /// The history's nodes that have a key.
+    /// Nodes of the history that have a key, with or without `--keys`.
     pub fn keyed(&self) -> impl Iterator<Item = Node> {
         self.every(KEY_EVERY)
     }
@@ -148,7 +148,12 @@ impl Tree {
     pub fn key(&self, node: Node) -> Option<String> {
         let segment = &self.segments[node.segment];
         let index = segment.grid.index(node.place);
-        index.is_multiple_of(KEY_EVERY).then(|| format!("state-{:016x}", mix(segment.salt, index)))
+        let random = mix(segment.salt, index);
+        if self.spec.keys {
+            let hash = u128::from(mix(!random, 0)) << 64 | u128::from(random);
+            return Some(format!("{hash:032x}"));
+        }
+        index.is_multiple_of(KEY_EVERY).then(|| format!("state-{random:016x}"))
     }
 
     pub(super) fn push_payload(&self, node: Node, kinds: Kinds, scratch: &mut Scratch, out: &mut Payloads) {

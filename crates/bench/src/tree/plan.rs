@@ -29,6 +29,9 @@ pub struct Spec {
     pub depth: u64,
     pub writer_changes: u64,
     pub crash_every: u64,
+    /// Whether every node has a key.
+    #[serde(default)]
+    pub keys: bool,
 }
 
 impl Tree {

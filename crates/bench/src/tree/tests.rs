@@ -10,8 +10,15 @@ impl Tree {
     /// A tree whose streams have made-up ids, with a live segment of 20 writers.
     pub(crate) fn example(shape: Shape, nodes: u64, depth: u64, writer_changes: u64) -> Tree {
         let mut first_ids = (1..).map(|stream: u64| stream << 32);
-        let mut tree =
-            Tree::plan(Spec { shape, seed: 7, nodes, depth, writer_changes, crash_every: 100_003 });
+        let mut tree = Tree::plan(Spec {
+            shape,
+            seed: 7,
+            nodes,
+            depth,
+            writer_changes,
+            crash_every: 100_003,
+            keys: false,
+        });
         for segment in &mut tree.segments {
             segment.first_ids = first_ids.by_ref().take(segment.grid.streams as usize).collect();
         }
@@ -175,4 +182,16 @@ fn events_have_the_stated_size_mix_and_entropy() {
     assert_eq!(payloads.iter().filter_map(|payload| payload.key()).count(), 40);
     let packed = zstd::bulk::compress(&bodies, 1).unwrap().len();
     assert!(bodies.len() < 4 * packed, "{} to {packed}", bodies.len());
+}
+
+#[test]
+fn with_keys_every_node_has_32_hex_digits_of_its_own() {
+    let mut tree = Tree::example(Shape::Search, 20_000, 100, 2);
+    tree.spec.keys = true;
+    let nodes = [0, 1].into_iter().flat_map(|segment| (0..10_000).map(move |index| (segment, index)));
+    let nodes = Vec::from_iter(nodes.map(|(segment, index)| tree.at_index(segment, index)));
+    let payloads = tree.payloads(&nodes, Kinds::Rare);
+    let keys: HashSet<_> = payloads.iter().filter_map(|payload| payload.key()).collect();
+    assert_eq!(keys.len(), nodes.len());
+    assert!(keys.iter().all(|key| key.len() == 32 && key.bytes().all(|digit| digit.is_ascii_hexdigit())));
 }

@@ -1,0 +1,73 @@
+//! Divides a phase's writers into crews, each of one speed and one lifetime. A crew forks only from the history
+//! and from its own nodes, so no writer waits for a slower one.
+
+use std::ops::Range;
+
+use super::Pace;
+
+/// The speeds of uneven writers, over their mean.
+pub const UNEVEN_SPEEDS: [f64; 4] = [0.1, 0.3, 0.9, 2.7];
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Crew {
+    /// Their numbers in the phase. A writer that restarts keeps its number.
+    pub writers: Range<usize>,
+    pub pace: Pace,
+    /// Seconds from the start of the phase.
+    pub life_s: Range<f64>,
+}
+
+impl Crew {
+    /// So many writers that work throughout the phase.
+    pub fn of(writers: usize, pace: Pace) -> Crew {
+        Crew { writers: 0..writers, pace, life_s: 0.0..f64::INFINITY }
+    }
+
+    /// Such writers open their streams at the same moment, and stay in step.
+    pub fn comes_late(&self) -> bool {
+        self.life_s.start > 0.0
+    }
+
+    /// The same writers and about the same rate, at [`UNEVEN_SPEEDS`].
+    pub fn uneven(self) -> Vec<Crew> {
+        let Pace::Steady(mean) = self.pace else { return vec![self] };
+        let edge = |number| self.writers.start + self.writers.len() * number / UNEVEN_SPEEDS.len();
+        let crew = |(number, speed)| Crew {
+            writers: edge(number)..edge(number + 1),
+            pace: Pace::Steady(mean * speed),
+            ..self.clone()
+        };
+        UNEVEN_SPEEDS.into_iter().enumerate().map(crew).collect()
+    }
+
+    /// The lives of writers that restart every so often until `end_s`.
+    pub fn restarting(self, every_s: f64, end_s: f64) -> impl Iterator<Item = Crew> {
+        let lives = (end_s / every_s).ceil() as u32;
+        (1..=lives).map(move |life| {
+            let until = if life == lives { self.life_s.end } else { f64::from(life) * every_s };
+            Crew { life_s: f64::from(life - 1) * every_s..until, ..self.clone() }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uneven_writers_keep_their_number_and_their_rate() {
+        let crews = Crew::of(4000, Pace::Steady(375.0)).uneven();
+        assert!(crews.iter().flat_map(|crew| crew.writers.clone()).eq(0..4000));
+        let rate = |crew: &Crew| match crew.pace {
+            Pace::Steady(each) => each * crew.writers.len() as f64,
+            Pace::FlatOut => f64::NAN,
+        };
+        assert_eq!(crews.iter().map(rate).sum::<f64>().round(), 1.5e6);
+    }
+
+    #[test]
+    fn lives_follow_one_another_and_the_last_has_no_end() {
+        let lives = Crew::of(1, Pace::FlatOut).restarting(15.0, 40.0).map(|crew| crew.life_s);
+        assert_eq!(Vec::from_iter(lives), [0.0..15.0, 15.0..30.0, 30.0..f64::INFINITY]);
+    }
+}
