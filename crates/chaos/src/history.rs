@@ -269,6 +269,8 @@ pub enum Harm {
     Terminate,
     /// Frozen but for a moment in each second.
     Crawl,
+    /// A slow machine: it runs for this many percent of every 50 ms.
+    Slow(u32),
     /// Nothing that clients or other nodes send reaches it. Its own calls go on.
     Unreachable,
     /// It gets what they send, but they get no reply.

@@ -69,9 +69,8 @@ impl Cluster {
     }
 
     pub fn log(&self, index: usize) -> PathBuf {
-        let role = self.processes()[index].role;
-        let number = self.processes()[..index].iter().filter(|process| process.role == role).count();
-        self.config.dir.join(format!("logs/{}-{number}.log", role.name()))
+        let name = self.processes()[index].role.next_name(&self.processes()[..index]);
+        self.config.dir.join(format!("logs/{name}.log"))
     }
 
     pub fn is_running(&mut self, index: usize) -> bool {
@@ -142,7 +141,7 @@ impl Cluster {
     /// Starts one more node on a free port, and returns its index once it serves.
     pub async fn add(&mut self, role: Role) -> Result<usize> {
         let port = Port::any()?;
-        let node = self.config.node(role, port.number, &self.bucket())?;
+        let node = self.config.node(role, port.number, self.processes())?;
         self.ports.push(port);
         self.file.processes.push(node);
         self.children.push(None);

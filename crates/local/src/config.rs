@@ -79,11 +79,10 @@ impl Config {
         if self.bucket.is_none() {
             processes.push(self.store(ports[nodes].number)?);
         }
-        let bucket = self.bucket(&processes);
         let roles = counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
         for (number, (role, port)) in roles.zip(&ports).enumerate() {
             let front = self.fronts.get(number);
-            let mut node = self.node(role, front.map_or(port.number, |front| front.node_port), &bucket)?;
+            let mut node = self.node(role, front.map_or(port.number, |front| front.node_port), &processes)?;
             if let Some(Front { url, .. }) = front {
                 node.command.extend(["--advertise".into(), url.clone()]);
                 node.url = url.clone();
@@ -103,7 +102,13 @@ impl Config {
         })
     }
 
-    pub(crate) fn node(&self, role: Role, port: u16, bucket: &Bucket) -> Result<Process> {
+    /// The node that comes after the `earlier` processes.
+    pub(crate) fn node(&self, role: Role, port: u16, earlier: &[Process]) -> Result<Process> {
+        let mut bucket = self.bucket(earlier);
+        if self.bucket.is_none() {
+            // The stand-in store tells its callers apart by this.
+            bucket.access_key = role.next_name(earlier);
+        }
         let args = ["serve", "--role", role.name(), "--store", &bucket.store, "--endpoint", &bucket.endpoint];
         let mut node = self.process(role, port, &args)?;
         node.command.extend(self.memory.iter().flat_map(|memory| ["--memory".into(), memory.clone()]));

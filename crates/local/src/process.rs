@@ -35,6 +35,11 @@ impl Role {
             Role::Compact => "compact",
         }
     }
+
+    /// Such as `ingest-2`, if two of the `earlier` processes are ingest nodes.
+    pub fn next_name(self, earlier: &[Process]) -> String {
+        format!("{}-{}", self.name(), earlier.iter().filter(|process| process.role == self).count())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! - [`disk`] keeps the objects, and knows nothing of HTTP.
 //! - [`s3`] turns requests into calls on it.
 //! - [`behaviour`] decides how long a request takes and what goes wrong with it.
+//! - [`socket`] holds a connection to the pace of its caller's link.
 //! - [`control`] answers `/healthz`, `/_faults` and `/_stats`.
 //!
 //! ```
@@ -19,6 +20,7 @@ mod control;
 mod disk;
 mod s3;
 mod server;
+mod socket;
 mod stats;
 
 use std::io::{Write, stderr, stdout};

@@ -2,10 +2,12 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
@@ -15,6 +17,7 @@ use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use crate::behaviour::{Behaviour, Faults, Profile};
 use crate::disk::Disk;
+use crate::socket::Socket;
 use crate::stats::{Counters, Stats};
 use crate::{control, s3};
 
@@ -114,7 +117,12 @@ async fn accept(listener: TcpListener, state: Arc<State>) {
 }
 
 async fn serve(socket: TcpStream, state: Arc<State>) {
-    let service = service_fn(|request| {
+    let caller = Arc::new(OnceLock::new());
+    let socket = Socket::new(socket, state.clone(), caller.clone());
+    let service = service_fn(|request: Request<Incoming>| {
+        if let (None, Some(access_key)) = (caller.get(), s3::access_key(request.headers())) {
+            caller.get_or_init(|| access_key.to_owned());
+        }
         let state = state.clone();
         async move {
             if control::owns(&request) {

@@ -22,6 +22,7 @@ use proxy::Cut;
 pub use proxy::Proxy;
 
 const POLL: Duration = Duration::from_millis(20);
+const SLOW_PERIOD: Duration = Duration::from_millis(50);
 /// How long a process may take to obey SIGTERM, and the store to start again.
 const GRACE: Duration = Duration::from_secs(45);
 
@@ -102,14 +103,10 @@ impl Injector {
                 sleep_until(over).await;
                 signal(Signal::SIGCONT)
             }
-            Harm::Crawl => {
-                while Instant::now() < over {
-                    signal(Signal::SIGSTOP)?;
-                    sleep_until(over.min(Instant::now() + Duration::from_secs(1))).await;
-                    signal(Signal::SIGCONT)?;
-                    sleep(POLL).await;
-                }
-                Ok(())
+            Harm::Crawl => self.stutter(victim, Duration::from_secs(1), POLL, over).await,
+            &Harm::Slow(percent) => {
+                let running = SLOW_PERIOD * percent / 100;
+                self.stutter(victim, SLOW_PERIOD - running, running, over).await
             }
             Harm::Unreachable | Harm::OneWayCut => {
                 let proxy = self.proxies.iter().find(|proxy| proxy.front.url == self.processes[victim].url);
@@ -134,6 +131,22 @@ impl Injector {
                 self.restart(victim).await
             }
         }
+    }
+
+    async fn stutter(
+        &self,
+        victim: usize,
+        frozen: Duration,
+        running: Duration,
+        over: Instant,
+    ) -> anyhow::Result<()> {
+        while Instant::now() < over {
+            self.cluster.lock().signal(victim, Signal::SIGSTOP)?;
+            sleep_until(over.min(Instant::now() + frozen)).await;
+            self.cluster.lock().signal(victim, Signal::SIGCONT)?;
+            sleep(running).await;
+        }
+        Ok(())
     }
 
     async fn until_ended(&self, index: usize) {

@@ -64,7 +64,8 @@ fn shuffled_deck(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
     }
     for role in [Role::Ingest, Role::Query, Role::Compact] {
         let skew = Harm::Skew(rng.random_range(-86_400..86_400));
-        let mut harms = vec![Harm::Unreachable, Harm::OneWayCut, Harm::Crawl, skew];
+        let slow = Harm::Slow(rng.random_range(5..50));
+        let mut harms = vec![Harm::Unreachable, Harm::OneWayCut, Harm::Crawl, slow, skew];
         harms.extend((role != Role::Compact).then_some(Harm::Overload));
         deck.extend(
             harms.into_iter().map(|harm| (harm, all(role).choose(rng).copied().into_iter().collect())),
@@ -80,6 +81,10 @@ fn shuffled_deck(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
         json!({"stall_rate": percent(1..10)}),
         json!({"corrupt_read_rate": percent(2..20)}),
         json!({"error_rate": 0.05, "lost_reply_rate": 0.05, "stall_rate": 0.01, "corrupt_read_rate": 0.02}),
+        json!({"slow_key_rate": percent(5..30), "slow_key_ms": (percent(10..100) * 4000.0) as u32}),
+        json!({"links": {"ingest-0": percent(2..50) * 1e6}}),
+        json!({"links": {"compact": percent(2..50) * 1e6}}),
+        json!({"links": {"*": percent(10..100) * 1e6}}),
     ];
     deck.extend(store_faults.map(|faults| (Harm::Store(faults), all(Role::Store))));
     deck.retain(|(_, victims)| !victims.is_empty());
@@ -92,6 +97,7 @@ fn shuffled_deck(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
 fn length_ms(harm: &Harm, role: Role, rng: &mut StdRng) -> u64 {
     let range = match (harm, role, rng.random_range(0..4)) {
         (Harm::Store(faults), _, 0 | 1) if faults.get("hold").is_some() => 20_000..28_000,
+        (Harm::Store(faults), _, 0 | 1) if faults.get("links").is_some() => 10_000..20_000,
         (Harm::Skew(_), _, _) => 100..500,
         (Harm::Store(_) | Harm::Overload, _, _) => 2_000..6_000,
         (_, Role::Store, _) => 200..4_000,
@@ -133,6 +139,7 @@ mod tests {
             assert!(plan.iter().any(|fault| fault.harm == harm && ROLES[fault.victims[0]] == Role::Ingest));
         }
         assert!(plan.iter().any(|fault| matches!(fault.harm, Harm::Skew(_))));
+        assert!(plan.iter().any(|fault| matches!(fault.harm, Harm::Slow(_))));
         for process in 0..ROLES.len() {
             let own: Vec<_> = plan.iter().filter(|fault| fault.victims.contains(&process)).collect();
             assert!(own.windows(2).all(|pair| pair[0].at + pair[0].lasts < pair[1].at));

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Stage;
 use crate::layout::Object;
-use crate::world::{Mishap, Network, NetworkFaults, StoreFaults, Verb};
+use crate::world::{Mishap, Network, NetworkFaults, SlowKeys, StoreFaults, Verb};
 
 /// Longer than any lease, timeout or grace.
 const LONGEST_INCIDENT_MS: u64 = 15_000;
@@ -33,6 +33,12 @@ pub enum Incident {
     Unreachable,
     /// A node runs for moments only, or its network is slow.
     Crawl,
+    /// A node's link carries from 1 kB to 1 MB a second.
+    FullLink,
+    /// Every step of a node's tasks takes from 0.05 to 20 ms of its one core.
+    SlowMachine,
+    /// Part of the store takes up to 8 s for every request.
+    SlowKeys,
     /// Many more clients, with little rest.
     Overload,
     ClockJump,
@@ -43,7 +49,7 @@ pub enum Incident {
 }
 
 impl Incident {
-    pub const ALL: [Incident; 13] = {
+    pub const ALL: [Incident; 16] = {
         use Incident::*;
         [
             Crash,
@@ -54,6 +60,9 @@ impl Incident {
             Isolation,
             Unreachable,
             Crawl,
+            FullLink,
+            SlowMachine,
+            SlowKeys,
             Overload,
             ClockJump,
             StoreOutage,
@@ -68,6 +77,9 @@ pub(super) async fn strike(stage: &Arc<Stage>) -> u64 {
     let (cluster, world, plan) = (&stage.cluster, &stage.cluster.world, &stage.plan);
     *world.store.faults.lock() = plan.store.clone();
     *world.network.faults.lock() = plan.network;
+    let limit_links =
+        |limit| cluster.named(|_| true).iter().for_each(|node| world.network.links.limit(node, limit));
+    limit_links(plan.link);
 
     // One incident at a time for each node.
     let (stricken, mut incidents) = (Arc::new(Mutex::new(BTreeSet::new())), Vec::new());
@@ -88,7 +100,9 @@ pub(super) async fn strike(stage: &Arc<Stage>) -> u64 {
     *world.store.faults.lock() = StoreFaults { latency_ms: plan.store.latency_ms, ..StoreFaults::default() };
     *world.network.faults.lock() =
         NetworkFaults { latency_ms: plan.network.latency_ms, ..Default::default() };
-    join_all(incidents).await.len() as u64
+    let incidents = join_all(incidents).await.len() as u64;
+    limit_links(None);
+    incidents
 }
 
 async fn befall(stage: &Stage, incident: Incident, victim: &str) {
@@ -156,6 +170,23 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
                 cluster.resume(victim);
                 sleep(Duration::from_millis(20)).await;
             }
+        }
+        Incident::FullLink => {
+            world.network.links.limit(victim, Some(1000 * dice.skewed(1000)));
+            over.await;
+            world.network.links.limit(victim, stage.plan.link);
+        }
+        Incident::SlowMachine => {
+            cluster.process(victim).set_step_time(Some(Duration::from_micros(50 * dice.skewed(400))));
+            over.await;
+            cluster.process(victim).set_step_time(None);
+        }
+        Incident::SlowKeys => {
+            let (one_in, salt) = (dice.roll(2..=16), dice.roll(0..=u64::MAX));
+            world.store.faults.lock().slow_keys =
+                Some(SlowKeys { one_in, salt, delay: 100 * dice.delay(80) });
+            over.await;
+            world.store.faults.lock().slow_keys = None;
         }
         Incident::Overload => stage.surge(over.deadline().min(Instant::now() + LONGEST_SURGE)).await,
         Incident::ClockJump => {

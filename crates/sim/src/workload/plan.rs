@@ -22,6 +22,8 @@ pub struct Plan {
     pub batch_nodes: u64,
     pub store: StoreFaults,
     pub network: NetworkFaults,
+    /// The bytes a second of every node's link, between incidents.
+    pub link: Option<u64>,
     pub incidents: Vec<Incident>,
     pub incident_gap_ms: u64,
 }
@@ -47,12 +49,14 @@ impl Plan {
                 outage: false,
                 is_like_s3: false,
                 short_pages: dice.maybe(0.3, || dice.roll(2..12)),
+                slow_keys: None,
             },
             network: NetworkFaults {
                 latency_ms: dice.pick(&[1, 20]),
                 loss_rate: rate().unwrap_or(0.0),
                 stall_rate: rate().unwrap_or(0.0),
             },
+            link: dice.maybe(0.2, || 20_000 * dice.skewed(100)),
             incidents: Incident::ALL.into_iter().filter(|_| dice.chance(0.5)).collect(),
             incident_gap_ms: dice.pick(&[3000, 10_000]),
         }

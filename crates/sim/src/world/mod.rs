@@ -5,6 +5,7 @@
 
 mod bucket;
 mod dice;
+mod links;
 mod network;
 mod process;
 mod store;
@@ -26,9 +27,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use bucket::Bucket;
 pub use dice::Dice;
+pub use links::Links;
 pub use network::{Network, NetworkFaults};
 pub use process::Process;
-pub use store::{Request, Store, StoreFaults, Verb};
+pub use store::{Request, SlowKeys, Store, StoreFaults, Verb};
 pub use trap::{Mishap, Trap};
 
 /// A story that runs longer than this on the simulated clock is stuck.

@@ -12,7 +12,8 @@ use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Process, Trap, World};
+use super::links::Direction;
+use super::{Links, Process, Trap, World};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkFaults {
@@ -29,6 +30,7 @@ const STALL_MS: u64 = 8000;
 #[derive(Default)]
 pub struct Network {
     pub faults: Mutex<NetworkFaults>,
+    pub links: Links,
     listeners: Mutex<BTreeMap<Arc<str>, (Process, Node)>>,
     /// What the first sends to the second is lost.
     cuts: Mutex<BTreeSet<(Arc<str>, Arc<str>)>>,
@@ -106,11 +108,11 @@ impl Peers for PeerClient {
         *world.network.calls.lock() += 1;
         let exchange = async move {
             let is_blocked = world.network.unreachable.lock().contains(&to);
-            travel(&world, &from, &to, is_blocked).await?;
+            travel(&world, &from, &to, request.len(), is_blocked).await?;
             world.note(format_args!("{from} calls {to} {:x}", xxh3_64(&request)));
             let (process, node) = world.network.listener(&to)?;
             let reply = process.call(async move { Ok(node.answer_peer(request).await) }).await?;
-            travel(&world, &to, &from, false).await?;
+            travel(&world, &to, &from, reply.len(), false).await?;
             Ok(reply)
         };
         // A server may or may not notice that its caller has gone.
@@ -122,8 +124,10 @@ impl Peers for PeerClient {
     }
 }
 
-async fn travel(world: &World, from: &str, to: &str, is_blocked: bool) -> Result<()> {
+async fn travel(world: &World, from: &str, to: &str, bytes: usize, is_blocked: bool) -> Result<()> {
     let (dice, network, faults) = (&world.dice, &world.network, *world.network.faults.lock());
+    network.links.carry(from, Direction::Out, bytes).await;
+    network.links.carry(to, Direction::In, bytes).await;
     let delay: Duration =
         [from, to].iter().filter_map(|&node| network.delays.lock().get(node).copied()).sum();
     sleep(delay + dice.delay(if dice.chance(faults.stall_rate) { STALL_MS } else { faults.latency_ms }))

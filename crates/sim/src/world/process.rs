@@ -1,8 +1,8 @@
 //! A simulated process: the engine's [`Host`], whose tasks can be frozen or killed together.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, poll_fn};
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rootline_engine::{Environment, Host};
 use rootline_protocol::{Error, Result};
 use tokio::task::{AbortHandle, JoinHandle};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::World;
 use super::network::PeerClient;
@@ -17,6 +18,8 @@ use super::store_client::StoreClient;
 
 /// How often a task that is ready lets the others go first, to vary their order.
 const YIELD_CHANCE: f64 = 0.05;
+/// On a slow machine, a job for the pool of threads costs as much as this many steps of a task.
+const STEPS_OF_A_JOB: u32 = 20;
 /// A process that runs this many steps while no time passes is spinning.
 const MOST_STEPS_IN_AN_INSTANT: u64 = 2_000_000;
 
@@ -36,6 +39,8 @@ struct State {
     clock_error_ms: i64,
     busy_time: Duration,
     steps: (Duration, u64),
+    /// On a slow machine: what a step costs, and when its one core is next free.
+    core: Option<(Duration, Instant)>,
 }
 
 impl Process {
@@ -92,7 +97,12 @@ impl Process {
         self.state.lock().clock_error_ms = ms;
     }
 
-    /// Computing takes no simulated time, so a story says how busy a process has been.
+    /// Makes this a slow machine, whose tasks queue for one core and take `step` each time that they run.
+    pub fn set_step_time(&self, step: Option<Duration>) {
+        self.state.lock().core = step.map(|step| (step, Instant::now()));
+    }
+
+    /// Otherwise computing takes no simulated time, so a story says how busy a process has been.
     pub fn add_busy_time(&self, time: Duration) {
         self.state.lock().busy_time += time;
     }
@@ -100,8 +110,16 @@ impl Process {
     fn start<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
         let process = self.clone();
         let task = self.world.spawn(async move {
-            let mut work = pin!(work);
-            poll_fn(|cx| if process.may_step(cx) { work.as_mut().poll(cx) } else { Poll::Pending }).await
+            let (mut work, mut turn) = (pin!(work), None);
+            let step = |cx: &mut Context<'_>| {
+                turn = turn.take().or_else(|| process.queue_for_core(1));
+                if let Some(turn) = &mut turn {
+                    ready!(turn.as_mut().poll(cx));
+                }
+                turn = None;
+                if process.may_step(cx) { work.as_mut().poll(cx) } else { Poll::Pending }
+            };
+            poll_fn(step).await
         });
         let mut state = self.state.lock();
         if state.dead {
@@ -114,6 +132,16 @@ impl Process {
             state.tasks.push(task.abort_handle());
         }
         task
+    }
+
+    /// Ends when so many steps are paid for. Timers have whole milliseconds, so less than one is owed.
+    fn queue_for_core(&self, steps: u32) -> Option<Pin<Box<Sleep>>> {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        let (step, free_at) = state.core.as_mut()?;
+        *free_at = now.max(*free_at) + *step * steps;
+        state.busy_time += *step * steps;
+        let due = *free_at - Duration::from_millis(1);
+        (due > now).then(|| Box::pin(sleep_until(due)))
     }
 
     fn may_step(&self, cx: &Context<'_>) -> bool {
@@ -141,7 +169,11 @@ impl Host for Process {
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
         // As on a thread pool, a job sometimes finishes after younger ones.
         let queued = self.world.dice.maybe(0.1, || self.world.dice.delay(10));
+        let turn = self.queue_for_core(STEPS_OF_A_JOB);
         self.start(async move {
+            if let Some(turn) = turn {
+                turn.await;
+            }
             if let Some(delay) = queued {
                 tokio::time::sleep(delay).await;
             }

@@ -11,6 +11,7 @@ use object_store::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Bucket, Dice, Mishap, Network, Trap, World};
 
@@ -60,6 +61,22 @@ pub struct StoreFaults {
     pub outage: bool,
     /// The most keys in a page of a listing, if not S3's 1,000.
     pub short_pages: Option<usize>,
+    pub slow_keys: Option<SlowKeys>,
+}
+
+/// As when one of the store's shards is busy: every request for one key in so many takes longer.
+#[derive(Clone, Copy, Debug)]
+pub struct SlowKeys {
+    pub one_in: u64,
+    /// Decides which keys.
+    pub salt: u64,
+    pub delay: Duration,
+}
+
+impl SlowKeys {
+    pub fn include(&self, key: &str) -> bool {
+        xxh3_64_with_seed(key.as_bytes(), self.salt).is_multiple_of(self.one_in)
+    }
 }
 
 #[derive(Default)]
@@ -204,8 +221,9 @@ impl Trip {
             None if held => sleep(dice.delay(HOLD_MS).max(dice.delay(HOLD_MS))).await,
             _ => {}
         }
-        let latency_ms = self.world.store.faults.lock().latency_ms;
-        sleep(dice.delay(latency_ms)).await;
+        let StoreFaults { latency_ms, slow_keys, .. } = *self.world.store.faults.lock();
+        let slow_keys = slow_keys.filter(|slow| slow.include(self.request.key.as_ref()));
+        sleep(dice.delay(latency_ms) + slow_keys.map_or(Duration::ZERO, |slow| slow.delay / 2)).await;
         if self.world.network.is_cut(from, to) {
             sleep(dice.delay(HOLD_MS)).await;
             return Err(failure("unreachable"));

@@ -12,6 +12,7 @@ use object_store::{CopyOptions, Error, GetOptions, GetRange, GetResult, GetResul
 use object_store::{MultipartUpload, ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions};
 use object_store::{PutPayload, PutResult, Result};
 
+use super::links::Direction;
 use super::store::{failure, send};
 use super::{Request, Verb, World};
 
@@ -24,6 +25,16 @@ pub(super) struct StoreClient {
 impl StoreClient {
     fn request(&self, verb: Verb, key: &Path) -> Request {
         Request { caller: self.caller.clone(), verb, key: key.clone(), range: None }
+    }
+
+    /// A body, at the pace of the link.
+    fn download(self, bytes: Bytes) -> BoxStream<'static, Result<Bytes>> {
+        let chunks = stream::unfold((self, bytes), async |(client, mut rest)| {
+            let (links, wanted) = (&client.world.network.links, Some(rest.len()).filter(|&rest| rest > 0)?);
+            let chunk = rest.split_to(links.carry_some(&client.caller, Direction::In, wanted).await);
+            Some((Ok(chunk), (client, rest)))
+        });
+        chunks.fuse().boxed()
     }
 
     /// Each page is a request of its own, so writes come between pages.
@@ -60,6 +71,7 @@ impl ObjectStore for StoreClient {
             PutMode::Update(_) => Verb::Swap,
         };
         let (request, key) = (self.request(verb, key), key.clone());
+        self.world.network.links.carry(&self.caller, Direction::Out, payload.content_length()).await;
         self.world.store.imitate_s3(Some(payload.content_length()), &self.world.dice).await;
         let e_tag = send(self.world.clone(), request, move |world, _| {
             world.store.bucket.lock().put(&key, payload.into(), &options.mode, world.unix_ms())
@@ -72,7 +84,7 @@ impl ObjectStore for StoreClient {
         if let Some(GetRange::Bounded(range)) = &options.range {
             request.range = Some(range.clone());
         }
-        let key = key.clone();
+        let (key, client) = (key.clone(), self.clone());
         self.world.store.imitate_s3(None, &self.world.dice).await;
         let read = send(self.world.clone(), request, move |world, corrupt| {
             let (meta, object) = world.store.bucket.lock().get(key.as_ref())?;
@@ -87,7 +99,7 @@ impl ObjectStore for StoreClient {
                 flipped[world.dice.roll(0..bytes.len())] ^= 1 << world.dice.roll(0..8);
                 bytes = Bytes::from(flipped);
             }
-            let payload = GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed());
+            let payload = GetResultPayload::Stream(client.download(bytes));
             Ok(GetResult {
                 payload,
                 meta,

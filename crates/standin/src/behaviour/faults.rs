@@ -1,7 +1,11 @@
 //! The body of `PUT /_faults`.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Profile;
 
@@ -33,6 +37,11 @@ pub struct Faults {
     /// The most entries in a page of a listing.
     pub list_page: usize,
     pub hold: Option<Hold>,
+    /// The share of keys, chosen by their hash, whose every request takes `slow_key_ms` longer.
+    pub slow_key_rate: f64,
+    pub slow_key_ms: u32,
+    /// The bytes a second, each way, of a caller's link. See [`super::links::limit`] for the names.
+    pub links: BTreeMap<String, f64>,
 }
 
 impl Default for Faults {
@@ -49,11 +58,19 @@ impl Default for Faults {
             ignore_conditions: false,
             list_page: MAX_LIST_PAGE,
             hold: None,
+            slow_key_rate: 0.0,
+            slow_key_ms: 2000,
+            links: BTreeMap::new(),
         }
     }
 }
 
 impl Faults {
+    pub(super) fn slowness(&self, keys: &[String]) -> Duration {
+        let is_slow = |key: &String| (xxh3_64(key.as_bytes()) as f64) < self.slow_key_rate * 2f64.powi(64);
+        Duration::from_millis(if keys.iter().any(is_slow) { self.slow_key_ms.into() } else { 0 })
+    }
+
     pub(super) fn validate(&self) -> anyhow::Result<()> {
         for (name, rate) in [
             ("error_rate", self.error_rate),
@@ -62,10 +79,12 @@ impl Faults {
             ("corrupt_read_rate", self.corrupt_read_rate),
             ("conflict_rate", self.conflict_rate),
             ("late_write_rate", self.late_write_rate),
+            ("slow_key_rate", self.slow_key_rate),
         ] {
             ensure!((0.0..=1.0).contains(&rate), "{name} must be from 0 to 1, not {rate}");
         }
         ensure!((1..=MAX_LIST_PAGE).contains(&self.list_page), "list_page must be from 1 to {MAX_LIST_PAGE}");
+        ensure!(self.links.values().all(|&limit| limit >= 1.0), "a link carries at least 1 byte a second");
         if let Some(method) = self.hold.as_ref().and_then(|hold| hold.method.as_deref()) {
             let known = ["GET", "PUT", "DELETE", "LIST"].contains(&method);
             ensure!(known, "hold.method must be GET, PUT, DELETE or LIST, not {method:?}");

@@ -1,6 +1,7 @@
 //! Decides each request's [`Fate`] when it arrives: its delay, and what goes wrong with it.
 
 mod faults;
+mod links;
 mod profile;
 mod quotas;
 
@@ -14,6 +15,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use faults::{Faults, Hold, HoldPoint};
+pub use links::Direction;
+use links::Links;
 pub use profile::Profile;
 use quotas::{Quotas, Rewrites};
 
@@ -131,6 +134,7 @@ pub struct Behaviour {
     started: Instant,
     quotas: Quotas,
     rewrites: Rewrites,
+    pub links: Links,
     injected: RwLock<Injected>,
 }
 
@@ -141,6 +145,7 @@ impl Behaviour {
             started: Instant::now(),
             quotas: Quotas::new(),
             rewrites: Rewrites::default(),
+            links: Links::default(),
             injected: RwLock::default(),
         }
     }
@@ -159,6 +164,11 @@ impl Behaviour {
         }
         injected.faults = faults;
         Ok(())
+    }
+
+    /// In bytes a second.
+    pub fn link_limit(&self, caller: &str) -> Option<f64> {
+        links::limit(&self.injected.read().faults.links, caller)
     }
 
     pub fn held(&self) -> u64 {
@@ -188,7 +198,7 @@ impl Behaviour {
         } else {
             None
         };
-        let latency = profile.latency(verb.writes(), &mut rng);
+        let latency = profile.latency(verb.writes(), &mut rng) + faults.slowness(keys);
         let is_late = verb.writes() && rng.random_bool(faults.late_write_rate);
         Fate {
             profile,

@@ -26,6 +26,7 @@ use tokio::time::sleep_until;
 pub use reply::{Reply, document};
 use reply::{S3Error, empty};
 use request::Call;
+pub use request::access_key;
 use write::Write;
 
 use crate::behaviour::{Fate, HoldPoint, Loss, Refusal, Verb, wait_until};

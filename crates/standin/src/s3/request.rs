@@ -3,7 +3,7 @@
 use http_body_util::{BodyExt, Limited};
 use hyper::Method;
 use hyper::body::{Body, Incoming};
-use hyper::header::{AsHeaderName, HeaderMap, IF_MATCH, IF_NONE_MATCH};
+use hyper::header::{AUTHORIZATION, AsHeaderName, HeaderMap, IF_MATCH, IF_NONE_MATCH};
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
@@ -98,6 +98,11 @@ impl Call {
 /// A header that is not ASCII reads as empty, which matches no ETag, date or range.
 pub fn header(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
     headers.get(name).map(|value| value.to_str().unwrap_or_default())
+}
+
+/// The access key that a request is signed with.
+pub fn access_key(headers: &HeaderMap) -> Option<&str> {
+    header(headers, AUTHORIZATION)?.split_once("Credential=")?.1.split('/').next()
 }
 
 /// The key as its client knows it.

@@ -63,11 +63,15 @@ impl Rig {
 }
 
 pub fn s3_client(store: &Standin, options: ClientOptions) -> AmazonS3 {
+    s3_client_of("test", store, options)
+}
+
+pub fn s3_client_of(caller: &str, store: &Standin, options: ClientOptions) -> AmazonS3 {
     AmazonS3Builder::new()
         .with_client_options(options.with_allow_http(true).with_timeout_disabled())
         .with_endpoint(store.url())
         .with_bucket_name("b")
-        .with_access_key_id("test")
+        .with_access_key_id(caller)
         .with_secret_access_key("test")
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .build()
