@@ -186,7 +186,8 @@ impl Trip {
         }
         let held = matches!(mishap, Some(Mishap::SlowRequest | Mishap::LandsLate));
         let (on_its_way, arrived) = oneshot::channel();
-        if held && request.is_write() {
+        let straggles = request.is_write() && (held || self.slowness().is_some());
+        if straggles {
             world.store.writes.lock().push(arrived);
         }
         self.travel(&request.caller, Network::STORE, held).await?;
@@ -200,7 +201,7 @@ impl Trip {
             }
             _ => effect(world, *mishap == Some(Mishap::CorruptRead)),
         };
-        if held && request.is_write() && outcome.is_ok() {
+        if straggles && outcome.is_ok() {
             world.store.stragglers.lock().insert(request.key.to_string());
         }
         let status = match &outcome {
@@ -214,6 +215,11 @@ impl Trip {
         if *mishap == Some(Mishap::LostReply) { Err(failure("connection closed")) } else { outcome }
     }
 
+    fn slowness(&self) -> Option<Duration> {
+        let slow = self.world.store.faults.lock().slow_keys?;
+        slow.include(self.request.key.as_ref()).then_some(slow.delay)
+    }
+
     async fn travel(&self, from: &str, to: &str, held: bool) -> Result<()> {
         let dice = &self.world.dice;
         match &self.trap {
@@ -221,9 +227,8 @@ impl Trip {
             None if held => sleep(dice.delay(HOLD_MS).max(dice.delay(HOLD_MS))).await,
             _ => {}
         }
-        let StoreFaults { latency_ms, slow_keys, .. } = *self.world.store.faults.lock();
-        let slow_keys = slow_keys.filter(|slow| slow.include(self.request.key.as_ref()));
-        sleep(dice.delay(latency_ms) + slow_keys.map_or(Duration::ZERO, |slow| slow.delay / 2)).await;
+        let latency_ms = self.world.store.faults.lock().latency_ms;
+        sleep(dice.delay(latency_ms) + self.slowness().unwrap_or_default() / 2).await;
         if self.world.network.is_cut(from, to) {
             sleep(dice.delay(HOLD_MS)).await;
             return Err(failure("unreachable"));
