@@ -19,7 +19,7 @@ use crate::format::file::{BlockEntry, Extent};
 use crate::format::names::{FileName, job_of};
 use crate::store::{self, JOB_GAP_BYTES};
 
-const STREAMS_IN_FLIGHT: usize = 32;
+const LOOKUPS_IN_FLIGHT: usize = 32;
 const READS_IN_FLIGHT: usize = 64;
 
 /// One block's head or body, with the wanted nodes that it holds. Each comes with the caller's own note.
@@ -55,13 +55,22 @@ impl Partition {
     {
         let (wanted, section) = (Arc::new(wanted), visitor.section);
         let mut start = 0;
-        let streams = wanted.chunk_by(|a, b| id::same_stream(a.0, b.0)).map(|stream| {
-            start += stream.len();
-            start - stream.len()..start
+        // Only a block tells where the next begins, so a long stream is cut into parts that are located side by side.
+        let streams = wanted.chunk_by(|a, b| id::same_stream(a.0, b.0));
+        let parts =
+            streams.flat_map(|stream| stream.chunks(wanted.len().div_ceil(LOOKUPS_IN_FLIGHT))).map(|part| {
+                start += part.len();
+                start - part.len()..start
+            });
+        let locate = parts.map(|positions| self.locate_sound(&wanted, positions)).collect_vec();
+        let mut blocks = stream::iter(locate).buffer_unordered(LOOKUPS_IN_FLIGHT).try_concat().await?;
+        blocks.sort_unstable_by_key(|(at, held)| (at.file.name, at.entry.first_id, held.start));
+        blocks.dedup_by(|(next, more), (at, held)| {
+            let goes_on =
+                (next.file, next.entry.first_id, more.start) == (at.file, at.entry.first_id, held.end);
+            held.end = if goes_on { more.end } else { held.end };
+            goes_on
         });
-        let locate = streams.map(|positions| self.locate_sound(&wanted, positions)).collect_vec();
-        let mut blocks = stream::iter(locate).buffer_unordered(STREAMS_IN_FLIGHT).try_concat().await?;
-        blocks.sort_unstable_by_key(|(at, _)| (at.file.name, at.entry.first_id));
 
         let visit_together = async |blocks: &[Located]| {
             let bytes = section(&blocks[0].0.entry).through(section(&blocks[blocks.len() - 1].0.entry)).len;

@@ -9,14 +9,11 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::plan::{REWRITES_IN_FLIGHT, RIPE_FILES, fitting};
+use super::plan::{MOST_REWRITES, REWRITTEN_ROWS, RIPE_FILES, fitting};
 use super::{Merge, Row, Segment, Table, Writer, in_order, owner};
 use crate::base::fault::Outcome;
 use crate::base::{TableSettings, Trace};
 use crate::format::table::Body;
-
-/// Bounds a merge whose rows are spread thinly over the level below. Rows that are left stay where they were.
-const MOST_REWRITES: usize = 64;
 
 type Segments<R> = Vec<Segment<<R as Row>::Key>>;
 
@@ -41,7 +38,7 @@ impl<R: Row> Table<R> {
             writer,
             catch_up_rows,
             replaced: Mutex::default(),
-            rewrites: Semaphore::new(REWRITES_IN_FLIGHT),
+            rewrites: Semaphore::new(REWRITTEN_ROWS),
         };
         let (left, output) = match merge {
             Merge::Young { files } => {
@@ -259,7 +256,7 @@ impl Job<'_> {
                 let entries = self.insert(&self.take_list::<R>(segment).await?, owned).await?;
                 Ok(self.writer.lists(entries).await?)
             } else {
-                let _turn = self.rewrites.acquire().await;
+                let _turn = self.rewrites.acquire_many(segment.rows.min(REWRITTEN_ROWS as u64) as u32).await;
                 let old = self.take_rows(std::slice::from_ref(segment)).await?;
                 Outcome::Ok(self.writer.run(self.join(vec![old, owned.to_vec()]).await?).await?)
             }

@@ -17,8 +17,10 @@ const MOST_RUNS_MOVED: u64 = 4;
 const SMALL_ROW_BYTES: usize = 32;
 /// The segments that become one list.
 const GROUPED: usize = 4;
-/// The files that a merge rewrites at once.
-pub const REWRITES_IN_FLIGHT: usize = 2;
+/// Bounds a merge whose rows are spread thinly over the level below. Rows that are left stay where they were.
+pub const MOST_REWRITES: usize = 64;
+/// Of the files that a merge rewrites at once: two full ones, or more that are smaller.
+pub const REWRITTEN_ROWS: usize = 1 << 18;
 
 pub fn ripe_rows(settings: &TableSettings) -> u64 {
     (RIPE_FILES * settings.file_rows) as u64
@@ -74,7 +76,7 @@ impl<R: Row> Table<R> {
             Merge::Young { files } => 2 * rows_of(self.segments().filter(|file| files.contains(&file.name))),
             Merge::Down { .. } => {
                 2 * ripe_rows(settings).max(self.catch_up_rows(settings))
-                    + (2 * REWRITES_IN_FLIGHT * settings.file_rows) as u64
+                    + 2 * REWRITTEN_ROWS.min(MOST_REWRITES * settings.file_rows) as u64
             }
             Merge::Group { .. } | Merge::Prune { .. } => (GROUPED * settings.list_entries) as u64,
         };
