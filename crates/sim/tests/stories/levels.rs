@@ -147,7 +147,7 @@ fn a_builder_that_dies_freezes_or_restarts_delays_only_its_share_and_briefly() {
             let cluster = &tree.cluster;
             let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
             let strike = async {
-                let victim = upload.sprung().await.caller;
+                let Request { caller: victim, key: unpublished, .. } = upload.sprung().await;
                 match fate {
                     Fate::Dies => cluster.kill(&victim),
                     Fate::Freezes => cluster.pause(&victim),
@@ -155,9 +155,11 @@ fn a_builder_that_dies_freezes_or_restarts_delays_only_its_share_and_briefly() {
                 }
                 upload.release();
                 let requests = world.store.requests_during(wait(3.0)).await;
-                assert!(
-                    requests.iter().any(|request| request.writes(Object::Spans) && request.caller != victim)
-                );
+                // One that has restarted is a new member, and may take the lost job as well as any other.
+                let is_another =
+                    |request: &Request| request.caller != victim || matches!(fate, Fate::Restarts);
+                assert!(requests.iter().any(|request| request.writes(Object::Spans) && is_another(request)));
+                assert!(!exists(&world, unpublished), "{fate:?}: the lost job is still claimed");
                 victim
             };
             let (worst, victim) = futures::join!(zigzag(&tree, &mut pens, 20), strike);
