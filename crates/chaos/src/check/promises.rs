@@ -35,6 +35,7 @@ promises! {
     NoPhantoms     "no-phantoms"     "nothing appears that was refused or never sent"
     StreamOrder    "stream-order"    "a batch is saved only in an open stream, after all before it"
     KnownParents   "known-parents"   "an unknown parent is refused, and only that"
+    NeverRefused   "never-refused"   "a correct batch is never refused for good"
     Immutable      "immutable"       "a resend that differs from the saved node is refused"
     Resends        "resends"         "an unchanged resend is no conflict, however it is cut"
     Seals          "seals"           "a seal says how much is saved, and nothing is saved after it"

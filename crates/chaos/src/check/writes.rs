@@ -15,6 +15,12 @@ impl Judge<'_> {
         } else if accepted && self.must_see(line, batch.first, line.start) {
             self.findings.require(Promise::Resends, true, line, String::new);
         }
+        // Whether `corrupt` had a cause is for `errors`.
+        let is_final = |refusal: &Refusal| !refusal.retryable && refusal.code != "corrupt";
+        if self.is_correct(line, batch) {
+            let refused = line.outcome.refusal().is_some_and(is_final);
+            self.findings.require(Promise::NeverRefused, !refused, line, || format!("{:?}", line.outcome));
+        }
         let Some(refusal) = line.outcome.refusal() else { return };
         match refusal.code.as_str() {
             "conflict" if batch.twist.is_none() => self.conflict(line, batch),
@@ -23,6 +29,19 @@ impl Judge<'_> {
             "bad_request" => self.unopened(line, batch.stream),
             _ => {}
         }
+    }
+
+    /// Whether it is unchanged, its stream open, and each parent acknowledged or earlier in that stream.
+    fn is_correct(&self, line: Line, batch: &Batch) -> bool {
+        let is_good = |(id, parent): (Id, &Option<Id>)| {
+            parent.is_none_or(|parent| {
+                (batch.stream..id).contains(&parent) || self.must_see(line, parent, line.start)
+            })
+        };
+        batch.twist.is_none()
+            && self.tree.stream_lasts_until(batch.stream, line.end)
+            && self.tree.streams[&batch.stream].possibly_sealed >= line.end
+            && batch.ids().zip(&batch.parents).all(is_good)
     }
 
     /// Only a seal can make an unchanged batch conflict, by leaving its last node unsaved for good.

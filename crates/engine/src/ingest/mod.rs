@@ -40,7 +40,7 @@ use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
 pub use parents::ancestries_at_hand;
 
-/// One attempt at a command may extent a takeover, a gap wait and a stalled commit.
+/// One attempt at a command may span a takeover, a gap wait and a stalled commit.
 const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
 
 /// An answer, and the node that should get the stream's next append.
@@ -104,13 +104,14 @@ impl Ingest {
         self.membership.note_work(tree.key(partition), route::work(&command));
         let run = async {
             let owner = self.owner(tree, partition).await?;
-            match command {
+            let outcome = match command {
                 Command::Open { .. } => Box::pin(owner.open_stream(self.membership.digest())).await,
                 Command::Append(batch) => {
                     owner.append(&batch, &self.parents, &self.room).await.map(|()| batch.end_id())
                 }
                 Command::Seal { first_id } => Box::pin(owner.seal(first_id)).await,
-            }
+            };
+            owner.prove(outcome).await
         };
         timeout(COMMAND_DEADLINE, run)
             .await

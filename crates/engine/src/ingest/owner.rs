@@ -1,7 +1,8 @@
 //! The owner of one partition: puts each stream's batches in order, and tells resends from conflicts.
 //!
-//! An owner may have been replaced without knowing it. So every answer that rests on what it has *not*
-//! seen waits for a commit of its own first, which a replaced owner cannot make.
+//! An owner may have been replaced without knowing it, and what it has queued may never be committed. So no
+//! answer leaves before a commit of its own, which comes after all that was queued and which a replaced owner
+//! cannot make. [`Owner::prove`] sees to that for every refusal.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -144,6 +145,14 @@ impl Owner {
         self.slow_appends.run(&self.tree.storage.runtime, batch, attempt.boxed()).await
     }
 
+    /// Passes a command's outcome on. A refusal becomes `unavailable` unless this owner can still commit.
+    pub async fn prove<T>(&self, outcome: Result<T>) -> Result<T> {
+        if outcome.as_ref().is_err_and(|error| !matches!(error.code, Code::Unavailable | Code::Overloaded)) {
+            self.log.barrier().await?;
+        }
+        outcome
+    }
+
     /// The starts of the newest slots, from slot `from` on.
     pub fn tail(&self, from: u64) -> Tail {
         self.log.recent.from(from)
@@ -151,16 +160,16 @@ impl Owner {
 
     /// Whether an earlier attempt's outcome is also this one's.
     async fn still_holds(&self, outcome: &Result<()>, parents: &Arc<Parents>) -> Result<bool> {
-        let holds = match outcome {
-            Ok(()) | Err(Error { code: Code::Conflict | Code::TooLarge, .. }) => true,
+        match outcome {
+            Ok(()) => self.log.barrier().await.map(|()| true),
+            Err(Error { code: Code::Conflict | Code::TooLarge, .. }) => Ok(true),
             &Err(Error { code: Code::UnknownParent, parent: Some(parent), .. }) => {
                 // One of the batch's own stream may be only queued.
                 self.log.barrier().await?;
-                parents.look_up(&self.tree, vec![parent], &[]).await?.is_empty()
+                Ok(parents.look_up(&self.tree, vec![parent], &[]).await?.is_empty())
             }
-            Err(_) => false,
-        };
-        if holds { self.log.barrier().await.map(|()| true) } else { Ok(false) }
+            Err(_) => Ok(false),
+        }
     }
 
     /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.
@@ -184,8 +193,6 @@ impl Owner {
         let memory = memory.map_or_else(|| room.reserve(batch), Ok)?;
         let saved = batch.first_id..turn.next_id.clamp(batch.first_id, batch.end_id());
         if turn.sealed && saved.end < batch.end_id() {
-            drop(turn);
-            self.log.barrier().await?;
             return Err(
                 Code::Conflict.error(format!("node {} is not saved, and its stream is sealed", saved.end))
             );
@@ -228,10 +235,7 @@ impl Owner {
             None => self.numbering.first_id(id).await?,
             known => known,
         };
-        match first_id {
-            Some(first_id) if first_id <= id => Ok(first_id),
-            _ => self.log.barrier().await.and(Err(unopened(id))),
-        }
+        first_id.filter(|&first_id| first_id <= id).ok_or_else(|| unopened(id))
     }
 
     async fn check_stream_limit(&self, batch: &Batch) -> Result<()> {
@@ -261,15 +265,14 @@ impl Owner {
         first_id: NodeId,
         while_early: impl FnMut() -> Result<P>,
     ) -> Result<Turn<'a>> {
-        let refusal = match stream.turn_of(&self.numbering, first_id, while_early).await? {
-            Waited::Turn(turn) => return Ok(turn),
-            Waited::Unopened => unopened(first_id),
+        match stream.turn_of(&self.numbering, first_id, while_early).await? {
+            Waited::Turn(turn) => Ok(turn),
+            Waited::Unopened => Err(unopened(first_id)),
             Waited::Gap { next_id } => {
                 let message = format!("the stream is saved only up to id {next_id}, exclusive");
-                Error { next_id: Some(next_id), ..Code::SequenceGap.error(message) }
+                Err(Error { next_id: Some(next_id), ..Code::SequenceGap.error(message) })
             }
-        };
-        self.log.barrier().await.and(Err(refusal))
+        }
     }
 
     /// Succeeds if these `ids` of the batch, which are saved or queued, are saved with the same content.

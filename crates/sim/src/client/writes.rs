@@ -44,8 +44,10 @@ impl Tree {
                 let deserved = !model.was_saved(ids.end - 1, began.moment)
                     && match error.code {
                         Code::Conflict => model.stream_of(ids.start).seal_requested,
+                        // An earlier node of the same stream is a good parent even while it is in flight.
                         Code::UnknownParent => error.parent.is_some_and(|parent| {
                             ids.clone().any(|id| model[id].parent == Some(parent))
+                                && !model.share_a_stream(parent, ids.start)
                                 && !model.was_saved(parent, began.moment)
                         }),
                         _ => false,

@@ -81,6 +81,11 @@ impl Model {
         self.streams.range_mut(..=id).next_back().expect("an id of an open stream").1
     }
 
+    pub fn share_a_stream(&self, a: NodeId, b: NodeId) -> bool {
+        let stream = |id| self.streams.range(..=id).next_back().map(|(&first, _)| first);
+        stream(a) == stream(b)
+    }
+
     pub fn sealed_at(&self, stream: NodeId) -> Option<NodeId> {
         self.streams[&stream].sealed_at
     }
