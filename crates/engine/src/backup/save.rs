@@ -12,11 +12,11 @@ use super::{Copied, storages};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Environment, Trace};
 use crate::catalog::{Catalog, Tree};
-use crate::compact::orphans_among;
 use crate::format::backup::BackupRecord;
-use crate::format::names::{self, FileKey, FileName};
+use crate::format::names::{self, FileKey};
 use crate::format::record::Record;
 use crate::format::stream_name::StreamName;
+use crate::jobs::orphans_among;
 use crate::lsm::{Partition, Storage};
 use crate::store::PAGE_OBJECTS;
 
@@ -133,13 +133,11 @@ async fn try_a_snapshot(
 /// Deletes only what no later snapshot can need either, so another backup may be at work meanwhile.
 async fn delete_replaced(backup: &Arc<Storage>, Cut { key, manifest, .. }: &Cut) -> Result<()> {
     let (partition, folder) = (Partition::new(backup.clone(), *key), key.folder().path());
-    let is_later = |file: &FileKey| matches!(file.name, FileName::Data(name) if names::job_of(name) >= manifest.jobs.next);
     let mut after = folder.clone();
     loop {
         let page = backup.store.list_page(&folder, &after, PAGE_OBJECTS).await?;
-        let replaced =
-            orphans_among(&partition, &page, manifest).await?.into_iter().filter(|file| !is_later(file));
-        backup.store.delete(&replaced.map(FileKey::path).collect_vec()).await?;
+        let replaced = orphans_among(&partition.files(), &page, &**manifest).await?;
+        backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
         let Some(last) = page.get(PAGE_OBJECTS - 1) else { return Ok(()) };
         after = last.location.clone();
     }

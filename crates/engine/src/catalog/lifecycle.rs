@@ -17,7 +17,7 @@ use crate::base::id::BANKS;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::SlotKind;
 use crate::format::names;
-use crate::lsm::Storage;
+use crate::lsm::{Partition, Storage, lost_manifest};
 
 /// Creates the tree with `default` partitions, unless it exists. Either way it ends with at least `wanted`.
 pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, default: u16) -> Result<()> {
@@ -111,11 +111,8 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
         return Ok(());
     }
     let tree = Tree::new(storage.clone(), name, dropping);
-    let close = |number| {
-        let partition = tree.partition(number);
-        async move { fence(&partition, SlotKind::Close).await.map(|(view, _)| view.streams()) }
-    };
-    let streams = try_join_all((0..tree.partition_count()).map(close)).await?;
+    let streams =
+        try_join_all((0..tree.partition_count()).map(|number| close(tree.partition(number)))).await?;
     let change = |descriptor: &mut Descriptor| {
         if descriptor.state == State::Dropping && descriptor.current.id == tree.id {
             descriptor.state = State::Absent;
@@ -125,4 +122,14 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
         Ok(())
     };
     storage.store.swap(&names::descriptor(name), change).await.map(drop)
+}
+
+/// Returns how many streams formats 1 and 2 have counted in it.
+async fn close(partition: Arc<Partition>) -> Result<u32> {
+    let mut closed = fence(&partition, SlotKind::Close).await;
+    if closed.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+        lost_manifest::close_if_lost(&partition.storage, partition.key).await?;
+        closed = fence(&partition, SlotKind::Close).await;
+    }
+    Ok(closed?.0.streams())
 }

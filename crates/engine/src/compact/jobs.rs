@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use rootline_protocol::Result;
 
 use super::archive::{self, Archived};
 use super::merge::{self, Budgets, Merged};
-use crate::base::Settings;
-use crate::format::archive::Pointer;
+use crate::base::fault::Outcome;
+use crate::base::{Settings, Trace};
+use crate::format::archive::{Archive, Pointer, Target};
 use crate::format::jobs::{Claim, Jobs};
 use crate::format::manifest::{Manifest, Work};
+use crate::format::names::{self, FileName};
 use crate::format::rows;
 use crate::format::tally::KindCount;
-use crate::jobs::Root;
+use crate::jobs::{Root, collect};
 use crate::lsm::View;
 use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
 
@@ -56,6 +59,34 @@ impl Root for Manifest {
         };
         self.jobs.discard_files(replaced.iter().copied());
     }
+
+    fn searched_to(&mut self) -> &mut String {
+        &mut self.searched_to
+    }
+
+    async fn needs(&self, files: &Files, file: FileName, bytes: u64) -> Outcome<bool> {
+        let name = match file {
+            FileName::Slot(number) if number >= self.floor => return Ok(true),
+            FileName::Slot(number) => {
+                return Ok(collect::is_fence(&files.storage, files.folder.slot(number), bytes).await?);
+            }
+            FileName::Data(name) => name,
+        };
+        if self.named_files().contains(&name) || is_archived(&self.archive, files, name).await? {
+            return Ok(true);
+        }
+        let Some(label) = files.label(name).await? else { return Ok(false) };
+        Ok(self.archive.pointers.holds(files, name, &label).await?
+            || self.archive.rows.holds(files, name, &label).await?
+            || self.kinds.holds(files, name, &label).await?)
+    }
+}
+
+/// Whether the file belongs to an archived run.
+async fn is_archived(archive: &Archive, files: &Files, name: u64) -> Outcome<bool> {
+    let job = names::job_of(name);
+    let found = archive.pointers.get(files, &[(Target::Job(job), None)], &Trace::default()).await?;
+    Ok(found.iter().flatten().any(|kept| name < names::data_file(job, kept.len as usize)))
 }
 
 /// `view` has the manifest in which the claim was made, and the log that it may be for.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
-use super::{Chore, Compactor, jobs, orphans, policy};
+use super::{Chore, Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::manifest::Manifest;
@@ -20,7 +20,7 @@ pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> 
     let (storage, partition) = (&tree.storage, tree.partition(number));
     let mut worker =
         Worker::new(storage.clone(), partition.key.folder(), holder(&compactor.membership.me.url));
-    let (mut search, mut log_merged) = (Search::new(storage.clone()), Instant::now());
+    let (mut search, mut log_merged) = (Search::new(storage.clone(), partition.key.folder()), Instant::now());
     let (mut floor, mut log_merges) = (0, 0);
 
     while compactor.keeps(tree, number).await? {
@@ -54,10 +54,13 @@ pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> 
         if std::mem::replace(&mut floor, known.manifest.floor) != floor {
             compactor.request(Chore::Levels { tree: tree.name.clone() });
         }
+        if known.manifest.may_have_packs {
+            compactor.request(Chore::Packs(partition.key));
+        }
         let is_held = policy::run_merge(&known.manifest, u64::MAX, &storage.settings).is_some();
         let is_settled =
             worker.collect(&known.manifest) && known.tail.is_empty() && worker.is_idle() && !is_held;
-        if search.is_over(known.manifest.jobs.next, is_settled, || orphans::search(partition.clone())) {
+        if search.is_over(&*known.manifest, is_settled) {
             break;
         }
         let longest = settings.merge_interval / if is_light { 1 } else { 2 };

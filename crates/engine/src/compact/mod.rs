@@ -3,13 +3,12 @@
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
 //! It hears of work from the partition's owner, and sweeps all trees when members change, in case a node died
 //! before it could tell or finish. `keeper` looks after one partition: `policy` picks its `jobs`, which
-//! `merge` runs or `archive` them, and `orphans` finds what collection has missed.
+//! `merge` runs or `archive` them.
 
 mod archive;
 mod jobs;
 mod keeper;
 mod merge;
-mod orphans;
 mod policy;
 mod summary;
 
@@ -20,7 +19,6 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use merge::Budgets;
-pub use orphans::orphans_among;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -66,6 +64,7 @@ enum Chore {
     Levels {
         tree: String,
     },
+    Packs(PartitionKey),
     /// Finishes a drop, and collects dropped incarnations.
     Retire {
         tree: String,
@@ -201,6 +200,7 @@ impl Compactor {
                 }
                 result
             }
+            Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Retire { tree } => self.retire(tree).await,
         }
     }
@@ -241,6 +241,8 @@ impl Compactor {
     }
 
     /// Records that a dropped partition needs collecting again, so that a crash of this node does not lose that.
+    ///
+    /// One that has not been collected yet is either still retired, or was never dropped: its descriptor may be lost.
     async fn retire_again(self: &Arc<Self>, name: String, key: PartitionKey) -> Result<()> {
         let partitions = key.number + 1;
         let record = |descriptor: &mut Descriptor| {
@@ -253,7 +255,9 @@ impl Compactor {
             }
             Ok(())
         };
-        self.storage.store.swap(&names::descriptor(&name), record).await?;
+        if collect::is_closed(&self.storage, key).await? {
+            self.storage.store.swap(&names::descriptor(&name), record).await?;
+        }
         // The owner's other attempts may still be landing, so wait for those first.
         let compactor = self.clone();
         self.storage.runtime.spawn(async move {

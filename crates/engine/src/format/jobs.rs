@@ -106,7 +106,7 @@ impl<W> Jobs<W> {
         }
     }
 
-    /// Whether the file is a claimed job's, or is waiting to be deleted.
+    /// Whether the file is waiting to be deleted, or is a job's that is claimed or not numbered yet.
     pub fn accounts_for(&self, file: FileName) -> bool {
         let is_in = |garbage: &Garbage| match (garbage, file) {
             (&Garbage::Files { first, count }, FileName::Data(number))
@@ -115,8 +115,8 @@ impl<W> Jobs<W> {
             }
             _ => false,
         };
-        let is_of = |claim: &Claim<W>| matches!(file, FileName::Data(name) if claim.job == job_of(name));
-        self.claims.iter().any(is_of) || self.garbage.iter().any(is_in)
+        let is_open = |job| job >= self.next || self.claims.iter().any(|claim| claim.job == job);
+        matches!(file, FileName::Data(name) if is_open(job_of(name))) || self.garbage.iter().any(is_in)
     }
 
     /// Where the entries of `garbage` stand among all that there have been.

@@ -17,7 +17,7 @@ use super::{after_header, upgrade};
 use crate::base::Settings;
 use crate::base::wire::unframe;
 
-/// An absent manifest reads as the default one. Once written it is never deleted.
+/// Until it is first written, it reads as the default one. It is never deleted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub version: u64,

@@ -1,4 +1,7 @@
 //! Empties dropped trees, a page of their listing at a time.
+//!
+//! Only a descriptor that lists an incarnation as retired gets its manifests closed, and only a closed manifest
+//! gets anything deleted. That a descriptor does not show it live proves nothing, since one can be lost.
 
 use std::sync::Arc;
 
@@ -33,23 +36,35 @@ pub async fn collect_dropped(storage: &Arc<Storage>, key: PartitionKey) -> Resul
 /// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.
 pub async fn collect_stragglers(storage: Arc<Storage>, key: PartitionKey) -> Result<()> {
     sleep(storage.settings.store_deadline).await;
-    let manifest: Manifest = storage.store.load(&key.manifest(), &Trace::default()).await?;
-    if manifest.closed { empty(&storage, key).await } else { Ok(()) }
+    if is_closed(&storage, key).await? { empty(&storage, key).await } else { Ok(()) }
+}
+
+pub async fn is_closed(storage: &Storage, key: PartitionKey) -> Result<bool> {
+    Ok(storage.store.load::<Manifest>(&key.manifest(), &Trace::default()).await?.closed)
 }
 
 /// Deletes all of a dropped tree that is not in a partition: its levels, or the packs of earlier formats.
 pub async fn collect_derived(storage: &Storage, tree: u64) -> Result<()> {
+    if !is_closed(storage, PartitionKey { tree, number: 0 }).await? {
+        return Ok(());
+    }
     let folder = names::tree_folder(tree);
     // A partition's folder is a number, and every other sorts after this.
     delete_listed(storage, &folder, folder.clone().join("A"), |_| async { Ok(true) }).await.map(drop)
 }
 
 /// Deletes the derived data of formats 1 and 2, which nothing reads.
-pub async fn collect_packs(storage: &Storage, tree: u64) -> Result<()> {
-    for folder in ["pack-index", "packs"].map(|name| names::tree_folder(tree).join(name)) {
-        delete_listed(storage, &folder, folder.clone(), |_| async { Ok(true) }).await?;
+pub async fn collect_packs(storage: &Storage, key: PartitionKey) -> Result<()> {
+    if key.number == 0 {
+        for folder in ["pack-index", "packs"].map(|name| names::tree_folder(key.tree).join(name)) {
+            delete_listed(storage, &folder, folder.clone(), |_| async { Ok(true) }).await?;
+        }
     }
-    Ok(())
+    let note = |manifest: &mut Manifest| {
+        manifest.may_have_packs = false;
+        Ok(())
+    };
+    storage.store.swap(&key.manifest(), note).await.map(drop)
 }
 
 pub async fn delete(storage: &Storage, paths: impl Iterator<Item = Path>) -> Result<()> {

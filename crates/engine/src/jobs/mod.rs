@@ -14,5 +14,5 @@ mod worker;
 
 pub use chores::Chores;
 pub use nudger::{Nudger, Outbox, nudge_from_outside};
-pub use orphans::{Search, list_for_orphans};
+pub use orphans::{Search, orphans_among};
 pub use worker::{Root, Worker, holder};

@@ -4,27 +4,33 @@
 //! A search lists a few pages of a folder, from where the last one stopped, and *then* reads the folder's
 //! root. A listed file that this root shows neither live nor claimed can never become live: a job claims
 //! before it writes, and job numbers are not reused.
+//!
+//! Doubt deletes nothing. A file stays if what would show it live cannot be read, and if the root has not yet
+//! numbered its job, which a root that was lost or has gone back would not have.
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::RemoteHandle;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use rootline_protocol::{Code, Result};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::Root;
+use super::{Root, collect, worker};
 use crate::base::Trace;
-use crate::format::names::{self, Folder};
+use crate::format::names::{self, FileKey, Folder};
 use crate::lsm::Storage;
+use crate::lsm::table::Files;
 
+const CHECKS_IN_FLIGHT: usize = 32;
 /// A listing is stalled once it has failed this often while the root could be read.
 const ATTEMPTS: usize = 3;
 
 /// Searches now and then while a root is busy, and once more when it has settled.
 pub struct Search {
-    storage: Arc<Storage>,
+    files: Files,
     began: Instant,
     running: Option<RemoteHandle<Result<()>>>,
     /// The next job's number when the last search began, if the root had settled by then.
@@ -32,19 +38,17 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(storage: Arc<Storage>) -> Self {
-        Search { storage, began: Instant::now(), running: None, covers: None }
+    pub fn new(storage: Arc<Storage>, folder: Folder) -> Self {
+        let files = Files { storage, folder, is_lossy: false };
+        Search { files, began: Instant::now(), running: None, covers: None }
     }
 
     pub fn is_running(&self) -> bool {
         self.running.is_some()
     }
 
-    /// Whether the root has settled and been searched since. Starts a search if one is due.
-    pub fn is_over<F>(&mut self, next_job: u64, is_settled: bool, search: impl FnOnce() -> F) -> bool
-    where
-        F: Future<Output = Result<()>> + Send + 'static,
-    {
+    /// Whether the `root` has settled and been searched since. Starts a search if one is due.
+    pub fn is_over<T: Root>(&mut self, root: &T, is_settled: bool) -> bool {
         if let Some(running) = &mut self.running {
             let Some(ended) = running.now_or_never() else { return false };
             self.running = None;
@@ -54,20 +58,62 @@ impl Search {
                 self.covers.take_if(|_| error.code != Code::Corrupt);
             }
         }
-        let state = is_settled.then_some(next_job);
+        let (storage, state) = (&self.files.storage, is_settled.then_some(root.jobs().next));
         if is_settled && self.covers == state {
             return true;
         }
-        if is_settled || self.began.elapsed() >= self.storage.settings.orphan_search_interval {
+        if is_settled || self.began.elapsed() >= storage.settings.orphan_search_interval {
             (self.began, self.covers) = (Instant::now(), state);
-            self.running = Some(self.storage.runtime.spawn_child(search()));
+            self.running = Some(storage.runtime.spawn_child(search(self.files.clone(), root.clone())));
         }
         false
     }
 }
 
+/// Goes on from page to page while it finds any, since lost levels leave every file an orphan.
+async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
+    let Files { storage, folder, .. } = &files;
+    loop {
+        let after = root.searched_to().clone();
+        let (listed, searched_to) = list_page::<T>(storage, *folder, &after).await?;
+        root = storage.store.load(&folder.manifest(), &Trace::default()).await?;
+        if *root.version() == 0 {
+            return Ok(());
+        }
+        let orphans = orphans_among(&files, &listed, &root).await?;
+        if !orphans.is_empty() {
+            sleep(storage.settings.collection_grace).await;
+            collect::delete(storage, orphans.iter().map(|file| file.path())).await?;
+        }
+        if searched_to == after {
+            return Ok(());
+        }
+        let note = |root: &mut T| root.searched_to().clone_from(&searched_to);
+        root = worker::swap(storage, *folder, *root.version(), note).await?;
+        if orphans.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
+/// The `listed` files that `root`, which was read after the listing, shows to be of no use.
+pub async fn orphans_among<T: Root>(files: &Files, listed: &[ObjectMeta], root: &T) -> Result<Vec<FileKey>> {
+    let listed =
+        listed.iter().filter_map(|object| Some((files.folder.file_at(&object.location)?, object.size)));
+    let check = async |(file, bytes): (FileKey, u64)| {
+        match root.needs(files, file.name, bytes).await {
+            // A file that was replaced meanwhile is such damage too. Then another search follows.
+            Err(fault) if fault.is_damage() => Ok(None),
+            is_needed => Result::<_>::Ok((!is_needed?).then_some(file)),
+        }
+    };
+    let checks = listed.filter(|(file, _)| !root.jobs().accounts_for(file.name)).map(check).collect_vec();
+    let orphans: Vec<_> = stream::iter(checks).buffered(CHECKS_IN_FLIGHT).try_collect().await?;
+    Ok(orphans.into_iter().flatten().collect())
+}
+
 /// The next objects after the key `after`, and where to go on. Both are empty at the folder's ends.
-pub async fn list_for_orphans<T: Root>(
+async fn list_page<T: Root>(
     storage: &Storage,
     folder: Folder,
     after: &str,

@@ -11,11 +11,12 @@ use rootline_protocol::{Result, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{Root, Worker};
+use crate::base::fault::Outcome;
 use crate::base::id::mix;
 use crate::base::wire::{Reader, Writer as _};
 use crate::base::{Settings, TableSettings, Trace, testing};
 use crate::format::jobs::{Claim, Jobs};
-use crate::format::names::Folder;
+use crate::format::names::{FileName, Folder};
 use crate::format::record::{Record, Versioned};
 use crate::lsm::Storage;
 use crate::lsm::table::{Files, Merge, Merged, Row, Segment, Table, Writer};
@@ -100,6 +101,14 @@ impl Root for Numbers {
             }
             _ => unreachable!(),
         }
+    }
+
+    fn searched_to(&mut self) -> &mut String {
+        unreachable!("collection alone must leave no file behind")
+    }
+
+    async fn needs(&self, _: &Files, _: FileName, _: u64) -> Outcome<bool> {
+        unreachable!("collection alone must leave no file behind")
     }
 }
 

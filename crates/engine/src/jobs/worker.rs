@@ -14,16 +14,18 @@ use std::time::Duration;
 
 use futures::future::{RemoteHandle, select_all};
 use futures::{FutureExt, TryFutureExt};
-use rootline_protocol::Result;
+use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::garbage::Collector;
 use crate::base::Settings;
+use crate::base::fault::Outcome;
 use crate::format::jobs::{Claim, Garbage, Jobs};
-use crate::format::names::Folder;
+use crate::format::names::{FileName, Folder};
 use crate::format::record::Versioned;
 use crate::lsm::Storage;
+use crate::lsm::table::Files;
 
 /// A failed job keeps its claim this long, so that a damaged input is not reread in a tight loop.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
@@ -37,6 +39,29 @@ pub trait Root: Versioned + Send + Sync + 'static {
     fn jobs_mut(&mut self) -> &mut Jobs<Self::Work>;
     /// Takes in the result of a job whose claim has stood, and discards the files that it replaces.
     fn publish(&mut self, work: &Self::Work, output: &Self::Output, settings: &Settings);
+
+    /// The key in the folder after which the search for orphans goes on.
+    fn searched_to(&mut self) -> &mut String;
+    /// Whether a file of so many `bytes`, which its jobs do not account for, must stay.
+    fn needs(&self, files: &Files, file: FileName, bytes: u64) -> impl Future<Output = Outcome<bool>> + Send;
+}
+
+/// Swaps a root of which version `seen` has been read. One that has been lost since is not begun again here.
+pub(super) async fn swap<T: Root>(
+    storage: &Storage,
+    folder: Folder,
+    seen: u64,
+    mut change: impl FnMut(&mut T),
+) -> Result<T> {
+    let path = folder.manifest();
+    let change = |root: &mut T| {
+        if *root.version() < seen {
+            return Err(Error::unavailable(format!("{path} has been lost, or has gone back")));
+        }
+        change(root);
+        Ok(())
+    };
+    storage.store.swap(&path, change).await
 }
 
 /// How claims name the member at `url`.
@@ -135,13 +160,10 @@ impl<T: Root> Worker<T> {
         };
         let mut rehearsal = known.clone();
         change(&mut rehearsal, true);
-        let change = |root: &mut T| {
-            change(root, false);
-            Ok(())
-        };
+        let (seen, change) = (*rehearsal.version(), |root: &mut T| change(root, false));
         let root = match rehearsal == *known {
             true => None,
-            false => Some(storage.store.swap(&self.folder.manifest(), change).await?),
+            false => Some(swap(&storage, self.folder, seen, change).await?),
         };
 
         self.jobs.retain(|_, job| matches!(job, Job::Running(_)));

@@ -16,14 +16,15 @@ use tokio::time::Instant;
 use super::build::{Built, Job};
 use super::read::files;
 use super::schedule::{Schedule, free_slots};
-use super::{behind_since_ms, orphans, repair};
+use super::{behind_since_ms, repair};
+use crate::base::fault::Outcome;
 use crate::base::{Budget, Settings, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
 use crate::format::jobs::{Claim, Jobs};
-use crate::format::levels::{LevelsManifest, SpanRow, Work};
+use crate::format::levels::{Level, LevelsManifest, SpanRow, Work};
 use crate::format::manifest::Run;
-use crate::format::names::Folder;
+use crate::format::names::{self, FileName, Folder};
 use crate::format::rows::MARKS;
 use crate::jobs::{Root, Search, Worker};
 use crate::lsm::View;
@@ -79,7 +80,8 @@ impl Builder {
     async fn take_jobs(&self, tree: &Arc<Tree>) -> Result<()> {
         let (storage, me) = (&tree.storage, self.membership.me.id);
         let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
-        let (mut search, mut floors, mut changed) = (Search::new(storage.clone()), 0, Instant::now());
+        let (mut search, mut floors, mut changed) =
+            (Search::new(storage.clone(), Folder::Levels(tree.id)), 0, Instant::now());
         let mut yielding_since = None::<Instant>;
         loop {
             let Survey { views, manifest, runs, is_far_behind } = match self.survey(tree).await {
@@ -116,8 +118,7 @@ impl Builder {
                 is_quiet: is_far_behind || changed.elapsed() >= storage.settings.window_interval,
             };
             let is_settled = worker.collect(&manifest) && worker.is_idle() && schedule.is_done(&manifest);
-            let find_orphans = || orphans::search(tree.clone(), manifest.searched_to.clone());
-            if search.is_over(manifest.jobs.next, is_settled, find_orphans) {
+            if search.is_over(&*manifest, is_settled) {
                 return Ok(());
             }
             let roster = self.membership.roster();
@@ -272,5 +273,32 @@ impl Root for LevelsManifest {
                 level.span_bytes += added.span_bytes;
             }
         }
+    }
+
+    fn searched_to(&mut self) -> &mut String {
+        &mut self.searched_to
+    }
+
+    async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
+        let FileName::Data(name) = file else { return Ok(true) };
+        if names::job_of(name) < self.first_job {
+            return Ok(false);
+        } else if names::is_value_file(name) {
+            return Ok(!self.jobs.unpublished.contains(&names::job_of(name)));
+        }
+        let names_it = |level: &Level| {
+            level.table.segments().any(|segment| segment.name == name)
+                || level.waiting.iter().any(|list| list.file == name)
+        };
+        if self.levels.iter().any(names_it) {
+            return Ok(true);
+        }
+        let Some(label) = files.label(name).await? else { return Ok(false) };
+        for level in &self.levels {
+            if level.table.holds(files, name, &label).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

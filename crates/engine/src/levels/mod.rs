@@ -26,7 +26,6 @@
 
 mod build;
 mod builder;
-mod orphans;
 mod progress;
 mod read;
 mod repair;

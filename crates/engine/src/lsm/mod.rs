@@ -10,6 +10,7 @@ mod continuity;
 mod file_blocks;
 mod head_cache;
 pub mod kinds;
+pub mod lost_manifest;
 mod partition;
 #[cfg(test)]
 mod races;

@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::continuity::{Continuity, Holes};
+use super::lost_manifest::Unwritten;
 use super::tail::Follower;
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
@@ -50,6 +51,7 @@ pub struct Partition {
     /// Told of each new slot.
     pub(super) extended: Notify,
     manifest_reads: Refresher<()>,
+    unwritten: Unwritten,
     log_reads: Refresher<End>,
     pub(super) continuity: Continuity,
     pub(super) follower: Follower,
@@ -84,6 +86,7 @@ impl Partition {
             state: Mutex::new(State { view, manifest_read: None, renewing: false }),
             extended: Notify::new(),
             manifest_reads: Refresher::default(),
+            unwritten: Unwritten::default(),
             log_reads: Refresher::default(),
             continuity: Continuity::default(),
             follower: Follower::default(),
@@ -245,9 +248,11 @@ impl Partition {
 
     async fn read_manifest(self: Arc<Self>, trace: Trace) -> Outcome<()> {
         let (seen, path) = (self.known().manifest.version, self.key.manifest());
-        let manifest: Manifest = self.storage.store.load(&path, &trace).await?;
+        let mut manifest: Manifest = self.storage.store.load(&path, &trace).await?;
         if manifest.version < seen {
             return Err(self.storage.store.has_lost(&path).into());
+        } else if manifest.version == 0 {
+            manifest = self.unwritten.confirm(&self.storage, self.key, &trace).await?;
         }
         self.install_manifest(manifest);
         Ok(())

@@ -1,0 +1,192 @@
+//! Something else deletes one small object. Whatever Rootline then doubts, it deletes nothing more.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use rootline_engine::Node;
+use rootline_protocol::Code;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{assert_no_garbage, fall_silent};
+use rootline_sim::world::World;
+use rootline_sim::{Tree, persist};
+
+use crate::kit::*;
+
+/// A tree whose log is merged and collected, so that its data files are the only copy.
+async fn merged(world: &Arc<World>) -> (Arc<Tree>, Pen) {
+    let (cluster, tree) = scene(world, [1, 1, 1]).await;
+    let mut pen = Pen::start(&tree, 100).await;
+    pen.write_slowly(8).await;
+    fall_silent(&cluster).await;
+    assert!(world.commits().is_empty());
+    (tree, pen)
+}
+
+struct Lost {
+    key: String,
+    bytes: Bytes,
+}
+
+impl Lost {
+    fn first(world: &World, object: Object) -> Lost {
+        let key = world.stored(object).remove(0);
+        let mut bucket = world.store.bucket.lock();
+        let bytes = bucket.get(&key).unwrap().1;
+        bucket.delete(&key);
+        Lost { key, bytes }
+    }
+
+    fn put_back(self, world: &World) {
+        world.store.bucket.lock().delete(&self.key);
+        world.store.bucket.lock().put(&self.key.into(), self.bytes, &Default::default(), 0).unwrap();
+    }
+}
+
+fn assert_all_exist(world: &World, keys: &[String]) {
+    assert!(!keys.is_empty());
+    keys.iter().for_each(|key| assert!(exists(world, key), "{key} was deleted"));
+}
+
+#[test]
+fn a_lost_manifest_gives_corrupt_and_costs_no_file() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        let (cluster, data) = (&tree.cluster, world.stored(Object::Data));
+        *cluster.excuses_corrupt.lock() = true;
+        let lost = Lost::first(&world, Object::Manifest);
+        cluster.restart_all().await;
+        wait(90.0).await;
+
+        let batch = pen.number(5);
+        let refusals = [
+            tree.describe("query-0").await.unwrap_err(),
+            tree.path("query-0", batch.start - 1).await.unwrap_err(),
+            tree.append("ingest-0", batch.clone()).await.unwrap_err(),
+        ];
+        for error in refusals {
+            assert!(error.code == Code::Corrupt && error.message.contains(&lost.key), "{error:?}");
+        }
+        assert!(cluster.verify(tree.name).await.unwrap().problems[0].contains(&lost.key));
+        assert_eq!(world.stored(Object::Data), data);
+        assert!(!exists(&world, &lost.key), "an empty manifest hides the loss");
+
+        lost.put_back(&world);
+        pen.send(batch).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        tree.cluster.excuses_stops.store(true, Relaxed);
+        let swap = hold(&world, "compact-0", |request| request.writes(Object::Manifest));
+        pen.write(5).await;
+        swap.sprung().await;
+        let (lost, data) = (Lost::first(&world, Object::Manifest), world.stored(Object::Data));
+        swap.release();
+        wait(30.0).await;
+        assert!(!exists(&world, &lost.key), "an empty manifest hides the loss");
+        assert_all_exist(&world, &data);
+        lost.put_back(&world);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_manifest_that_has_gone_back_costs_no_later_file() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        let key = world.stored(Object::Manifest).remove(0);
+        let older = Lost { bytes: world.store.bucket.lock().get(&key).unwrap().1, key };
+        pen.write_slowly(8).await;
+        fall_silent(&tree.cluster).await;
+
+        *tree.cluster.excuses_corrupt.lock() = true;
+        let (newer, data) = (Lost::first(&world, Object::Manifest), world.stored(Object::Data));
+        older.put_back(&world);
+        tree.cluster.restart_all().await;
+        wait(30.0).await;
+        assert_all_exist(&world, &data);
+        newer.put_back(&world);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_tree_whose_manifest_is_lost_can_be_dropped() {
+    story(|world| async move {
+        let (tree, _) = merged(&world).await;
+        Lost::first(&world, Object::Manifest);
+        tree.cluster.restart_all().await;
+        tree.drop_tree().await;
+        fall_silent(&tree.cluster).await;
+        assert_no_garbage(&tree.cluster, &[]).await;
+        Pen::start(&tree.create_again(1).await, 5).await;
+    });
+}
+
+/// The owner goes on for a moment, and tells a compact node that has never seen the descriptor.
+#[test]
+fn a_lost_descriptor_is_no_drop() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        let (cluster, data) = (&tree.cluster, world.stored(Object::Data));
+        cluster.excuses_stops.store(true, Relaxed);
+        cluster.kill("compact-0");
+        pen.write(5).await;
+        let lost = Lost::first(&world, Object::Descriptor);
+        cluster.restart("compact-0").await;
+        wait(90.0).await;
+        assert_all_exist(&world, &data);
+        lost.put_back(&world);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_descriptor_that_is_lost_under_a_builder_costs_no_streams_name() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        let cluster = &tree.cluster;
+        cluster.excuses_stops.store(true, Relaxed);
+        let open = |node: Node| async move { node.open_named_stream("main", "a").await };
+        persist(|| cluster.call("query-0", open)).await.unwrap();
+        fall_silent(cluster).await;
+
+        let building = hold(&world, "compact-0", |request| request.writes(Object::LevelsManifest));
+        pen.write(100).await;
+        building.sprung().await;
+        let (lost, names) = (Lost::first(&world, Object::Descriptor), world.stored(Object::StreamName));
+        building.release();
+        wait(90.0).await;
+        assert_all_exist(&world, &names);
+        lost.put_back(&world);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
+    for object in [Object::Roster, Object::Witness, Object::LevelsManifest, Object::Slot] {
+        stories(0..2, |world| async move {
+            let (tree, mut pen) = merged(&world).await;
+            let cluster = &tree.cluster;
+            // A node takes the loss of either for a restore, and stops.
+            cluster.excuses_stops.store(matches!(object, Object::Roster | Object::Witness), Relaxed);
+            Lost::first(&world, object);
+            for name in cluster.named(|_| true) {
+                let describe = |node: Node| async move { node.describe_tree("main").await };
+                wait(2.0).await;
+                if cluster.call(&name, describe).await.is_err() {
+                    assert!(cluster.has_stopped(&name));
+                    cluster.restart(&name).await;
+                }
+            }
+            pen.write_slowly(12).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
