@@ -38,11 +38,11 @@ mod store;
 mod verify;
 
 pub use backup::{Copied, back_up, restore};
-pub use base::{Environment, Host, Peers, Settings, TableSettings};
+pub use base::{Environment, Host, Peers, Rank, Settings, TableSettings};
 pub use format::inspect::inspect;
 pub use ingest::Routed;
 pub use node::Node;
 pub use query::PathReply;
 pub use query::across::Chunks;
-pub use store::REWRITE_INTERVAL;
+pub use store::{REWRITE_INTERVAL, Throttling};
 pub use verify::{Verification, VerifyOptions, verify};

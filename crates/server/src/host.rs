@@ -6,17 +6,25 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
-use rootline_engine::{Environment, Host, Peers};
+use rootline_engine::{Environment, Host, Peers, Rank};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
-pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute"));
-static LONG_JOBS: LazyLock<Runtime> = LazyLock::new(|| pool("long-jobs"));
+pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", 4));
+static MERGES: LazyLock<Runtime> = LazyLock::new(|| pool("merges", 9));
+static UPKEEP: LazyLock<Runtime> = LazyLock::new(|| pool("upkeep", 14));
+static DERIVED: LazyLock<Runtime> = LazyLock::new(|| pool("derived", 19));
 
-fn pool(name: &str) -> Runtime {
+/// A burst of compression must not keep a commit's thread waiting for a core. Five steps of `niceness` leave
+/// a thread a third as much of a busy one. Only Linux gives each thread its own.
+fn pool(name: &str, niceness: i32) -> Runtime {
     let mut builder = Builder::new_current_thread();
-    builder.max_blocking_threads(cores()).thread_name(name).on_thread_start(yield_to_io_threads);
+    builder.max_blocking_threads(cores()).thread_name(name).on_thread_start(move || {
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::nice(niceness);
+        }
+    });
     builder.build().expect("a runtime without drivers needs no resources")
 }
 
@@ -24,14 +32,6 @@ fn pool(name: &str) -> Runtime {
 static CLOCK_ERROR_SECONDS: LazyLock<i64> = LazyLock::new(|| {
     std::env::var("ROOTLINE_TEST_CLOCK_ERROR").ok().and_then(|seconds| seconds.parse().ok()).unwrap_or(0)
 });
-
-/// A burst of compression must not keep a commit's thread waiting for a core. Only Linux gives each
-/// thread its own niceness.
-fn yield_to_io_threads() {
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(4);
-    }
-}
 
 /// Each thread has a heap and a compressor of its own, which hold several MB whatever its work.
 const MEMORY_PER_CORE: u64 = 64 << 20;
@@ -74,8 +74,18 @@ impl Host for Machine {
         COMPUTE.spawn_blocking(job);
     }
 
-    fn compute_long(&self, job: Box<dyn FnOnce() + Send>) {
-        LONG_JOBS.spawn_blocking(job);
+    fn compute_behind(&self, rank: Rank, job: Box<dyn FnOnce() + Send>) {
+        let pool = match rank {
+            Rank::Serving => &COMPUTE,
+            Rank::LogMerge => &MERGES,
+            Rank::Upkeep => &UPKEEP,
+            Rank::Derived => &DERIVED,
+        };
+        pool.spawn_blocking(job);
+    }
+
+    fn thread_time(&self) -> Duration {
+        Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
     }
 
     fn busy_time(&self) -> Duration {

@@ -1,8 +1,8 @@
 //! Amazon's sources of credentials, each as a mock.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use axum::extract::Request;
 use axum::http::StatusCode;
@@ -43,6 +43,7 @@ struct Cloud {
     issuer: String,
     session: Arc<AtomicU32>,
     asked: Arc<AtomicU32>,
+    is_throttling: Arc<AtomicBool>,
     identity: tempfile::NamedTempFile,
 }
 
@@ -58,14 +59,18 @@ impl Cloud {
                 && header(&head.headers, "authorization").contains(&format!("Credential=KEY{session}/"));
             (!is_current).then_some((400, "ExpiredToken"))
         });
-        let (current, count) = (session.clone(), asked.clone());
+        let is_throttling = Arc::<AtomicBool>::default();
+        let (current, count, throttles) = (session.clone(), asked.clone(), is_throttling.clone());
         let issuer = mock(move |request| {
             count.fetch_add(1, SeqCst);
-            std::future::ready(issue(&request, current.load(SeqCst)))
+            std::future::ready(match throttles.load(SeqCst) {
+                true => (StatusCode::BAD_REQUEST, "<Error><Code>Throttling</Code></Error>").into_response(),
+                false => issue(&request, current.load(SeqCst)),
+            })
         });
         let identity = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&identity, "identity").unwrap();
-        Cloud { store, issuer: issuer.await, session, asked, identity }
+        Cloud { store, issuer: issuer.await, session, asked, is_throttling, identity }
     }
 
     /// With every source on offer, and static keys that the store refuses.
@@ -92,6 +97,21 @@ async fn a_role_is_taken_from_the_chosen_source_and_renewed() {
         node.save_path(1).await;
         cloud.session.store(2, SeqCst);
         node.save_path(1).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_waits_for_a_source_that_throttles_and_outlasts_one_that_fails_to_renew() {
+    for source in ["web-identity", "container", "instance"] {
+        let cloud = Cloud::start().await;
+        cloud.is_throttling.store(true, SeqCst);
+        let mut node = Node::spawn(&mut cloud.serve(source)).await;
+        eventually("it has asked again", async || cloud.asked.load(SeqCst) > 2).await;
+        cloud.is_throttling.store(false, SeqCst);
+        node.started().await;
+        cloud.is_throttling.store(true, SeqCst);
+        node.save_path(1).await;
+        node.logged("cannot renew").await;
     }
 }
 

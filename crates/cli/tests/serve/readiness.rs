@@ -56,6 +56,26 @@ async fn a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_a_404_that_names_the_object_means_that_it_is_absent() {
+    let cases = ["NoSuchBucket", "ContainerNotFound", "a gateway's own page"].map(async |code| {
+        let store = Guarded::start().await;
+        let mut writer = Node::spawn(&mut store.serve()).await;
+        writer.started().await;
+        let leaf = writer.save_path(1).await;
+        let mut reader = Node::spawn(&mut store.serve()).await;
+        reader.started().await;
+
+        store.refuse(move |_| Some((404, code)));
+        let path = format!("/v1/trees/t/nodes/{leaf}/path");
+        assert_eq!(reader.get(&path, "").await.status(), 503);
+        store.refuse(|_| None);
+        eventually("it answers again", async || reader.get(&path, "").await.status() == 200).await;
+        assert!([writer, reader].iter_mut().all(|node| node.child.try_wait().unwrap().is_none()));
+    });
+    join_all(cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failed_heartbeats_and_listings_are_logged_and_counted() {
     let store = Guarded::start().await;
     let mut node = Node::spawn(&mut store.serve()).await;

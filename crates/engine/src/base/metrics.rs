@@ -5,6 +5,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use super::Stage;
+
 /// Counters or gauges that one label tells apart.
 type By<Value, Metric> = Family<[(&'static str, Value); 1], Metric>;
 
@@ -30,6 +32,7 @@ metrics! {
     store_writes: Counter = "PUT and DELETE requests sent to the object store",
     store_written_bytes: Counter = "Bytes sent to the object store",
     store_hedges: Counter = "Second copies of slow store requests",
+    store_hedged_bytes: Counter = "Bytes that those copies asked for or sent",
     store_errors: Counter = "Store requests that failed or were throttled",
     store_throttled: Counter = "Store requests that were told to slow down",
     store_timeouts: Counter = "Store requests that were given up, after their retries",
@@ -37,6 +40,10 @@ metrics! {
     failed_listings: Counter = "Listings that were given up",
     store_stalls: Counter = "Attempts at store requests that had gone unanswered for half a second",
     store_damaged_reads: Counter = "Reads whose checksum did not match",
+    stage_requests: By<&'static str, Counter> = "Store requests of each stage of the write path, deletes aside",
+    stage_read_bytes: By<&'static str, Counter> = "Bytes that each stage has read from the object store",
+    stage_written_bytes: By<&'static str, Counter> = "Bytes that each stage has sent to the object store",
+    stage_cpu_microseconds: By<&'static str, Counter> = "CPU time of each stage's own work. Serving and the network are not counted",
     appended_nodes: Counter = "Nodes committed by this node",
     tree_appended_nodes: By<String, Counter> = "Nodes committed by this node, for each tree that it has open",
     parents_cached: Counter = "Parents of appended nodes that this node had in memory",
@@ -81,5 +88,16 @@ impl Metrics {
         };
         total.inc();
         self.store_requests.get_or_create(&[("verb", name)]).inc();
+        self.stage_requests.get_or_create(&Stage::current().label()).inc_by((name != "delete").into());
+    }
+
+    pub fn count_read_bytes(&self, bytes: usize) {
+        self.store_read_bytes.inc_by(bytes as u64);
+        self.stage_read_bytes.get_or_create(&Stage::current().label()).inc_by(bytes as u64);
+    }
+
+    pub fn count_written_bytes(&self, bytes: usize) {
+        self.store_written_bytes.inc_by(bytes as u64);
+        self.stage_written_bytes.get_or_create(&Stage::current().label()).inc_by(bytes as u64);
     }
 }

@@ -12,6 +12,7 @@ pub mod metrics;
 pub mod races;
 pub mod runtime;
 mod settings;
+mod stage;
 pub mod sync;
 #[cfg(test)]
 pub mod testing;
@@ -24,4 +25,5 @@ pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub(crate) use settings::Shares;
 pub use settings::{Settings, TableSettings};
+pub use stage::{Rank, Stage};
 pub use trace::Trace;

@@ -9,12 +9,15 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle, ready};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rootline_protocol::{Error, Result};
 use tokio::sync::SetOnce;
 
 use super::clock::Clock;
+use super::metrics::Metrics;
+use super::{Rank, Stage};
 
 #[derive(Clone)]
 pub struct Environment {
@@ -36,9 +39,13 @@ pub trait Host: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs heavy CPU work away from the I/O threads.
     fn compute(&self, job: Box<dyn FnOnce() + Send>);
-    /// The same in a queue of its own, for work that would keep the other full for seconds.
-    fn compute_long(&self, job: Box<dyn FnOnce() + Send>) {
+    /// The same for work of a lower `rank`, which gets the CPU that is left.
+    fn compute_behind(&self, _rank: Rank, job: Box<dyn FnOnce() + Send>) {
         self.compute(job);
+    }
+    /// The CPU time that the calling thread has used.
+    fn thread_time(&self) -> Duration {
+        Duration::ZERO
     }
     /// A first guess at the store's time. All waiting uses `tokio::time`.
     fn unix_ms(&self) -> u64;
@@ -51,26 +58,27 @@ pub trait Host: Send + Sync {
 /// Work on fewer bytes than this costs less than handing it to another thread.
 const INLINE_BYTES: usize = 48 << 10;
 
-/// The host and the seeded randomness.
+/// The host, the seeded randomness and the counters.
 #[derive(Clone)]
 pub struct Runtime {
     host: Arc<dyn Host>,
     pub clock: Arc<Clock>,
     random: Arc<Mutex<StdRng>>,
     stopped: Arc<SetOnce<Error>>,
-    is_long: bool,
+    pub metrics: Arc<Metrics>,
 }
 
 impl Runtime {
     pub fn new(environment: &Environment) -> Self {
         let random = Arc::new(Mutex::new(StdRng::seed_from_u64(environment.seed)));
         let clock = Arc::new(Clock::new(environment.host.unix_ms()));
-        Runtime { host: environment.host.clone(), clock, random, stopped: Arc::default(), is_long: false }
-    }
-
-    /// One that computes in the queue for long jobs, so that merges of the log do not wait behind them.
-    pub fn for_long_job(&self) -> Runtime {
-        Runtime { is_long: true, ..self.clone() }
+        Runtime {
+            host: environment.host.clone(),
+            clock,
+            random,
+            stopped: Arc::default(),
+            metrics: Arc::default(),
+        }
     }
 
     /// Says that this node must not go on. The first cause stands.
@@ -87,7 +95,21 @@ impl Runtime {
     }
 
     pub fn spawn(&self, task: impl Future<Output: Send> + Send + 'static) {
-        self.host.spawn(task.map(drop).boxed());
+        self.host.spawn(match Stage::current() {
+            Stage::Serving => task.map(drop).boxed(),
+            stage => self.in_stage(stage, task).map(drop).boxed(),
+        });
+    }
+
+    /// Makes `task` and those that it spawns work for `stage`. Spawn it from one that serves.
+    pub fn in_stage<F: Future>(&self, stage: Stage, task: F) -> impl Future<Output = F::Output> + use<F> {
+        let (meter, mut task) = (self.meter(stage), Box::pin(task));
+        stage.scope(std::future::poll_fn(move |context| meter.time(|| task.as_mut().poll(context))))
+    }
+
+    fn meter(&self, stage: Stage) -> Meter {
+        let microseconds = self.metrics.stage_cpu_microseconds.get_or_create(&stage.label()).clone();
+        Meter { host: self.host.clone(), microseconds }
     }
 
     /// Starts a task that ends when its handle is dropped.
@@ -127,15 +149,17 @@ impl Runtime {
             return ready(job()).left_future();
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let job = Box::new(move || {
+        let job = move || {
             if !sender.is_closed() {
                 drop(sender.send(job()));
             }
-        });
-        if self.is_long {
-            self.host.compute_long(job)
-        } else {
-            self.host.compute(job)
+        };
+        match Stage::current() {
+            Stage::Serving => self.host.compute(Box::new(job)),
+            stage => {
+                let meter = self.meter(stage);
+                self.host.compute_behind(stage.rank(), Box::new(move || meter.time(job)));
+            }
         }
         receiver.map(|result| result.expect("a compute job panicked")).right_future()
     }
@@ -160,5 +184,19 @@ impl Runtime {
     /// Between half of `delay` and one and a half times it.
     pub fn jitter(&self, delay: Duration) -> Duration {
         delay.mul_f64(self.random.lock().random_range(0.5..1.5))
+    }
+}
+
+/// Counts a stage's CPU time.
+struct Meter {
+    host: Arc<dyn Host>,
+    microseconds: Counter,
+}
+
+impl Meter {
+    fn time<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (began, result) = (self.host.thread_time(), work());
+        self.microseconds.inc_by((self.host.thread_time().as_micros() - began.as_micros()) as u64);
+        result
     }
 }

@@ -21,7 +21,7 @@ impl Tree {
         N: Send + Sync + 'static,
         F: Fn(&[Visit<N>]) -> Result<()> + Send + Sync + 'static,
     {
-        let (runtime, visitor) = (&self.storage.runtime.for_long_job(), Arc::new(visitor));
+        let (runtime, visitor) = (&self.storage.runtime, Arc::new(visitor));
         let visit_bank = |mut wanted: Vec<(NodeId, N)>| {
             let (tree, visitor) = (self.clone(), visitor.clone());
             runtime.spawn_child(async move {
@@ -31,9 +31,7 @@ impl Tree {
                     wanted.sort_unstable_by_key(|(id, _)| *id);
                     wanted
                 };
-                partition
-                    .visit_blocks(tree.storage.runtime.for_long_job().compute(work, sort).await, visitor)
-                    .await
+                partition.visit_blocks(tree.storage.runtime.compute(work, sort).await, visitor).await
             })
         };
         let banks = runtime.compute(usize::MAX, || by_bank(wanted())).await;

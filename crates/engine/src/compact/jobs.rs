@@ -8,7 +8,7 @@ use rootline_protocol::Result;
 use super::archive::{self, Archived};
 use super::merge::{self, Budgets, Merged};
 use crate::base::fault::Outcome;
-use crate::base::{Settings, Trace};
+use crate::base::{Settings, Stage, Trace};
 use crate::format::archive::{Archive, Pointer, Target};
 use crate::format::jobs::{Claim, Jobs};
 use crate::format::manifest::{Manifest, Work};
@@ -37,6 +37,15 @@ impl Root for Manifest {
 
     fn jobs_mut(&mut self) -> &mut Jobs<Work> {
         &mut self.jobs
+    }
+
+    fn stage(work: &Work, manifest: &Manifest) -> Stage {
+        match work {
+            Work::Merge(slots) if slots.start == manifest.floor => Stage::LogMerge,
+            Work::Merge(_) => Stage::RunMerge,
+            Work::Archive(_) => Stage::Archiving,
+            Work::Pointers(_) | Work::Rows(_) | Work::Kinds(_) => Stage::TableMerge,
+        }
     }
 
     fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {

@@ -13,8 +13,8 @@ use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::collect;
-use crate::base::Trace;
 use crate::base::fault::Fault;
+use crate::base::{Stage, Trace};
 use crate::format::file::Extent;
 use crate::format::jobs::{Garbage, Jobs};
 use crate::format::names::{self, FILES_IN_FLIGHT, FileKey, Folder};
@@ -62,6 +62,7 @@ impl Collector {
                 jobs.garbage.get((start - positions.start) as usize..(end - positions.start) as usize)
         {
             let deleting = delete(self.storage.clone(), self.folder, due.to_vec());
+            let deleting = self.storage.runtime.in_stage(Stage::Collection, deleting);
             self.deleting =
                 Some(self.storage.runtime.spawn_child(deleting.map(move |done| done.map(|()| end))));
         }

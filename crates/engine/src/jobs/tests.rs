@@ -89,6 +89,10 @@ impl Root for Numbers {
         &mut self.jobs
     }
 
+    fn stage(_: &Self::Work, _: &Self) -> crate::base::Stage {
+        crate::base::Stage::RunMerge
+    }
+
     fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {
         match (work, output) {
             (Work::Add(batch), Output::Run(run)) => {

@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::garbage::Collector;
-use crate::base::Settings;
 use crate::base::fault::Outcome;
+use crate::base::{Settings, Stage};
 use crate::format::jobs::{Claim, Garbage, Jobs};
 use crate::format::names::{FileName, Folder};
 use crate::format::record::Versioned;
@@ -37,6 +37,7 @@ pub trait Root: Versioned + Send + Sync + 'static {
 
     fn jobs(&self) -> &Jobs<Self::Work>;
     fn jobs_mut(&mut self) -> &mut Jobs<Self::Work>;
+    fn stage(work: &Self::Work, root: &Self) -> Stage;
     /// Takes in the result of a job whose claim has stood, and discards the files that it replaces.
     fn publish(&mut self, work: &Self::Work, output: &Self::Output, settings: &Settings);
 
@@ -171,7 +172,8 @@ impl<T: Root> Worker<T> {
         self.note_claims(&root);
         for claim in root.jobs().claims.iter().filter(|claim| tokens.contains(&claim.token)) {
             let job = start(&root, claim.clone()).or_else(|error| sleep(FAILURE_DELAY).map(|()| Err(error)));
-            let job = storage.runtime.spawn_child(job);
+            let job =
+                storage.runtime.spawn_child(storage.runtime.in_stage(T::stage(&claim.work, &root), job));
             self.jobs.insert(claim.job, Job::Running(job));
         }
         Ok(Some(root))

@@ -18,7 +18,7 @@ use super::read::files;
 use super::schedule::{Schedule, free_slots};
 use super::{behind_since_ms, repair};
 use crate::base::fault::Outcome;
-use crate::base::{Budget, Settings, Trace};
+use crate::base::{Budget, Settings, Stage, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
 use crate::format::jobs::{Claim, Jobs};
@@ -244,6 +244,14 @@ impl Root for LevelsManifest {
 
     fn jobs_mut(&mut self) -> &mut Jobs<Work> {
         &mut self.jobs
+    }
+
+    fn stage(work: &Work, _: &Self) -> Stage {
+        match work.built_level() {
+            Some(0) => Stage::LowLevel,
+            Some(_) => Stage::HighLevel,
+            None => Stage::LevelMerge,
+        }
     }
 
     fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {

@@ -92,7 +92,7 @@ impl Partition {
                 });
                 (visitor.visit)(&visits.collect_vec())
             };
-            self.storage.runtime.for_long_job().compute(work, visit).await
+            self.storage.runtime.compute(work, visit).await
         };
         let requests = store::neighbours(&blocks, JOB_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
         let visits = requests.map(visit_together).collect_vec();

@@ -33,9 +33,8 @@ pub struct Storage {
 impl Storage {
     /// `role` sizes the caches.
     pub fn new(environment: &Environment, settings: Settings, role: Role) -> Arc<Self> {
-        let (runtime, metrics, shares) =
-            (Runtime::new(environment), Metrics::default(), settings.shares(role));
-        let store = Store::new(environment.store.clone(), runtime.clone(), metrics.clone(), &settings);
+        let (runtime, shares) = (Runtime::new(environment), settings.shares(role));
+        let store = Store::new(environment.store.clone(), runtime.clone(), &settings);
         Arc::new(Storage {
             witness: Witness::new(store.clone()),
             store,
@@ -45,8 +44,8 @@ impl Storage {
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),
             settings,
+            metrics: Metrics::clone(&runtime.metrics),
             runtime,
-            metrics,
         })
     }
 

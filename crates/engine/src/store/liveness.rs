@@ -1,4 +1,4 @@
-//! The requests that decide who is alive. They have a lane of their own, so that no backlog delays them.
+//! The requests that decide who is alive. They have a class of their own, so that no backlog delays them.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use object_store::path::Path;
 use rootline_protocol::{Error, Result};
 use tokio::time::timeout;
 
-use super::Store;
+use super::{Class, Request, Store};
 use crate::base::Trace;
 use crate::format::names::{PROBES, ROSTER};
 use crate::format::record::{Beat, Record};
@@ -15,20 +15,21 @@ use crate::format::roster::StoredRoster;
 
 impl Store {
     pub async fn load_roster(&self) -> Result<StoredRoster> {
-        Ok(self.load_with_mode(&self.0.liveness, &ROSTER.into(), &Trace::default()).await?.0)
+        Ok(self.load_with_mode(Class::Liveness, &ROSTER.into(), &Trace::default()).await?.0)
     }
 
     /// Writes `next` as the version after its own, if that is still the newest. Returns the newest either way.
     pub async fn replace_roster(&self, mut next: StoredRoster) -> Result<StoredRoster> {
-        let (lane, path) = (&self.0.liveness, Path::from(ROSTER));
-        let (found, mode) = self.load_with_mode::<StoredRoster>(lane, &path, &Trace::default()).await?;
+        let path = Path::from(ROSTER);
+        let (found, mode) =
+            self.load_with_mode::<StoredRoster>(Class::Liveness, &path, &Trace::default()).await?;
         if found.version != next.version {
             return Ok(found);
         }
         next.version += 1;
         let bytes = next.encode();
         let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
-        if self.0.racer.write(lane, &path, bytes.len(), write).await? {
+        if self.write(Class::Liveness, &path, bytes.len(), write).await? {
             Ok(next)
         } else {
             self.load_roster().await
@@ -37,12 +38,12 @@ impl Store {
 
     /// Whether this node can write a small object and read it in `time`.
     pub async fn works_within(&self, time: Duration) -> bool {
-        let (lane, path) =
-            (&self.0.liveness, Path::from(format!("{PROBES}/{:016x}", self.runtime().random())));
+        let path = Path::from(format!("{PROBES}/{:016x}", self.runtime().random()));
         let check = async {
             let write = || self.clone().put(path.clone(), Beat(0).encode(), PutMode::Create);
-            self.0.racer.run(lane, 0, write).await?;
-            self.0.racer.run(lane, 0, || self.clone().get(path.clone(), None, Trace::default())).await?;
+            self.write(Class::Liveness, &path, 0, write).await?;
+            let read = Request { class: Class::Liveness, bytes: 0, written: None };
+            self.0.traffic.run(read, || self.clone().get(path.clone(), None, Trace::default())).await?;
             Ok::<_, Error>(())
         };
         let works = timeout(time, check).await == Ok(Ok(()));

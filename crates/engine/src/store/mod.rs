@@ -4,17 +4,12 @@
 mod cache;
 mod liveness;
 mod neighbours;
-mod pace;
 mod probe;
-mod race;
-#[cfg(test)]
-mod tests;
-mod throttling;
-mod window;
+mod replies;
+mod traffic;
 mod witness;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
@@ -23,11 +18,12 @@ pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
-use pace::Pacer;
-pub use pace::REWRITE_INTERVAL;
 use parking_lot::Mutex;
-use race::{Lane, Racer};
+pub use replies::Throttling;
+use replies::found;
 use rootline_protocol::{Error, Result};
+pub use traffic::REWRITE_INTERVAL;
+use traffic::{Attempt, Class, Request, Traffic};
 pub use witness::Witness;
 
 use crate::base::fault::{Fault, Outcome};
@@ -46,29 +42,15 @@ const SWAP_ATTEMPTS: usize = 32;
 pub const PAGE_OBJECTS: usize = 1000;
 /// Of one caller. With all 512 partitions of a dropped tree at it, each still gets its turn in seconds.
 const DELETES_IN_FLIGHT: usize = 16;
-/// A slot this large means that appends are queueing, and its copy would take the network from them.
-const LARGE_SLOT_BYTES: usize = 1 << 20;
-/// From this commit interval on, a batch seldom waits for two writes, and fewer of them are worth a copy.
-const LONG_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+/// A page of a listing is slow without being stuck, so it is copied as late as a large read.
+const LISTING: Request = Request { class: Class::Record, bytes: 4 << 20, written: None };
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
 
 struct Inner {
     objects: Arc<dyn ObjectStore>,
-    racer: Racer,
-    metrics: Metrics,
-    reads: Lane,
-    bulk_reads: Lane,
-    /// Log slots and manifests have lanes of their own, so that a query storm cannot starve a commit.
-    commits: Lane,
-    large_commits: Lane,
-    /// Two nodes that rewrite one name can be throttled for it, which must not slow the slots.
-    swaps: Lane,
-    control: Lane,
-    uploads: Lane,
-    deletes: Lane,
-    liveness: Lane,
+    traffic: Traffic,
 }
 
 pub struct Fetched {
@@ -77,43 +59,22 @@ pub struct Fetched {
 }
 
 impl Store {
-    pub fn new(
-        objects: Arc<dyn ObjectStore>,
-        runtime: Runtime,
-        metrics: Metrics,
-        settings: &Settings,
-    ) -> Self {
-        let pacer = Pacer::new(settings.one_write_a_second);
-        let [small, large] =
-            if settings.commit_interval < LONG_COMMIT_INTERVAL { [0.6, 0.95] } else { [0.9, 0.9] };
-        Store(Arc::new(Inner {
-            objects,
-            racer: Racer::new(runtime, metrics.clone(), settings.store_deadline, pacer),
-            metrics,
-            reads: Lane::new(settings.store_reads_in_flight, 0.9),
-            bulk_reads: Lane::bulk(settings.store_reads_in_flight),
-            commits: Lane::new(512, small).urgent(),
-            large_commits: Lane::new(512, large).urgent(),
-            swaps: Lane::new(512, 0.95).urgent(),
-            control: Lane::new(128, 0.9).urgent(),
-            uploads: Lane::new(64, 0.98),
-            deletes: Lane::new(256, 0.98),
-            liveness: Lane::patient(16),
-        }))
+    pub fn new(objects: Arc<dyn ObjectStore>, runtime: Runtime, settings: &Settings) -> Self {
+        Store(Arc::new(Inner { objects, traffic: Traffic::new(runtime, settings) }))
     }
 
     pub fn runtime(&self) -> &Runtime {
-        self.0.racer.runtime()
+        &self.0.traffic.runtime
     }
 
     pub fn metrics(&self) -> &Metrics {
-        &self.0.metrics
+        &self.runtime().metrics
     }
 
     /// Waits until no read of a manifest or a log is queueing.
     pub async fn until_it_has_room(&self) {
-        self.0.control.until_it_has_room().await;
-        self.0.reads.until_it_has_room().await;
+        self.0.traffic.until_it_has_room(Class::Record).await;
+        self.0.traffic.until_it_has_room(Class::Lookup).await;
     }
 
     /// Reads an extent, which may pass the object's end, until `decode` accepts it.
@@ -124,7 +85,7 @@ impl Store {
         trace: &Trace,
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<T> {
-        self.read_in(&self.0.reads, path, Some(extent), trace, decode).await
+        self.read_in(Class::Lookup.outside_jobs(), path, Some(extent), trace, decode).await
     }
 
     /// Reads frames that lie in order and close together with one request.
@@ -141,17 +102,18 @@ impl Store {
         let decode_all = |read: Fetched| {
             extents.iter().map(|extent| decode(extent.within(&read.bytes, whole.start)?)).collect()
         };
-        self.read_in(&self.0.bulk_reads, &file.path(), Some(whole), &Trace::default(), decode_all).await
+        self.read_in(Class::Bulk.outside_jobs(), &file.path(), Some(whole), &Trace::default(), decode_all)
+            .await
     }
 
     pub async fn read_whole<T>(&self, file: FileKey, decode: impl Fn(Bytes) -> Option<T>) -> Outcome<T> {
         let decode = |read: Fetched| decode(read.bytes);
-        self.read_in(&self.0.bulk_reads, &file.path(), None, &Trace::default(), decode).await
+        self.read_in(Class::Bulk.outside_jobs(), &file.path(), None, &Trace::default(), decode).await
     }
 
     /// Reads a swapped record. One that was never written is the default.
     pub async fn load<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<T> {
-        Ok(self.load_with_mode(&self.0.control, path, trace).await?.0)
+        Ok(self.load_with_mode(Class::Record, path, trace).await?.0)
     }
 
     /// Applies `change` to a record atomically, and returns the result.
@@ -164,19 +126,20 @@ impl Store {
         mut change: impl FnMut(&mut T) -> Result<()>,
     ) -> Result<T> {
         for _ in 0..SWAP_ATTEMPTS {
-            let (before, mode) = self.load_with_mode::<T>(&self.0.control, path, &Trace::default()).await?;
+            let (before, mode) = self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?;
             let mut after = before.clone();
             change(&mut after)?;
             if after == before {
                 return Ok(after);
             }
-            if !self.0.racer.pacer.take_turn(path).await {
+            if !self.0.traffic.pacer.take_turn(path).await {
                 continue;
             }
             *after.version() += 1;
             let bytes = after.encode();
             let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
-            if self.0.racer.race(&self.0.swaps, Some(path), bytes.len(), write).await? {
+            let request = Request { class: Class::Record, bytes: bytes.len(), written: Some(path) };
+            if self.0.traffic.run_in_turn(request, write).await? {
                 return Ok(after);
             }
         }
@@ -204,14 +167,13 @@ impl Store {
                     .ok_or_else(|| "a clash left no readable slot".into())
             }
         };
-        let lane = if file.bytes.len() < LARGE_SLOT_BYTES { &self.0.commits } else { &self.0.large_commits };
-        self.0.racer.write(lane, path, file.bytes.len(), attempt).await
+        self.write(Class::Commit, path, file.bytes.len(), attempt).await
     }
 
     /// The nonce of a log slot, if it is there.
     pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
         let decode = |read: Fetched| Prelude::decode(&read.bytes);
-        match self.read_in(&self.0.control, path, Some(Extent::first(PRELUDE_BYTES)), trace, decode).await {
+        match self.read_in(Class::Record, path, Some(Extent::first(PRELUDE_BYTES)), trace, decode).await {
             Err(Fault::Missing(_)) => Ok(None),
             prelude => Ok(Some(prelude?.nonce)),
         }
@@ -233,7 +195,7 @@ impl Store {
             let write = self.clone().put(path.clone(), bytes.clone(), PutMode::Overwrite);
             async { if write.await? { Ok(()) } else { Err("the write clashed with another".into()) } }
         };
-        self.0.racer.write(&self.0.uploads, path, bytes.len(), attempt).await
+        self.write(Class::Bulk.outside_jobs(), path, bytes.len(), attempt).await
     }
 
     /// Not a snapshot: it may miss what is written meanwhile.
@@ -244,19 +206,17 @@ impl Store {
             (&self.0.objects, Mutex::new(None), Vec::<ObjectMeta>::new());
         loop {
             let attempt = || {
-                self.0.metrics.count_request(Verb::List);
+                self.metrics().count_request(Verb::List);
                 let mut listing = open_listing.lock().take().unwrap_or_else(|| match listed.last() {
                     Some(last) => objects.list_with_offset(Some(prefix), &last.location),
                     None => objects.list(Some(prefix)),
                 });
                 async { Ok((listing.by_ref().take(PAGE_OBJECTS).try_collect::<Vec<_>>().await?, listing)) }
             };
-            // A page is slow without being stuck, so it is hedged as late as a big read.
-            let (page, rest) =
-                self.0.racer.run(&self.0.control, 8 << 20, attempt).await.inspect_err(|error| {
-                    self.0.metrics.failed_listings.inc();
-                    tracing::warn!(%prefix, %error, "cannot list the object store");
-                })?;
+            let (page, rest) = self.0.traffic.run(LISTING, attempt).await.inspect_err(|error| {
+                self.metrics().failed_listings.inc();
+                tracing::warn!(%prefix, %error, "cannot list the object store");
+            })?;
             let is_last = page.len() < PAGE_OBJECTS;
             listed.extend(page);
             if is_last {
@@ -269,11 +229,11 @@ impl Store {
     /// The first objects under `prefix` whose keys follow `after`. Fewer than asked for are the last.
     pub async fn list_page(&self, prefix: &Path, after: &Path, most: usize) -> Result<Vec<ObjectMeta>> {
         let attempt = || {
-            self.0.metrics.count_request(Verb::List);
+            self.metrics().count_request(Verb::List);
             let listing = self.0.objects.list_with_offset(Some(prefix), after);
             async move { Ok(listing.take(most).try_collect().await?) }
         };
-        self.0.racer.run(&self.0.control, 8 << 20, attempt).await
+        self.0.traffic.run(LISTING, attempt).await
     }
 
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.
@@ -281,11 +241,11 @@ impl Store {
         self.runtime().unless_stopped()?;
         let delete = |path: Path| async move {
             let attempt = || {
-                self.0.metrics.count_request(Verb::Delete);
+                self.metrics().count_request(Verb::Delete);
                 let (objects, path) = (self.0.objects.clone(), path.clone());
                 async move { Ok(found(objects.delete(&path).await).map(drop)?) }
             };
-            self.0.racer.write(&self.0.deletes, &path, 0, attempt).await
+            self.write(Class::Bulk, &path, 0, attempt).await
         };
         futures::stream::iter(paths.to_vec())
             .map(delete)
@@ -296,7 +256,7 @@ impl Store {
 
     async fn load_with_mode<T: Versioned>(
         &self,
-        lane: &Lane,
+        class: Class,
         path: &Path,
         trace: &Trace,
     ) -> Result<(T, PutMode)> {
@@ -306,7 +266,7 @@ impl Store {
                 PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version }),
             ))
         };
-        match self.read_in(lane, path, None, trace, decode).await {
+        match self.read_in(class, path, None, trace, decode).await {
             Err(Fault::Missing(_)) => Ok((T::default(), PutMode::Create)),
             loaded => Ok(loaded?),
         }
@@ -314,7 +274,7 @@ impl Store {
 
     async fn read_in<T>(
         &self,
-        lane: &Lane,
+        class: Class,
         path: &Path,
         extent: Option<Extent>,
         trace: &Trace,
@@ -322,21 +282,29 @@ impl Store {
     ) -> Outcome<T> {
         for _ in 0..READS_BEFORE_DAMAGED {
             let attempt = || self.clone().get(path.clone(), extent, trace.clone());
-            let fetched =
-                self.0.racer.run(lane, extent.map_or(0, |extent| extent.len as usize), attempt).await?;
+            let bytes = extent.map_or(0, |extent| extent.len as usize);
+            let fetched = self.0.traffic.run(Request { class, bytes, written: None }, attempt).await?;
             trace.add_rounds(1);
             tracing::trace!(%path, ?extent, round = trace.rounds(), "read");
             match decode(fetched.ok_or_else(|| Fault::Missing(path.to_string()))?) {
                 Some(value) => return Ok(value),
-                None => self.0.metrics.store_damaged_reads.inc(),
+                None => self.metrics().store_damaged_reads.inc(),
             };
         }
         Err(Fault::Damaged(path.to_string()))
     }
 
+    async fn write<T, F>(&self, class: Class, path: &Path, bytes: usize, attempt: impl Fn() -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Attempt<T>> + Send + 'static,
+    {
+        self.0.traffic.run(Request { class, bytes, written: Some(path) }, attempt).await
+    }
+
     /// One request. `None` if there is no such object.
-    async fn get(self, path: Path, extent: Option<Extent>, trace: Trace) -> race::Attempt<Option<Fetched>> {
-        self.0.metrics.count_request(Verb::Get);
+    async fn get(self, path: Path, extent: Option<Extent>, trace: Trace) -> Attempt<Option<Fetched>> {
+        self.metrics().count_request(Verb::Get);
         trace.count_read();
         let range = extent.map(|extent| GetRange::Bounded(extent.start.into()..extent.end().into()));
         let reply =
@@ -347,7 +315,7 @@ impl Store {
             };
         let meta = reply.meta.clone();
         let bytes = reply.bytes().await?;
-        self.0.metrics.store_read_bytes.inc_by(bytes.len() as u64);
+        self.metrics().count_read_bytes(bytes.len());
         trace.count_bytes(bytes.len());
         Ok(Some(Fetched { bytes, meta }))
     }
@@ -358,7 +326,7 @@ impl Store {
         path: &Path,
         extent: Option<Extent>,
         error: StoreError,
-    ) -> race::Attempt<Option<Fetched>> {
+    ) -> Attempt<Option<Fetched>> {
         if let Some(extent) = extent
             && error.to_string().to_lowercase().contains("range")
             && let Ok(meta) = self.0.objects.head(path).await
@@ -370,20 +338,13 @@ impl Store {
     }
 
     /// One request. False if its condition failed, or if it clashed with another write.
-    async fn put(self, path: Path, bytes: Bytes, mode: PutMode) -> race::Attempt<bool> {
-        self.0.metrics.count_request(Verb::Put);
-        self.0.metrics.store_written_bytes.inc_by(bytes.len() as u64);
+    async fn put(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<bool> {
+        self.metrics().count_request(Verb::Put);
+        self.metrics().count_written_bytes(bytes.len());
         match self.0.objects.put_opts(&path, bytes.into(), mode.into()).await {
             Ok(_) => Ok(true),
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(false),
             Err(error) => Err(error.into()),
         }
-    }
-}
-
-fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
-    match result {
-        Err(StoreError::NotFound { .. }) => Ok(None),
-        result => result.map(Some),
     }
 }

@@ -8,7 +8,7 @@ use object_store::{PutMode, UpdateVersion};
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep};
 
-use super::{Fetched, Store};
+use super::{Class, Fetched, Store};
 use crate::base::Trace;
 use crate::format::names::PROBES;
 use crate::format::record::{Beat, Record};
@@ -19,7 +19,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 impl Store {
     /// Races creates, then swaps, on a scratch object. At most one of each may win. Its stamp sets the clock.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
-        let path = Path::from(format!("{PROBES}/{:016x}", self.0.racer.runtime().random()));
+        let path = Path::from(format!("{PROBES}/{:016x}", self.runtime().random()));
         let began = Instant::now();
         let created = self.race_writers(&path, PutMode::Create, "If-None-Match", began).await;
         let swapped =
@@ -46,10 +46,10 @@ impl Store {
         began: Instant,
     ) -> Result<UpdateVersion> {
         // Writers that must take turns cannot race, and each takes a second.
-        let racers = if self.0.racer.pacer.interval().is_zero() { RACERS } else { 2 };
+        let racers = if self.0.traffic.pacer.interval().is_zero() { RACERS } else { 2 };
         let writers = (0..racers).map(|_| {
-            let (bytes, mode) = (Beat(self.0.racer.runtime().random()).encode(), mode.clone());
-            self.0.racer.write(&self.0.swaps, path, 0, move || {
+            let (bytes, mode) = (Beat(self.runtime().random()).encode(), mode.clone());
+            self.write(Class::Record, path, 0, move || {
                 self.clone().put(path.clone(), bytes.clone(), mode.clone())
             })
         });
@@ -64,7 +64,7 @@ impl Store {
             self.runtime().clock.agree_with(meta.last_modified.timestamp_millis().try_into().ok()?, began);
             Some(UpdateVersion { e_tag: meta.e_tag, version: meta.version })
         };
-        let read = self.read_in(&self.0.control, path, None, &Trace::default(), version).await;
+        let read = self.read_in(Class::Record, path, None, &Trace::default(), version).await;
         read.map_err(|fault| {
             rootline_protocol::Error::unavailable(format!("probing the object store: {fault}"))
         })

@@ -1,6 +1,7 @@
 //! Tells a store that is down from one that refuses this node, and says what to change.
 
 use object_store::{Error as StoreError, RetryError};
+use rootline_engine::Throttling;
 use rootline_protocol::{Code, Error};
 
 const CREDENTIALS: &str =
@@ -16,8 +17,7 @@ pub fn diagnose(error: StoreError) -> Error {
     let says = |words: &[&str]| words.iter().any(|word| cause.contains(word));
     let advice = match status.map(|status| status.as_u16()) {
         _ if is_absent => "the bucket does not exist; create it first",
-        Some(429) => return Error::overloaded(error.to_string()),
-        _ if says(&["SlowDown", "ServerBusy"]) => return Error::overloaded(error.to_string()),
+        _ if Throttling::of(&*error).is_some() => return Error::overloaded(error.to_string()),
         Some(400) if says(&["RequestTimeout", "IncompleteBody"]) => {
             return Error::unavailable(error.to_string());
         }

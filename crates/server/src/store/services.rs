@@ -15,6 +15,7 @@ use reqwest::Url;
 
 use super::bucket::{Bucket, Service};
 use super::connector::Connector;
+use super::renewal::Renewing;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
 pub enum Credentials {
@@ -47,7 +48,11 @@ impl Client<'_> {
         macro_rules! finish {
             ($builder:expr) => {{
                 let builder = $builder.with_client_options(options).with_retry(retry);
-                let store = builder.with_http_connector(self.connector).build()?;
+                let builder = builder.with_http_connector(self.connector);
+                let mut store = builder.clone().build()?;
+                if self.credentials != Credentials::Static || self.bucket.service == Service::Google {
+                    store = builder.with_credentials(Renewing::new(store.credentials().clone())).build()?;
+                }
                 Arc::new(PrefixStore::new(store, self.bucket.prefix.clone()))
             }};
         }

@@ -208,7 +208,7 @@ impl Job {
     }
 
     fn runtime(&self) -> Runtime {
-        self.tree.storage.runtime.for_long_job()
+        self.tree.storage.runtime.clone()
     }
 }
 

@@ -71,7 +71,7 @@ impl Writer {
         let Files { storage, folder, .. } = &self.files;
         let _turn = self.turns.acquire().await;
         let name = names::data_file(self.job, numbered.fetch_add(1, Ordering::Relaxed));
-        let (value, file) = storage.runtime.for_long_job().compute(bytes, move || encode(name)).await;
+        let (value, file) = storage.runtime.compute(bytes, move || encode(name)).await;
         storage.store.upload(&folder.data(name).path(), file).await?;
         Ok(value)
     }

@@ -1,0 +1,65 @@
+//! Which stage of the write path a task works for. That ranks it for the network and the CPU, and its
+//! costs are counted under that name. A task's children inherit it.
+
+tokio::task_local! {
+    static STAGE: Stage;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Appends, queries, and all else that is no job.
+    Serving,
+    LogMerge,
+    RunMerge,
+    Archiving,
+    TableMerge,
+    Collection,
+    /// Building the lowest stored level, and those above it.
+    LowLevel,
+    HighLevel,
+    LevelMerge,
+}
+
+/// Each gets the network and the CPU that those before it leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rank {
+    Serving,
+    LogMerge,
+    /// What keeps a partition's manifest small.
+    Upkeep,
+    Derived,
+}
+
+impl Stage {
+    pub fn current() -> Stage {
+        STAGE.try_with(|stage| *stage).unwrap_or(Stage::Serving)
+    }
+
+    pub(super) fn scope<F: Future>(self, task: F) -> impl Future<Output = F::Output> {
+        STAGE.scope(self, task)
+    }
+
+    pub fn rank(self) -> Rank {
+        match self {
+            Stage::Serving => Rank::Serving,
+            Stage::LogMerge => Rank::LogMerge,
+            Stage::RunMerge | Stage::Archiving | Stage::TableMerge | Stage::Collection => Rank::Upkeep,
+            Stage::LowLevel | Stage::HighLevel | Stage::LevelMerge => Rank::Derived,
+        }
+    }
+
+    pub fn label(self) -> [(&'static str, &'static str); 1] {
+        let name = match self {
+            Stage::Serving => "serving",
+            Stage::LogMerge => "log_merge",
+            Stage::RunMerge => "run_merge",
+            Stage::Archiving => "archiving",
+            Stage::TableMerge => "table_merge",
+            Stage::Collection => "collection",
+            Stage::LowLevel => "low_level",
+            Stage::HighLevel => "high_level",
+            Stage::LevelMerge => "level_merge",
+        };
+        [("stage", name)]
+    }
+}

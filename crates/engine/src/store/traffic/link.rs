@@ -1,0 +1,93 @@
+//! One direction of the node's network link, and the bytes that are on it.
+//!
+//! TCP shares a full link evenly between its transfers, whatever they are for. So what can wait is held back
+//! here: a class starts a transfer only while it and the classes before it have less than the link's **width**
+//! in flight. The width follows what the link is seen to carry. It falls while transfers queue, and rises
+//! while they do not.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{CLASSES, Class, transfer_time};
+
+const WIDTHS: RangeInclusive<usize> = 4 << 20..=256 << 20;
+/// Two files. Merges of the log go on at some pace when it is the store that is slow.
+const LEAST_FOR_MERGES: usize = 24 << 20;
+/// A transfer that takes this much longer than its bytes explain has queued.
+const QUEUED: Duration = Duration::from_millis(400);
+
+pub struct Link {
+    state: Mutex<State>,
+    /// Only the first in each class's queue looks at the state.
+    turns: [tokio::sync::Mutex<()>; CLASSES],
+    freed: Notify,
+}
+
+struct State {
+    width: usize,
+    in_flight: [usize; CLASSES],
+}
+
+/// Its bytes are on the link until it is dropped.
+pub struct Transfer<'a> {
+    link: &'a Link,
+    class: Class,
+    bytes: usize,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        let state = State { width: *WIDTHS.end(), in_flight: [0; CLASSES] };
+        Link { state: Mutex::new(state), turns: Default::default(), freed: Notify::new() }
+    }
+}
+
+impl Link {
+    pub async fn enter(&self, class: Class, bytes: usize) -> Transfer<'_> {
+        let _turn = match class.can_wait() && bytes > 0 {
+            true => Some(self.wait_for_room(class).await),
+            false => None,
+        };
+        self.state.lock().in_flight[class as usize] += bytes;
+        Transfer { link: self, class, bytes }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.state.lock().width < WIDTHS.end() / 2
+    }
+
+    async fn wait_for_room(&self, class: Class) -> tokio::sync::MutexGuard<'_, ()> {
+        let turn = self.turns[class as usize].lock().await;
+        let least = if class == Class::LogMerge { LEAST_FOR_MERGES } else { 0 };
+        let has_room =
+            |state: &State| state.in_flight[..=class as usize].iter().sum::<usize>() < state.width.max(least);
+        loop {
+            let freed = self.freed.notified();
+            if has_room(&self.state.lock()) {
+                return turn;
+            }
+            freed.await;
+        }
+    }
+}
+
+impl Transfer<'_> {
+    /// The width settles where a fifth of the bytes queue.
+    pub fn note_success(&self, took: Duration) {
+        let width = &mut self.link.state.lock().width;
+        *width = match took > QUEUED + transfer_time(self.bytes) {
+            true => width.saturating_sub(self.bytes).max(*WIDTHS.start()),
+            false => (*width + self.bytes / 4).min(*WIDTHS.end()),
+        };
+    }
+}
+
+impl Drop for Transfer<'_> {
+    fn drop(&mut self) {
+        self.link.state.lock().in_flight[self.class as usize] -= self.bytes;
+        self.link.freed.notify_waiters();
+    }
+}

@@ -1,0 +1,258 @@
+//! Runs each idempotent store request to an end, in a way that never answers slowness with more load.
+//!
+//! A request has a [`Class`], and goes through four steps:
+//! 1. It takes a place in its class's `window`, which narrows while the store throttles.
+//! 2. If its class can wait, it waits for room on the node's `link`, which earlier classes get first.
+//! 3. It is sent. If it fails, it is sent again after a pause. Writes to one name keep their `pace`.
+//! 4. If it is slow, it is raced against one of a few `copies`. Those wait longer under throttling, and on a
+//!    full link.
+//!
+//! A request that someone waits for is given up after the store's deadline. A job's request has sixteen times
+//! as long, since its failure would waste thousands that succeeded.
+
+mod copies;
+mod link;
+mod pace;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::time::Duration;
+
+use copies::{Copies, DELAYS};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use link::Link;
+use object_store::path::Path;
+use pace::Pacer;
+pub use pace::REWRITE_INTERVAL;
+use rootline_protocol::{Error, Result};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use window::Window;
+
+use super::replies::Throttling;
+use crate::base::{Rank, Runtime, Settings, Stage};
+
+pub type Failure = Box<dyn std::error::Error + Send + Sync>;
+pub type Attempt<T> = Result<T, Failure>;
+
+const BACKOFFS: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(500);
+/// A quota that is used up does not come back within a round trip.
+const THROTTLED_BACKOFF: Duration = Duration::from_millis(100);
+/// A request that takes this long makes the node test its way to the store.
+const STALL: Duration = Duration::from_millis(500);
+/// The loser of a race is left to finish, which keeps its connection, unless it has this many bytes.
+const DROPPED_BYTES: usize = 1 << 20;
+/// From this commit interval on, a batch seldom waits for two writes, and fewer of them are worth a copy.
+const LONG_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// In the order in which they get the link. Each has places of its own, so no backlog holds up another class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Liveness,
+    Commit,
+    /// Manifests, descriptors and listings.
+    Record,
+    /// Of a query or an append.
+    Lookup,
+    LogMerge,
+    /// A partition's other jobs, and scans.
+    Bulk,
+    Derived,
+}
+
+const CLASSES: usize = Class::Derived as usize + 1;
+
+impl Class {
+    /// This one, unless the task works for a job.
+    pub fn outside_jobs(self) -> Class {
+        match Stage::current().rank() {
+            Rank::Serving => self,
+            Rank::LogMerge => Class::LogMerge,
+            Rank::Upkeep => Class::Bulk,
+            Rank::Derived => Class::Derived,
+        }
+    }
+
+    fn can_wait(self) -> bool {
+        self >= Class::LogMerge
+    }
+
+    /// How many times the store's deadline a request may take.
+    fn deadlines(self) -> u32 {
+        match (self.can_wait(), Stage::current()) {
+            (false, _) => 1,
+            (true, Stage::Serving) => 4,
+            (true, _) => 16,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    pub class: Class,
+    /// About how many it moves.
+    pub bytes: usize,
+    /// The name that it writes, or `None` for a read.
+    pub written: Option<&'a Path>,
+}
+
+/// One class's reads or its writes, which a store has separate quotas for.
+struct Lane {
+    window: Window,
+    copies: Copies,
+}
+
+pub struct Traffic {
+    pub runtime: Runtime,
+    pub pacer: Pacer,
+    deadline: Duration,
+    /// Both of these are for reads, then for writes.
+    lanes: [[Lane; 2]; CLASSES],
+    links: [Link; 2],
+}
+
+/// At the slowest speed that is not yet suspicious: half of what one connection to S3 moves.
+fn transfer_time(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / 45e6)
+}
+
+impl Traffic {
+    pub fn new(runtime: Runtime, settings: &Settings) -> Self {
+        let lane = |places, share, least_delay| {
+            [(); 2].map(|()| Lane { window: Window::new(places), copies: Copies::new(share, least_delay) })
+        };
+        let (prompt, patient, reads) = (DELAYS.start, DELAYS.end / 2, settings.store_reads_in_flight);
+        let slow_commits = if settings.commit_interval < LONG_COMMIT_INTERVAL { 0.4 } else { 0.1 };
+        let lanes = [
+            lane(16, 0.02, patient),
+            lane(512, slow_commits, prompt),
+            lane(256, 0.1, prompt),
+            lane(reads, 0.1, prompt),
+            lane(256.min(reads), 0.02, patient),
+            lane(512.min(reads), 0.02, patient),
+            lane(256.min(reads), 0.02, patient),
+        ];
+        let (pacer, deadline) = (Pacer::new(settings.one_write_a_second), settings.store_deadline);
+        Traffic { runtime, pacer, deadline, lanes, links: Default::default() }
+    }
+
+    /// Waits until no read of the class is queueing.
+    pub async fn until_it_has_room(&self, class: Class) {
+        drop(self.lanes[class as usize][0].window.enter().await);
+    }
+
+    /// The first answer from any `attempt`.
+    pub async fn run<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Attempt<T>> + Send + 'static,
+    {
+        if let Some(path) = request.written {
+            self.pacer.wait_for_turn(path).await;
+        }
+        self.run_in_turn(request, attempt).await
+    }
+
+    /// For a writer that has taken its turn at the name.
+    pub async fn run_in_turn<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Attempt<T>> + Send + 'static,
+    {
+        let (Request { class, bytes, written }, metrics) = (request, &self.runtime.metrics);
+        let direction = usize::from(written.is_some());
+        let (Lane { window, copies }, link) =
+            (&self.lanes[class as usize][direction], &self.links[direction]);
+        let (allowed, transfer) = (class.deadlines() * self.deadline, transfer_time(bytes));
+        let crowded = |_| Error::overloaded("too many requests are waiting for the object store");
+        let enter = || async { (window.enter().await, link.enter(class, bytes).await) };
+        let mut place = timeout(allowed, enter()).await.map_err(crowded)?;
+
+        // While the store or the link is short, only a request that seems lost is repeated.
+        let least_patience = || {
+            let is_short = window.is_throttled() || link.is_full();
+            let spacing = written.map_or(Duration::ZERO, |_| self.pacer.interval());
+            spacing.max((DELAYS.end + 4 * transfer) * is_short.into())
+        };
+        let start = || {
+            written.inspect(|path| self.pacer.note_write(path));
+            attempt()
+        };
+        let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start()]), Instant::now());
+        let (deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
+        let (mut patience, mut backoff) = (copies.delay() + transfer, BACKOFFS.start);
+        let (mut next_attempt, mut copied) = (sent + patience, sent);
+        let (mut cause, mut is_noted) = ("no reply".into(), false);
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = attempts.next() => match result {
+                    Ok(value) => {
+                        window.note_success(copied.elapsed());
+                        place.1.note_success(sent.elapsed());
+                        if !is_noted {
+                            copies.note_request(bytes, false);
+                        }
+                        if !attempts.is_empty() && bytes < DROPPED_BYTES {
+                            self.runtime.spawn(timeout(self.deadline, attempts.count()));
+                        }
+                        return Ok(value);
+                    }
+                    Err(error) => {
+                        if self.note_failure(&error, written) {
+                            window.note_refusal();
+                            // Acknowledgements wait for these, so they are the first to find the quota back.
+                            let longest = if class <= Class::Record { THROTTLED_BACKOFF } else { BACKOFFS.end };
+                            backoff = backoff.clamp(THROTTLED_BACKOFF, longest);
+                        }
+                        (cause, is_noted) = (error, true);
+                        next_attempt = Instant::now() + self.runtime.jitter(backoff);
+                        backoff = BACKOFFS.end.min(2 * backoff);
+                    }
+                },
+                () = sleep_until(next_attempt.min(deadline)) => {
+                    if Instant::now() >= deadline {
+                        metrics.store_timeouts.inc();
+                        return Err(Error::unavailable(format!("the object store does not answer: {cause}")));
+                    }
+                    if !std::mem::replace(&mut is_noted, true) {
+                        copies.note_request(bytes, true);
+                    }
+                    metrics.store_stalls.inc_by((Instant::now() >= stalled).into());
+                    if attempts.is_empty() {
+                        drop(place);
+                        place = timeout_at(deadline, enter()).await.map_err(crowded)?;
+                        if let Some(path) = written {
+                            timeout_at(deadline, self.pacer.wait_for_turn(path)).await.map_err(crowded)?;
+                        }
+                        sent = Instant::now();
+                        attempts.push(start());
+                    } else if copied.elapsed() < least_patience() {
+                        next_attempt = copied + least_patience();
+                        continue;
+                    } else if copies.try_spend(bytes) {
+                        metrics.store_hedges.inc();
+                        metrics.store_hedged_bytes.inc_by(bytes as u64);
+                        attempts.push(start());
+                    }
+                    copied = Instant::now();
+                    next_attempt = copied + patience;
+                    patience = (2 * patience).min(class.deadlines() * DELAYS.end + 2 * transfer);
+                }
+            }
+        }
+    }
+
+    /// Counts a failed attempt, and says whether it was throttled.
+    fn note_failure(&self, error: &Failure, written: Option<&Path>) -> bool {
+        let throttling = Throttling::of(&**error);
+        self.runtime.metrics.store_errors.inc();
+        self.runtime.metrics.store_throttled.inc_by(throttling.is_some().into());
+        if let (Some(Throttling::TooManyRequests), Some(path)) = (throttling, written) {
+            self.pacer.learn_limit();
+            self.pacer.note_write(path);
+        }
+        throttling.is_some()
+    }
+}

@@ -1,0 +1,175 @@
+//! Requests against stores with quotas and links with limits, in simulated time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use rootline_protocol::Result;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Attempt, Class, Request, Traffic};
+use crate::base::{Runtime, Settings, Stage, testing};
+
+const READ: Request = Request { class: Class::Lookup, bytes: 0, written: None };
+const QUOTA: u64 = 5500;
+
+fn traffic(one_write_a_second: bool) -> Traffic {
+    let runtime = Runtime::new(&testing::environment(Arc::new(InMemory::new()), 1));
+    Traffic::new(runtime, &Settings { one_write_a_second, ..Settings::for_memory(4 << 30) })
+}
+
+/// Allows [`QUOTA`] reads in each second, which take 25 ms on average.
+struct Bucket {
+    started: Instant,
+    second_and_spent: Mutex<(u64, u64)>,
+}
+
+impl Bucket {
+    fn read(&self, runtime: &Runtime) -> impl Future<Output = Attempt<()>> + use<> {
+        let (mut state, second) = (self.second_and_spent.lock(), self.started.elapsed().as_secs());
+        *state = (second, if state.0 == second { state.1 + 1 } else { 1 });
+        let allowed = state.1 <= QUOTA;
+        let is_slow = runtime.random().is_multiple_of(20);
+        let latency = runtime.jitter(Duration::from_millis(if is_slow { 100 } else { 21 }));
+        async move {
+            sleep(latency).await;
+            if allowed { Ok(()) } else { Err("503 Service Unavailable: SlowDown".into()) }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttling_slows_reads_to_the_quota_and_does_not_multiply_them() {
+    for (nodes, most_extra) in [(1, 0.10), (2, 0.15), (8, 0.25)] {
+        let started = Instant::now();
+        let bucket = Bucket { started, second_and_spent: Mutex::default() };
+        let nodes: Vec<_> = (0..nodes).map(|_| traffic(false)).collect();
+        let reader = async |node: &Traffic| {
+            for _ in 0..20 {
+                node.run(READ, || bucket.read(&node.runtime)).await.unwrap();
+            }
+        };
+        join_all(nodes.iter().cycle().take(QUOTA as usize).map(reader)).await;
+        let metrics = nodes.iter().map(|node| &node.runtime.metrics);
+        let extra: u64 = metrics.map(|node| node.store_throttled.get() + node.store_hedges.get()).sum();
+        let extra = extra as f64 / (20 * QUOTA) as f64;
+        let took = started.elapsed();
+        println!("{} nodes: {extra} more requests, in {took:?}", nodes.len());
+        assert!(extra < most_extra && took < Duration::from_secs(22), "{extra} more requests, in {took:?}");
+
+        sleep(Duration::from_secs(3)).await;
+        let (node, calm) = (&nodes[0], Instant::now());
+        join_all((0..2000).map(|_| node.run(READ, || bucket.read(&node.runtime)))).await;
+        assert!(calm.elapsed() < Duration::from_millis(250), "the window stayed narrow");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_to_one_name_keep_a_second_apart_from_the_start_or_from_the_first_refusal() {
+    for is_known in [true, false] {
+        let (node, path) = (traffic(is_known), Path::from("a"));
+        let write = Request { class: Class::Commit, bytes: 0, written: Some(&path) };
+        let last_write = Mutex::new(None::<Instant>);
+        let attempt = || {
+            let mut last = last_write.lock();
+            let too_soon = last.is_some_and(|last| last.elapsed() < Duration::from_secs(1));
+            *last = if too_soon { *last } else { Some(Instant::now()) };
+            async move {
+                if too_soon {
+                    return Err("429 Too Many Requests".into());
+                }
+                // Slow enough to be copied.
+                sleep(Duration::from_millis(400)).await;
+                Ok(())
+            }
+        };
+        node.run(write, attempt).await.unwrap();
+        for written in join_all((0..10).map(|_| node.run(write, attempt))).await {
+            written.unwrap();
+        }
+        assert_eq!(node.runtime.metrics.store_throttled.get(), u64::from(!is_known));
+    }
+}
+
+/// A link that its transfers share evenly, as TCP's do.
+#[derive(Clone)]
+struct Wire {
+    bytes_a_second: f64,
+    transfers: Arc<()>,
+    carried: Arc<Mutex<f64>>,
+}
+
+impl Wire {
+    fn new(bytes_a_second: f64) -> Self {
+        Wire { bytes_a_second, transfers: Arc::default(), carried: Arc::default() }
+    }
+
+    async fn upload(&self, node: &Traffic, class: Class, bytes: usize) -> Result<()> {
+        let send = || {
+            let wire = self.clone();
+            async move {
+                let mut left = bytes as f64;
+                while left > 0.0 {
+                    sleep(Duration::from_millis(10)).await;
+                    let share = wire.bytes_a_second / 100.0 / (Arc::strong_count(&wire.transfers) - 1) as f64;
+                    *wire.carried.lock() += share.min(left);
+                    left -= share;
+                }
+                Ok(())
+            }
+        };
+        node.run(Request { class, bytes, written: Some(&Path::from("a")) }, send).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_link_serves_commits_then_merges_then_the_rest_and_wastes_little() {
+    let (node, wire, file) = (traffic(false), Wire::new(45e6), 16 << 20);
+    let (done, slowest_commit) = (Mutex::new([0; 3]), Mutex::new(Duration::ZERO));
+    let keep_sending = async |which: usize, class: Class, bytes: usize, every: Duration| {
+        loop {
+            let (began, pace) = (Instant::now(), sleep(every));
+            wire.upload(&node, class, bytes).await.unwrap();
+            done.lock()[which] += bytes;
+            if class == Class::Commit {
+                let mut slowest = slowest_commit.lock();
+                *slowest = began.elapsed().max(*slowest);
+            }
+            pace.await;
+        }
+    };
+    // 5 MB/s of commits, 28 of merges, and derived work with no end.
+    let derived = join_all((0..24).map(|_| keep_sending(2, Class::Derived, file, Duration::ZERO)));
+    let merges =
+        join_all((0..2).map(|_| keep_sending(1, Class::LogMerge, file, Duration::from_millis(1200))));
+    let commits = keep_sending(0, Class::Commit, 1 << 20, Duration::from_millis(200));
+    let mut all =
+        Box::pin(node.runtime.in_stage(Stage::LowLevel, async { tokio::join!(derived, merges, commits) }));
+    assert!(timeout(Duration::from_secs(30), &mut all).await.is_err());
+    (*done.lock(), *wire.carried.lock(), *slowest_commit.lock()) = Default::default();
+    assert!(timeout(Duration::from_secs(120), &mut all).await.is_err());
+
+    let [commits, merges, derived] = done.lock().map(|bytes| bytes as f64 / 120e6);
+    let wasted = 1.0 - (commits + merges + derived) / (*wire.carried.lock() / 120e6);
+    println!("{commits} {merges} {derived} MB/s, {wasted} wasted, {:?}", slowest_commit.lock());
+    assert!(commits > 5.0 && merges > 26.0 && derived > 8.0, "{commits}, {merges} and {derived} MB/s");
+    assert!(wasted < 0.03 && *slowest_commit.lock() < Duration::from_millis(200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jobs_transfer_outlasts_a_slow_link_and_a_spell_of_failures() {
+    let (node, wire, began) = (traffic(false), Wire::new(1e6), Instant::now());
+    let job = async {
+        for _ in 0..20 {
+            wire.upload(&node, Class::Bulk.outside_jobs(), 16 << 20).await.unwrap();
+        }
+        assert!(began.elapsed() < Duration::from_secs(20 * 17 * 3 / 2), "{:?}", began.elapsed());
+        let back = Instant::now() + Duration::from_secs(60);
+        let read = || async move { if Instant::now() < back { Err("500".into()) } else { Ok(()) } };
+        node.run(Request { class: Class::Lookup.outside_jobs(), ..READ }, read).await.unwrap();
+    };
+    node.runtime.in_stage(Stage::LogMerge, job).await;
+}
