@@ -52,7 +52,7 @@ impl Prelude {
 }
 
 /// A range of a file's bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Extent {
     pub start: u32,
     pub len: u32,
