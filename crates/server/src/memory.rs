@@ -42,8 +42,22 @@ fn limits(memberships: &str, mount: &Path) -> Vec<Option<u64>> {
         (None, None) => return Vec::new(),
     };
     // A container may see its own group at the mount, under a longer name.
-    let texts = group.ancestors().filter_map(|group| read_to_string(mount.join(group).join(file)).ok());
-    texts.map(|limit| limit.trim().parse().ok().filter(|&limit| limit < UNLIMITED)).collect()
+    let read = |file| {
+        group
+            .ancestors()
+            .filter_map(|group| read_to_string(mount.join(group).join(file)).ok())
+            .collect::<Vec<_>>()
+    };
+    // It may also not see the groups above. Version 1 gives their lowest limit among its statistics.
+    let (texts, statistics) = (read(file), read("memory.stat"));
+    let lines = statistics.iter().flat_map(|text| text.lines());
+    let hidden = lines.filter_map(|line| line.strip_prefix("hierarchical_memory_limit "));
+    texts
+        .iter()
+        .map(String::as_str)
+        .chain(hidden)
+        .map(|limit| limit.trim().parse().ok().filter(|&limit| limit < UNLIMITED))
+        .collect()
 }
 
 #[cfg(test)]
@@ -53,7 +67,7 @@ mod tests {
     #[test]
     fn the_budget_follows_the_limit_in_containers_and_services() {
         type Files = &'static [(&'static str, &'static str)];
-        let cases: [(&str, Files, u64); 7] = [
+        let cases: [(&str, Files, u64); 8] = [
             ("0::/\n", &[("memory.max", "10737418240\n")], 8 << 30),
             ("0::/\n", &[("memory.max", "max\n")], WITHOUT_LIMIT),
             ("0::/slice/unit\n", &[("slice/unit/memory.max", "1000\n"), ("slice/memory.max", "max\n")], 800),
@@ -61,6 +75,17 @@ mod tests {
             ("0::/a/b\n", &[("a/b/memory.max", "max\n"), ("a/memory.max", "99000000000\n")], WITHOUT_LIMIT),
             ("4:cpu,memory:/docker/1f\n0::/\n", &[("memory/memory.limit_in_bytes", "1000\n")], 800),
             ("4:memory:/\n", &[("memory/memory.limit_in_bytes", "9223372036854771712\n")], WITHOUT_LIMIT),
+            (
+                "4:memory:/ecs/task/container\n",
+                &[
+                    ("memory/memory.limit_in_bytes", "9223372036854771712\n"),
+                    (
+                        "memory/memory.stat",
+                        "rss 7\nhierarchical_memory_limit 1000\nhierarchical_memsw_limit 9\n",
+                    ),
+                ],
+                800,
+            ),
         ];
         for (memberships, files, expected) in cases {
             let mount = tempfile::tempdir().unwrap();
