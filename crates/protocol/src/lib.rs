@@ -32,4 +32,4 @@ pub use reports::{
 };
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
 pub use rules::{parse_id, validate_node, validate_tree_name};
-pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes};
+pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes, TurningPoint};

@@ -151,6 +151,9 @@ pub enum GroupBy {
 pub struct OutcomesQuery {
     pub filter: EventFilter,
     pub selection: Selection,
+    /// Those of the kinds that are in question. They share one turning point, and `contains` and `regex` narrow only
+    /// them, so the other kinds stay whole to compare with. If it is empty, the filter narrows every kind.
+    pub of: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

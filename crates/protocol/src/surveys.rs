@@ -62,21 +62,27 @@ impl Group {
 pub struct Outcomes {
     /// The root, then each node of the path whose counts differ from its parent's.
     pub forks: Vec<Fork>,
+    /// Where each kind became likely. A kind is left out if the counts show no such place.
+    pub turning_points: BTreeMap<String, TurningPoint>,
     /// Each kind that was named but that the tree has never seen, with the nearest ones that it has.
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }
 
 impl Outcomes {
-    /// Where events of `kind` became likely: the deepest of the forks below which they outnumber the other kinds
-    /// by most, as an index. The branches that leave the path above it mostly end otherwise.
+    /// The index of the fork at which `kind` became likely, if the counts show one.
     pub fn turning_point(&self, kind: &str) -> Option<usize> {
-        let lead = |fork: &Fork| {
-            2 * i128::from(*fork.counts.get(kind).unwrap_or(&0))
-                - i128::from(fork.counts.values().sum::<u64>())
-        };
-        let (index, best) = self.forks.iter().map(lead).enumerate().max_by_key(|&(_, lead)| lead)?;
-        (best > 0).then_some(index)
+        self.turning_points.get(kind).map(|point| point.fork)
     }
+}
+
+/// No counted branch leaves the path between these depths, so the cause may lie at any of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TurningPoint {
+    /// An index into the forks.
+    pub fork: usize,
+    pub from_depth: u32,
+    /// Inclusive.
+    pub to_depth: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -87,6 +93,9 @@ pub struct Fork {
     pub id: NodeId,
     /// For each kind that was asked for, the matching events in this node's subtree, its own included.
     pub counts: BTreeMap<String, u64>,
+    /// Those of its parent itself, if it has any. The rest of the difference from the fork before is in other branches.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub in_parent: BTreeMap<String, u64>,
 }
 
 /// One snapshot of a tree, cut into parts that any node serves, in any order, for as long as the tree lives.

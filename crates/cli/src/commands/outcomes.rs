@@ -1,23 +1,27 @@
 //! `rootline outcomes`
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{EventFilter, Fork, NodeId, Outcomes, OutcomesQuery, PathQuery, Rows};
+use rootline_protocol::{EventFilter, Fork, NodeId, Outcomes, OutcomesQuery, PathQuery, Rows, TurningPoint};
 
 use crate::filter::{FilterArgs, SelectionArgs, check_kinds, warn_of_kinds};
 use crate::output::{Escaped, ReportFormat, print, print_json};
 
 #[derive(clap::Args)]
-#[command(mut_arg("kinds", |kinds| kinds.required(true).help("The outcomes to count; the share is the first one's")))]
+#[command(mut_arg("kinds", |kinds| kinds.required(true).help("The ways in which a run can end")))]
 pub struct Args {
     tree: String,
     /// The path's last node: an id or a key
     node: String,
     #[command(flatten)]
     events: FilterArgs,
+    /// The kinds in question: the share is theirs, and --contains and --regex narrow only them [default: the first]
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    of: Vec<String>,
     /// Also show the path's events of these kinds, each below the fork that it follows
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     show: Vec<String>,
@@ -34,10 +38,12 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         args.show.is_empty() || args.format == ReportFormat::Text,
         "--show is for text; use `rootline path`"
     );
+    let of = BTreeSet::from_iter(if args.of.is_empty() { vec![kinds[0].into()] } else { args.of.clone() });
+    ensure!(of.iter().all(|kind| kinds.contains(&&**kind)), "--of names some of --kinds");
     let shown =
         PathQuery { filter: EventFilter::of_kinds(&args.show), matching_only: true, ..PathQuery::default() };
     let ask = async |ids: &[NodeId], selection| {
-        let query = OutcomesQuery { filter, selection };
+        let query = OutcomesQuery { filter, selection, of: of.clone() };
         let events = async {
             if args.show.is_empty() {
                 Ok(Rows::default())
@@ -54,7 +60,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     if args.format == ReportFormat::Json {
         return print_json(&outcomes);
     }
-    let report = Report { outcomes: &outcomes, kinds: &kinds, events: &events };
+    let report = Report { outcomes: &outcomes, kinds: &kinds, of: &of, events: &events };
     report.print_forks(0..outcomes.forks.len())?;
     print(report.verdict())
 }
@@ -62,8 +68,9 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
 /// The forks of a path as a table, with some of its events between them.
 pub struct Report<'a> {
     pub outcomes: &'a Outcomes,
-    /// The first is the one whose share is shown.
     pub kinds: &'a [&'a str],
+    /// Those whose share is shown.
+    pub of: &'a BTreeSet<String>,
     pub events: &'a Rows,
 }
 
@@ -79,11 +86,17 @@ impl Report<'_> {
             (0..names.len()).map(|column| format!("  {:>1$}", cell(column), width(column))).collect()
         };
         writeln!(out, "   depth  {:>id$}{}  share", "id", columns(&|column| names[column].clone()))?;
-        let turning_point = self.outcomes.turning_point(self.kinds[0]);
+        let turning_point = self.turning_point().map(|point| point.fork);
         for index in forks {
             let (fork, mark) = (&all[index], if turning_point == Some(index) { '>' } else { ' ' });
             let counts = columns(&|column| count_of(fork, self.kinds[column]).to_string());
-            writeln!(out, "{mark}{:>7}  {:>id$}{counts}  {:>5}", fork.depth, fork.id, self.share(fork))?;
+            writeln!(
+                out,
+                "{mark}{:>7}  {:>id$}{counts}  {:>5}",
+                fork.depth,
+                fork.id,
+                share(self.runs(fork))
+            )?;
             for row in self.rows_after(index) {
                 for event in self.events.payloads.get(row).events() {
                     let (kind, body) = (Escaped(event.kind.as_bytes()), Escaped(event.body));
@@ -94,28 +107,51 @@ impl Report<'_> {
         Ok(out.flush()?)
     }
 
-    /// Where the first kind became likely, and the last shown event before the path forks again.
+    pub fn turning_point(&self) -> Option<&TurningPoint> {
+        self.outcomes.turning_points.get(self.of.first()?)
+    }
+
+    /// Where the kinds in question became likely and which shown event may be the cause, or that nothing shows.
     pub fn verdict(&self) -> String {
-        let (kind, forks) = (Escaped(self.kinds[0].as_bytes()), &self.outcomes.forks);
-        let Some(index) = self.outcomes.turning_point(self.kinds[0]) else {
-            return format!("Below no node of this path is {kind} the likelier outcome.");
+        let kind = Vec::from_iter(self.of.iter().map(String::as_str)).join(" or ");
+        let (kind, forks) = (Escaped(kind.as_bytes()), &self.outcomes.forks);
+        let (ours, all) = forks.first().map_or((0, 0), |root| self.runs(root));
+        let Some(&TurningPoint { fork, from_depth, to_depth }) = self.turning_point() else {
+            let cause = match (ours, all - ours) {
+                (0, _) => format!("no {kind} event was counted"),
+                (_, 0) => "no other outcome was counted to compare with".into(),
+                _ => "no fork stands out by more than chance. More runs from this path's nodes may show one"
+                    .into(),
+            };
+            return format!("The data shows no place where {kind} became likely: {cause}.");
         };
-        let (root, fork) = (&forks[0], &forks[index]);
-        let (before, after) = (self.share(root), self.share(fork));
-        let (part, all) = (count_of(fork, self.kinds[0]), fork.counts.values().sum::<u64>());
+        let below = self.runs(&forks[fork]);
+        let elsewhere = (ours - below.0, all - below.1);
+        let depths = match from_depth == to_depth {
+            true => format!("At depth {from_depth}"),
+            false => format!("Between depths {from_depth} and {to_depth}"),
+        };
         let place = format!(
-            "From depth {} on, {part} of {all} outcomes are {kind}: {after}, against {before} at the root.",
-            fork.depth
+            "{depths}, {kind} became likely: {} of {} outcomes below ({}), against {} of {} elsewhere ({}).",
+            below.0,
+            below.1,
+            share(below),
+            elsewhere.0,
+            elsewhere.1,
+            share(elsewhere)
         );
-        let row = self.rows_after(index).end.checked_sub(1);
-        match row
+        let last = self.rows_after(fork).end.checked_sub(1);
+        let Some((depth, event)) = last
             .and_then(|row| Some((self.events.depths[row], self.events.payloads.get(row).events().last()?)))
-        {
-            Some((depth, event)) => {
-                let (kind, body) = (Escaped(event.kind.as_bytes()), Escaped(event.body));
-                format!("{place}\nThe last {kind} by then, at depth {depth}: {body}")
+        else {
+            return place;
+        };
+        let (kind, body) = (Escaped(event.kind.as_bytes()), Escaped(event.body));
+        match depth >= from_depth {
+            true => format!("{place}\nThe last {kind} there, at depth {depth}: {body}"),
+            false => {
+                format!("{place}\nNo {kind} happened there. The last one before, at depth {depth}: {body}")
             }
-            None => place,
         }
     }
 
@@ -128,11 +164,15 @@ impl Report<'_> {
         row_of(index)..row_of(index + 1)
     }
 
-    /// Rounded down, so that 100% means all.
-    fn share(&self, fork: &Fork) -> String {
-        let share = (100 * count_of(fork, self.kinds[0])).checked_div(fork.counts.values().sum());
-        share.map_or("-".into(), |share| format!("{share}%"))
+    /// The outcomes in question below the fork, and all outcomes there.
+    fn runs(&self, fork: &Fork) -> (u64, u64) {
+        (self.of.iter().map(|kind| count_of(fork, kind)).sum(), fork.counts.values().sum())
     }
+}
+
+/// Rounded down, so that 100% means all.
+fn share((part, all): (u64, u64)) -> String {
+    (100 * part).checked_div(all).map_or("-".into(), |share| format!("{share}%"))
 }
 
 fn count_of(fork: &Fork, kind: &str) -> u64 {

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
-use rootline_client::protocol::{
-    ChildrenQuery, Code, Error, Fork, Format, Leaves, NodeId, Outcomes, PathQuery,
-};
+use rootline_client::protocol::{ChildrenQuery, Code, Error, Format, Leaves, NodeId, PathQuery};
 use rootline_client::protocol::{PathsQuery, Rows, SearchPage, SearchQuery, reply};
 
 use crate::mock::{Mock, ok, refuse};
@@ -108,15 +106,4 @@ async fn a_page_of_other_nodes_is_not_taken_for_children() {
     let pages: [&[NodeId]; 3] = [&[4, 6], &[5, 4], &[4, 5]];
     let node = Mock::answering(move |seen| page(pages[seen.number], None, None)).await;
     assert_eq!(node.client().children("t", 2, &ChildrenQuery::default()).await.unwrap().rows.ids, [4, 5]);
-}
-
-#[test]
-fn the_turning_point_is_not_the_lone_crash_at_the_end() {
-    let fork = |(crash, pass)| Fork {
-        counts: [("crash".into(), crash), ("pass".into(), pass)].into(),
-        ..Fork::default()
-    };
-    let forks = [(20, 80), (20, 9), (19, 1), (5, 0), (1, 0)].map(fork).into();
-    let outcomes = Outcomes { forks, ..Outcomes::default() };
-    assert_eq!((outcomes.turning_point("crash"), outcomes.turning_point("other")), (Some(2), None));
 }

@@ -138,16 +138,21 @@ impl CountsQuery {
 
 impl OutcomesQuery {
     pub fn parse(query: &str) -> Result<Self> {
-        let mut given = Parameters::of(query, &[FILTER, SELECTION].concat())?;
+        let mut given = Parameters::of(query, &[FILTER, SELECTION, &["of"]].concat())?;
         let filter = EventFilter::take(&mut given)?;
         let missing = || bad_request("parameter kinds: is missing; it names the outcomes to count");
         let kinds = filter.kinds.as_ref().ok_or_else(missing)?;
         rules::at_most(kinds.len(), limits::OUTCOME_KINDS, "a request for outcomes", "kinds")?;
-        Ok(OutcomesQuery { filter, selection: Selection::take(&mut given)? })
+        let of = given.take("of").read(kind_set)?.unwrap_or_default();
+        if let Some(other) = of.difference(kinds).next() {
+            return Err(bad_request(format!("parameter of: {} is not among the kinds", quoted(other))));
+        }
+        Ok(OutcomesQuery { filter, selection: Selection::take(&mut given)?, of })
     }
 
     pub fn to_query_string(&self) -> String {
-        join(self.filter.pairs().into_iter().chain(self.selection.pairs()))
+        let of = (!self.of.is_empty()).then(|| list("of", &self.of));
+        join(self.filter.pairs().into_iter().chain(self.selection.pairs()).chain([of]))
     }
 }
 

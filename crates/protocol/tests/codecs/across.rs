@@ -31,7 +31,7 @@ fn queries_come_back_unchanged() {
     let counts =
         CountsQuery { filter: filter(), selection: selection(), group_by: GroupBy::Body, limit: Some(9) };
     assert_eq!(CountsQuery::parse(&counts.to_query_string()), Ok(counts));
-    let outcomes = OutcomesQuery { filter: filter(), selection: selection() };
+    let outcomes = OutcomesQuery { filter: filter(), selection: selection(), of: filter().kinds.unwrap() };
     assert_eq!(OutcomesQuery::parse(&outcomes.to_query_string()), Ok(outcomes));
     for export in [ExportQuery::Whole { under: Some(7) }, ExportQuery::Part("a+".into())] {
         assert_eq!(ExportQuery::parse(&export.to_query_string()), Ok(export));
@@ -63,6 +63,7 @@ fn a_question_that_cannot_be_meant_is_refused_by_name() {
         (CountsQuery::parse("within=3").map(drop), Code::BadRequest, "need preceded_by"),
         (CountsQuery::parse("group_by=key").map(drop), Code::BadRequest, "group_by"),
         (OutcomesQuery::parse("").map(drop), Code::BadRequest, "kinds: is missing"),
+        (OutcomesQuery::parse("kinds=a&of=b").map(drop), Code::BadRequest, "not among the kinds"),
         (union("", r#"{"ids": [], "keys": []}"#), Code::BadRequest, "either"),
         (union("", r#"{"ids": [7]}"#), Code::BadRequest, "ids"),
         (union("", r#"{"ids": [], "kind": "a"}"#), Code::BadRequest, "unknown parameter \"kind\""),

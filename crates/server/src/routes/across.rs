@@ -76,10 +76,14 @@ pub async fn counts(call: Call) -> Reply<impl IntoResponse> {
 
 /// Counts the selected events below the root, and below each node of a path at which the counts change
 ///
-/// `kinds` is required.
+/// `kinds` is required. The reply also says where each kind became likely, if the counts show that.
 #[utoipa::path(
     get, path = "/v1/trees/{tree}/nodes/{id}/outcomes", tag = "reading",
-    params(TreeName, ("id" = Id, Path), EventFilter, Selection),
+    params(
+        TreeName, ("id" = Id, Path), EventFilter, Selection,
+        ("of" = Option<String>, Query,
+            description = "The kinds in question, which share a turning point. `contains` and `regex` narrow only these")
+    ),
     responses((status = 200, body = Outcomes))
 )]
 pub async fn outcomes(call: Call) -> Reply<impl IntoResponse> {

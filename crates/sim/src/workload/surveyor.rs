@@ -65,7 +65,8 @@ async fn ask(tree: &Tree, question: u32, node: &(impl Fn() -> NodeId + Sync)) ->
         }
         3 => {
             let kinds = filter.kinds.clone().or(EventFilter::of_kinds(["crash", "log"]).kinds);
-            tree.outcomes(node(), &OutcomesQuery { filter: EventFilter { kinds, ..filter }, selection })
+            let filter = EventFilter { kinds, ..filter };
+            tree.outcomes(node(), &OutcomesQuery { filter, selection, ..OutcomesQuery::default() })
                 .await
                 .map(drop)
         }

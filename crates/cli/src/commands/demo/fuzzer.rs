@@ -13,7 +13,7 @@ use rootline_protocol::{CountsQuery, Event, EventFilter, GroupBy, NodeId, PathQu
 use super::replicas::Replicas;
 
 pub const WORKERS: usize = 4;
-pub const PASSED: &str = "no invariant broke";
+const PASSED: &str = "no invariant broke";
 const SEED: u64 = 1;
 const RUN_STEPS: usize = 60;
 const ROUNDS: usize = 12;

@@ -11,7 +11,7 @@ use rootline_client::Client;
 use rootline_local::{Cluster, Config};
 use rootline_protocol::{EventFilter, Group, OutcomesQuery, PathQuery};
 
-use self::fuzzer::{PASSED, WORKERS, crashes_by_message, fuzz};
+use self::fuzzer::{WORKERS, crashes_by_message, fuzz};
 use super::counts::print_groups;
 use super::outcomes::Report;
 use crate::connection::{Connected, Leading};
@@ -94,14 +94,14 @@ async fn explain(client: &Client, tree: &str, number: u32, bug: &Group) -> Resul
     let lines = EventLines { heading: true, ..EventLines::for_stdout() };
     lines.write(&mut io::stdout(), &events_of(&["fault", "election", "crash"]).await?.rows)?;
 
-    let (kinds, pattern) = (["crash", "pass"], format!("{message}|{PASSED}"));
-    let filter = EventFilter { regex: Some(pattern.parse()?), ..EventFilter::of_kinds(kinds) };
-    let outcomes =
-        client.outcomes(tree, crash, &OutcomesQuery { filter, ..OutcomesQuery::default() }).await?;
-    let report = Report { outcomes: &outcomes, kinds: &kinds, events: &events_of(&["fault"]).await?.rows };
-    let turn = outcomes.turning_point("crash").unwrap_or(0);
+    let (kinds, of) = (["crash", "pass"], ["crash".into()].into());
+    let filter = EventFilter { contains: Some(message.into()), ..EventFilter::of_kinds(kinds) };
+    let query = OutcomesQuery { filter, of, ..OutcomesQuery::default() };
+    let (outcomes, faults) = (client.outcomes(tree, crash, &query).await?, events_of(&["fault"]).await?.rows);
+    let report = Report { outcomes: &outcomes, kinds: &kinds, of: &query.of, events: &faults };
+    let turn = report.turning_point().map_or(0, |point| point.fork);
     print(format!(
-        "\n$ rootline outcomes {tree} {crash} --kinds crash,pass --regex '{pattern}' --show fault   # in part"
+        "\n$ rootline outcomes {tree} {crash} --kinds crash,pass --contains '{message}' --show fault   # in part"
     ))?;
     report
         .print_forks(turn.saturating_sub(NEARBY_FORKS)..outcomes.forks.len().min(turn + NEARBY_FORKS + 1))?;

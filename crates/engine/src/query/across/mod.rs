@@ -33,6 +33,7 @@ mod sieve;
 mod sources;
 mod survey;
 mod token;
+mod turning_point;
 mod union;
 
 pub use children::children;

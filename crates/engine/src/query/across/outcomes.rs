@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{Fork, NodeId, Outcomes, OutcomesQuery, Result};
+use rootline_protocol::{EventFilter, Fork, NodeId, Outcomes, OutcomesQuery, Result};
 
 use super::hits::Hits;
 use super::line::Line;
 use super::sieve::Sieve;
 use super::survey::Survey;
+use super::turning_point::turning_points;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::query::Queries;
@@ -22,7 +23,14 @@ const FORK_BYTES: usize = 384;
 const KIND_BYTES: usize = 32;
 
 /// The events that fork at each depth, by depth and by the position of their kind.
-type Tally = BTreeMap<(u32, usize), u64>;
+type Tally = BTreeMap<(u32, usize), Events>;
+
+#[derive(Clone, Copy, Default)]
+struct Events {
+    all: u64,
+    /// Those in the path's own node.
+    on_path: u64,
+}
 
 pub async fn outcomes(
     queries: &Arc<Queries>,
@@ -33,29 +41,53 @@ pub async fn outcomes(
     let survey = Survey::new(queries, tree.clone(), &queries.scans);
     // Before the snapshot, which then holds it.
     let leaf = find(&tree, leaf, &Trace::default()).await?;
-    let sieve = Sieve::with_snapshot(&survey, &query.filter, &query.selection);
+    let (filter, of_others) = filters(query);
+    let sieve = Sieve::with_snapshot(&survey, &filter, &query.selection);
     let ((snapshot, sieve), line) = tokio::try_join!(biased; sieve, Line::to(&survey, &leaf, false))?;
     let unknown_kinds = survey.unknown_kinds(&snapshot.views, &query.filter, &query.selection).await?;
-
-    let kinds: Arc<[String]> = query.filter.kinds.iter().flatten().cloned().collect();
-    let (for_parts, names) = (line.clone(), kinds.clone());
-    let mut parts = sieve.run(&snapshot, move |found| tally(for_parts.clone(), names.clone(), found)).await?;
-    let fork_bytes = FORK_BYTES + kinds.iter().map(|kind| KIND_BYTES + kind.len()).sum::<usize>();
-    let mut by_depth = BTreeMap::<u32, Vec<u64>>::new();
-    while let Some(part) = parts.try_next().await? {
-        let before = by_depth.len();
-        for ((depth, kind), events) in part {
-            by_depth.entry(depth).or_insert_with(|| vec![0; kinds.len()])[kind] += events;
-        }
-        survey.keep(
-            (by_depth.len() - before) * fork_bytes,
-            "the path has too many forks, so narrow the filter",
-        )?;
+    let mut sieves = vec![sieve];
+    if let Some(filter) = of_others {
+        sieves.push(Sieve::new(&survey, &filter, &query.selection).await?);
     }
 
-    let forks =
-        queries.runtime.compute(by_depth.len() * fork_bytes, move || forks(&line, &kinds, &by_depth)).await;
-    Ok(Outcomes { forks, unknown_kinds })
+    let kinds: Arc<[String]> = query.filter.kinds.iter().flatten().cloned().collect();
+    let fork_bytes = FORK_BYTES + kinds.iter().map(|kind| KIND_BYTES + kind.len()).sum::<usize>();
+    let mut by_depth = BTreeMap::<u32, Vec<Events>>::new();
+    for sieve in sieves {
+        let (line, names) = (line.clone(), kinds.clone());
+        let mut parts = sieve.run(&snapshot, move |found| tally(line.clone(), names.clone(), found)).await?;
+        while let Some(part) = parts.try_next().await? {
+            let before = by_depth.len();
+            for ((depth, kind), events) in part {
+                let sum =
+                    &mut by_depth.entry(depth).or_insert_with(|| vec![Events::default(); kinds.len()])[kind];
+                (sum.all, sum.on_path) = (sum.all + events.all, sum.on_path + events.on_path);
+            }
+            survey.keep(
+                (by_depth.len() - before) * fork_bytes,
+                "the path has too many forks, so narrow the filter",
+            )?;
+        }
+    }
+
+    let (bytes, of) = (by_depth.len() * fork_bytes, query.of.clone());
+    let sum_up = move || {
+        let forks = forks(&line, &kinds, &by_depth);
+        Outcomes { turning_points: turning_points(&forks, &of, line.end.depth), forks, unknown_kinds }
+    };
+    Ok(queries.runtime.compute(bytes, sum_up).await)
+}
+
+/// The query's filter, and a second one for the kinds that its text does not narrow.
+fn filters(OutcomesQuery { filter, of, .. }: &OutcomesQuery) -> (EventFilter, Option<EventFilter>) {
+    let has_text = filter.contains.is_some() || filter.regex.is_some();
+    match filter.kinds.as_ref().filter(|kinds| has_text && !of.is_empty() && of != *kinds) {
+        None => (filter.clone(), None),
+        Some(kinds) => (
+            EventFilter { kinds: Some(kinds & of), ..filter.clone() },
+            Some(EventFilter { kinds: Some(kinds - of), contains: None, regex: None, ..filter.clone() }),
+        ),
+    }
 }
 
 async fn tally(line: Arc<Line>, kinds: Arc<[String]>, found: Vec<Hits>) -> Result<Tally> {
@@ -64,12 +96,13 @@ async fn tally(line: Arc<Line>, kinds: Arc<[String]>, found: Vec<Hits>) -> Resul
     let (mut found, mut tally) =
         (stream::iter(found).map(with_forks).buffer_unordered(BLOCKS_IN_FLIGHT), Tally::new());
     while let Some((hits, forks)) = found.try_next().await? {
-        for (payload, fork) in hits.rows.payloads.iter().zip(forks) {
+        for ((payload, &depth), fork) in hits.rows.payloads.iter().zip(&hits.rows.depths).zip(forks) {
             let positions = payload
                 .raw_events()
                 .map(|event| kinds.binary_search_by(|kind| kind.as_bytes().cmp(event.kind)));
             for key in fork.into_iter().cartesian_product(positions.flatten()) {
-                *tally.entry(key).or_default() += 1;
+                let sum = tally.entry(key).or_default();
+                (sum.all, sum.on_path) = (sum.all + 1, sum.on_path + u64::from(fork == Some(depth)));
             }
         }
     }
@@ -77,18 +110,24 @@ async fn tally(line: Arc<Line>, kinds: Arc<[String]>, found: Vec<Hits>) -> Resul
 }
 
 /// Counts change just below a node at which events fork.
-fn forks(line: &Line, kinds: &[String], by_depth: &BTreeMap<u32, Vec<u64>>) -> Vec<Fork> {
+fn forks(line: &Line, kinds: &[String], by_depth: &BTreeMap<u32, Vec<Events>>) -> Vec<Fork> {
     let (mut below, mut forks) = (vec![0; kinds.len()], Vec::new());
-    let fork = |depth, below: &[u64]| Fork {
+    let fork = |depth, below: &[u64], above: &[Events]| Fork {
         depth,
         id: line.id_at(depth),
         counts: kinds.iter().cloned().zip(below.iter().copied()).collect(),
+        in_parent: kinds
+            .iter()
+            .zip(above)
+            .filter(|(_, events)| events.on_path > 0)
+            .map(|(kind, events)| (kind.clone(), events.on_path))
+            .collect(),
     };
     for (&depth, events) in by_depth.iter().rev() {
-        forks.extend((depth < line.end.depth).then(|| fork(depth + 1, &below)));
-        below.iter_mut().zip(events).for_each(|(total, events)| *total += events);
+        forks.extend((depth < line.end.depth).then(|| fork(depth + 1, &below, events)));
+        below.iter_mut().zip(events).for_each(|(total, events)| *total += events.all);
     }
-    forks.push(fork(0, &below));
+    forks.push(fork(0, &below, &[]));
     forks.reverse();
     forks
 }
