@@ -50,6 +50,29 @@ fn zstd(bytes: &[u8]) -> Vec<u8> {
     zstd::encode_all(bytes, 1).unwrap()
 }
 
+fn zstd_long(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(28).unwrap();
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn array() -> String {
+    format!("[{}]", JSON_LINES.trim().replace('\n', ","))
+}
+
+#[tokio::test]
+async fn an_array_keeps_every_digit() {
+    let world = World::start().await;
+    world.write(
+        "file",
+        r#"[{"key": 9007199254740993, "parent_key": null, "kind": "log", "time": 1799213642000000003}]"#,
+    );
+    world.program().ok(&["import", "t", "file"]).await;
+    let node = json!(["9007199254740993", [["log", 1_799_213_642_000_000_003i64, ""]]]);
+    assert_eq!(world.program().content("t", "9007199254740993").await, json!([node]));
+}
+
 #[tokio::test]
 async fn every_spelling_of_a_file_is_the_same_tree() {
     let world = World::start().await;
@@ -65,7 +88,7 @@ async fn every_spelling_of_a_file_is_the_same_tree() {
 
     let delimited = |delimiter| CSV.replace(',', delimiter).replace(&format!("é{delimiter}"), "é,");
     let (top, bottom) = CSV.split_at(CSV.find("0,,log").unwrap());
-    let spellings: [(&str, Vec<u8>); 19] = [
+    let spellings: [(&str, Vec<u8>); 22] = [
         ("Windows", format!("\u{feff}{}", CSV.replace('\n', "\r\n")).into()),
         ("old Mac", CSV.replace('\n', "\r").into()),
         ("no last line end", CSV.trim_end().into()),
@@ -80,6 +103,15 @@ async fn every_spelling_of_a_file_is_the_same_tree() {
         ("a data frame's numbers", CSV.replace(",7,", ",7.0,").replace(",,boot", ",NaN,boot").into()),
         ("short and long rows", CSV.replace("1,0,,,", "1,0").replace("boot", "boot,,").into()),
         ("gzip in two members", [gzip(top.as_bytes()), gzip(bottom.as_bytes())].concat()),
+        (
+            "gzip with padding",
+            [gzip(top.as_bytes()), vec![0; 7], gzip(bottom.as_bytes()), vec![0; 20_000]].concat(),
+        ),
+        ("JSON array", array().into()),
+        (
+            "indented JSON array",
+            serde_json::to_vec_pretty(&serde_json::from_str::<Value>(&array()).unwrap()).unwrap(),
+        ),
         ("zstd in two frames", [zstd(top.as_bytes()), zstd(bottom.as_bytes())].concat()),
         ("JSON Lines", JSON_LINES.into()),
         ("JSON Lines from Windows", format!("\u{feff}{}\r\n", JSON_LINES.replace('\n', "\r\n")).into()),
@@ -115,7 +147,7 @@ async fn what_is_wrong_is_named_and_nothing_is_imported() {
     let program = world.program();
     let csv = |rows: &str| format!("{CSV}{rows}").into_bytes();
     let cut = |bytes: Vec<u8>| bytes[..bytes.len() - 9].to_vec();
-    let cases: [(Vec<u8>, &[&str]); 26] = [
+    let cases: [(Vec<u8>, &[&str]); 30] = [
         (csv("x,y\ny,z\nz,y\n"), &[r#"cycle: "y" -> "z" -> "y""#]),
         (csv("x,x\n"), &[r#"cycle: "x" -> "x""#]),
         (csv("x,lost\n"), &["line 6", r#"parent "lost" of "x" is missing"#]),
@@ -137,7 +169,11 @@ async fn what_is_wrong_is_named_and_nothing_is_imported() {
         (CSV.replace("parent_key", "parent").into(), &["no parent_key column"]),
         (JSON_LINES.replace("parent_key", "parent").into(), &["no parent_key column"]),
         (cut(JSON_LINES.into()), &["line 4", "JSON object"]),
-        (format!("[{}]", JSON_LINES.trim().replace('\n', ",")).into(), &["jq -c"]),
+        (array().trim_end_matches(']').into(), &["cut short after object 4"]),
+        (array().repeat(2).into(), &["goes on after its list"]),
+        (JSON_LINES.replace("boot", r"bo\udcfft").into(), &["line 3", "body_base64"]),
+        (zstd_long(CSV.as_bytes()), &["--long"]),
+        ([gzip(CSV.as_bytes()), b"\0\0more".into()].concat(), &["damaged"]),
         (cut(gzip(CSV.as_bytes())), &["cut short"]),
         (cut(zstd(CSV.as_bytes())), &["cut short"]),
         (cut(parquet()), &["cut short"]),

@@ -1,4 +1,4 @@
-//! JSON Lines, with one object a line, and the JSON of a reply.
+//! JSON Lines with one object a line, an array of such objects, and the JSON of a reply.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -11,11 +11,13 @@ use serde_json::value::RawValue;
 
 use super::header::{Column, Header};
 use super::rows::{Cells, Rows, utf8};
-use super::{ROW_BYTES, unreadable};
+use super::{ROW_BYTES, skip_while, unreadable};
 use crate::import::Options;
 use crate::import::spelling::whole_float;
 
 pub const REPLY_START: &[u8] = br#"{"nodes":["#;
+const LONE_SURROGATE: &str = "it holds half a surrogate pair, as Python writes for a byte that is not UTF-8; \
+                              such bytes belong in body_base64";
 
 pub fn read_lines(mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
     let (mut bytes, mut objects) = (Vec::new(), Objects::default());
@@ -34,25 +36,42 @@ pub fn read_lines(mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()>
     Ok(())
 }
 
-/// A reply is one line of any length, so it is read node by node.
+pub fn read_array(mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
+    take_mark(&mut text)?;
+    read_items(&mut text, "object", rows)?;
+    ensure!(take_mark(&mut text)?.is_none(), "it goes on after its list; give one list, or JSON Lines");
+    Ok(())
+}
+
 pub fn read_reply(mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
     text.read_exact(&mut [0; REPLY_START.len()])?;
-    let (mut objects, mut after, mut place) = (Objects::default(), [b','], 0);
-    while after == [b','] {
-        place += 1;
-        let mut json = serde_json::Deserializer::from_reader(text.by_ref().take(ROW_BYTES as u64));
-        let node = Box::<RawValue>::deserialize(&mut json)
-            .with_context(|| format!("node {place} is not whole, or has over {ROW_BYTES} bytes"))?;
-        objects.emit(node.get(), place, rows).with_context(|| format!("node {place}"))?;
-        text.read_exact(&mut after).map_err(unreadable)?;
-    }
-    let mut rest = after.to_vec();
-    text.take(64).read_to_end(&mut rest).map_err(unreadable)?;
-    ensure!(
-        rest.trim_ascii() == b"]}",
-        "it has more than the list of nodes; convert it with: jq -c '.nodes[]' FILE"
-    );
+    read_items(&mut text, "node", rows)?;
+    let ends_here = take_mark(&mut text)? == Some(b'}') && take_mark(&mut text)?.is_none();
+    ensure!(ends_here, "it has more than the list of nodes; give only that, as --format jsonl writes it");
     Ok(())
+}
+
+/// From behind a list's `[` to behind its `]`. It may be one line of any length, so it is read item by item.
+fn read_items(text: &mut Box<dyn BufRead>, item: &str, rows: &mut Rows<'_>) -> Result<()> {
+    let mut objects = Objects::default();
+    for place in 1.. {
+        let mut json = serde_json::Deserializer::from_reader(text.by_ref().take(ROW_BYTES as u64));
+        let object = Box::<RawValue>::deserialize(&mut json)
+            .with_context(|| format!("{item} {place} is not whole JSON, or has over {ROW_BYTES} bytes"))?;
+        objects.emit(object.get(), place, rows).with_context(|| format!("{item} {place}"))?;
+        match take_mark(text)? {
+            Some(b',') => {}
+            Some(b']') => break,
+            _ => bail!("the list is damaged or cut short after {item} {place}"),
+        }
+    }
+    Ok(())
+}
+
+/// The next byte that is not white space.
+fn take_mark(text: &mut Box<dyn BufRead>) -> Result<Option<u8>> {
+    let mark = skip_while(text, |byte| byte.is_ascii_whitespace()).map_err(unreadable)?;
+    Ok(mark.inspect(|_| text.consume(1)))
 }
 
 /// A JSON string, copied only if it has escapes.
@@ -147,7 +166,8 @@ fn with<'a>(mut cells: Cells<'a>, values: &'a [(Column, Cow<'_, str>)]) -> Cells
 pub fn cell<'a>(column: Column, json: &'a str, options: &Options) -> Result<Cow<'a, str>> {
     Ok(match json.as_bytes() {
         b"null" | b"NaN" => "".into(),
-        [b'"', ..] => serde_json::from_str::<Text<'_>>(json)?.0,
+        // Its syntax is checked, so only an escape that names no character can fail.
+        [b'"', ..] => serde_json::from_str::<Text<'_>>(json).ok().context(LONE_SURROGATE)?.0,
         _ if column == Column::Body => json.into(),
         [b'[', ..] if column == Column::ParentKey => {
             let parents: Vec<&RawValue> = serde_json::from_str(json)?;

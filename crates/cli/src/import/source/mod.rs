@@ -1,5 +1,6 @@
 //! Reads an edge list, whatever its format, as rows. The format is told from the bytes, not the name.
 
+mod compression;
 mod csv;
 mod header;
 mod json;
@@ -22,12 +23,11 @@ const ROW_BYTES: usize = 32 << 20;
 /// How much of a file is looked at to find its format and its header.
 const HEAD_BYTES: u64 = 64 << 10;
 
-const GZIP: &[u8] = b"\x1f\x8b";
 const PARQUET: &[u8] = b"PAR1";
 
 type Input = Box<dyn Read>;
 
-/// `-` is standard input. Returns what [`Row::place`] counts: `line`, `row` or `node`.
+/// `-` is standard input. Returns what [`Row::place`] counts: `line`, `row`, `node` or `object`.
 pub fn read(path: &Path, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<&'static str> {
     if path == Path::new("-") {
         return read_stream(Box::new(io::stdin()), progress, rows);
@@ -43,7 +43,7 @@ pub fn read(path: &Path, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<
 }
 
 fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<&'static str> {
-    let (head, mut input) = peek(decompressed(input)?)?;
+    let (head, mut input) = peek(compression::decompressed(input)?)?;
     if head.starts_with(PARQUET) {
         let mut file = tempfile::tempfile()?;
         io::copy(&mut input, &mut file)?;
@@ -60,9 +60,7 @@ fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Res
         (None, _) => bail!("it is empty"),
         _ if head.starts_with(json::REPLY_START) => json::read_reply(text, rows).map(|()| "node"),
         (Some(b'{'), _) => json::read_lines(text, rows).map(|()| "line"),
-        (Some(b'['), Some(b'{')) => {
-            bail!("it is one JSON array, not JSON Lines; convert it with: jq -c '.[]' FILE")
-        }
+        (Some(b'['), Some(b'{')) => json::read_array(text, rows).map(|()| "object"),
         _ => match csv::Table::find(&head, rows.options) {
             // JSON Lines under a line of something else, which its reader names.
             Err(_) if head.windows(3).any(|bytes| bytes == b"\n{\"") => {
@@ -73,18 +71,6 @@ fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Res
     }
 }
 
-fn decompressed(input: Input) -> Result<Input> {
-    let (head, input) = peek(input)?;
-    Ok(match head[..] {
-        _ if head.starts_with(GZIP) => Box::new(flate2::read::MultiGzDecoder::new(input)),
-        // A zstd frame, or the skippable frame that parallel compressors put first.
-        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            Box::new(zstd::Decoder::new(input)?)
-        }
-        _ => input,
-    })
-}
-
 /// The first bytes, and a reader that still starts with them.
 fn peek(mut input: Input) -> Result<(Vec<u8>, Input)> {
     let mut head = Vec::new();
@@ -92,11 +78,23 @@ fn peek(mut input: Input) -> Result<(Vec<u8>, Input)> {
     Ok((head.clone(), Box::new(Cursor::new(head).chain(input))))
 }
 
+/// The first byte that is not skipped, which is left to read.
+fn skip_while(input: &mut impl BufRead, is_skipped: impl Fn(u8) -> bool) -> io::Result<Option<u8>> {
+    loop {
+        match input.fill_buf()?.first() {
+            Some(&byte) if is_skipped(byte) => input.consume(1),
+            other => return Ok(other.copied()),
+        }
+    }
+}
+
 fn unreadable(error: io::Error) -> anyhow::Error {
-    let is_decoders = error.raw_os_error().is_none();
-    anyhow::Error::new(error).context(if is_decoders {
-        "it is damaged or cut short"
-    } else {
-        "cannot read it"
-    })
+    let cause = match error.raw_os_error() {
+        Some(_) => "cannot read it",
+        None if compression::has_long_window(&error) => {
+            "it was compressed with --long; pipe it through `zstd -dc --long=31` into `rootline import TREE -`"
+        }
+        None => "it is damaged or cut short",
+    };
+    anyhow::Error::new(error).context(cause)
 }
