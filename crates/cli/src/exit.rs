@@ -1,8 +1,11 @@
 //! How the program ends: the message and the exit code.
 
 use std::io::ErrorKind;
+use std::os::fd::AsFd;
 use std::process::ExitCode;
 
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use rootline_protocol::{Code, Error};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -56,4 +59,19 @@ pub fn interruption() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Ends with the error that the next write would get, once standard output is a pipe that has lost its reader.
+pub async fn reader_leaves() -> std::io::Error {
+    let (has_left, left) = tokio::sync::oneshot::channel();
+    // Asked for no event, `poll` returns only for an error or a hang-up, which a file never has.
+    std::thread::spawn(move || {
+        let output = std::io::stdout();
+        while poll(&mut [PollFd::new(output.as_fd(), PollFlags::empty())], PollTimeout::NONE)
+            == Err(Errno::EINTR)
+        {}
+        has_left.send(())
+    });
+    left.await.ok();
+    ErrorKind::BrokenPipe.into()
 }

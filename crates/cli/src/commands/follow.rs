@@ -7,12 +7,16 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rootline_client::{Client, Follower};
 use rootline_protocol::{SearchQuery, limits};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use crate::exit::interruption;
+use crate::exit::{interruption, reader_leaves};
 use crate::filter::warn_of_kinds;
 use crate::output::{EventLines, NodeFormat, OutputArgs, Shape, export, note};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// After a signal, the time that the reader gets to take the rest of a page.
+const LAST_PAGE: Duration = Duration::from_secs(2);
 
 /// Prints matches until it is interrupted or has printed `limit` nodes. However it ends, it says how to go on.
 pub async fn follow(
@@ -29,13 +33,30 @@ pub async fn follow(
     let mut printer =
         Printer { tree, output, left: limit.map_or(usize::MAX, |limit| limit as usize), pages: 0 };
     let ended = printer.run(&mut follower).await?;
-    let SearchQuery { since, cursor, .. } = follower.query();
-    let option = |(name, token): (&str, &Option<String>)| Some(format!(" --{name} {}", token.as_ref()?));
-    let options: String = [("since", since), ("cursor", cursor)].into_iter().filter_map(option).collect();
-    if !options.is_empty() {
+    if let Some(options) = resumption(&follower) {
         note(format!("Go on from here with{options}"));
     }
     Ok(ended?)
+}
+
+/// The options with which another run goes on.
+fn resumption(follower: &Follower) -> Option<String> {
+    let SearchQuery { since, cursor, .. } = follower.query();
+    let option = |(name, token): (&str, &Option<String>)| Some(format!(" --{name} {}", token.as_ref()?));
+    [("since", since), ("cursor", cursor)].into_iter().filter_map(option).reduce(|all, next| all + &next)
+}
+
+/// A write to a full pipe never looks at a signal, so this ends the process from the side.
+async fn end_if_stuck(interrupted: impl Future<Output = ()>, printed: watch::Receiver<Option<String>>) {
+    interrupted.await;
+    sleep(LAST_PAGE).await;
+    let again =
+        printed.borrow().as_ref().map_or("Another run".into(), |options| format!("A run with{options}"));
+    let message =
+        format!("error: interrupted in a page that the reader does not take. {again} prints it again.");
+    // Standard error may be the same pipe.
+    timeout(LAST_PAGE / 4, tokio::task::spawn_blocking(|| note(message))).await.ok();
+    std::process::exit(1)
 }
 
 struct Printer<'a> {
@@ -48,19 +69,22 @@ struct Printer<'a> {
 impl Printer<'_> {
     /// The outer error is the output's, after which the follower is ahead of what was printed.
     async fn run(&mut self, follower: &mut Follower) -> Result<rootline_protocol::Result<()>> {
-        let (mut interrupted, mut is_failing) = (pin!(interruption()?), false);
+        let (mut interrupted, mut reader_left) = (pin!(interruption()?), pin!(reader_leaves()));
+        let (printed, mut is_failing) = (watch::Sender::new(resumption(follower)), false);
+        tokio::spawn(end_if_stuck(interruption()?, printed.subscribe()));
         let (mut out, mut lines) =
             (BufWriter::new(io::stdout()), EventLines { ids: true, ..EventLines::for_stdout() });
         while self.left > 0 {
             let next = async {
                 if is_failing {
-                    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                    sleep(PAUSE_AFTER_FAILURE).await;
                 }
                 follower.page(self.left.min(limits::SEARCH_PAGE_NODES)).await
             };
             let page = tokio::select! {
                 biased;
                 () = &mut interrupted => break,
+                gone = &mut reader_left => return Err(gone.into()),
                 page = next => page,
             };
             let page = match page {
@@ -91,6 +115,7 @@ impl Printer<'_> {
                 _ => lines.write(&mut out, &page.rows)?,
             }
             out.flush()?;
+            printed.send_replace(resumption(follower));
             lines.heading &= page.rows.is_empty();
             (self.left, self.pages) = (self.left - page.rows.len(), self.pages + 1);
         }
