@@ -13,7 +13,7 @@ Outcomes give a share of crashes for each fork of a path. People want one place.
 | **the fork at which crashes lead the other outcomes by most** | chosen. Going one fork down removes the branches that leave there, so the lead rises while they mostly pass and falls once they mostly crash. One line, and no threshold |
 
 In the demo it names the very step of the fault for both bugs, although the share one step earlier is already 53%. It is only as sharp as the branching, so the demo
-and the Python example run again six times from each of a reproduction's last states. The rule is in Rust and in Python, since it only reads a reply.
+and the Python example run again six times from each of a reproduction's last states. The rule was in Rust and in Python, since it only reads a reply. It has since [moved to the server, and gained a test](turning-point.md).
 
 ## Export
 
@@ -30,7 +30,7 @@ and the Python example run again six times from each of a reproduction's last st
 
 Appending the union as it arrives would be the least code, but a retry would copy it twice, and paths would interleave in the new tree's ids. So the union goes through
 import's planner: sorted on disk by old id, which also drops what a retry or a second group of 10,000 leaves repeats, then ordered depth first and sent to a stream named
-after its digest. Two copies with different leaves do not share their trunks. Finding nodes again by content would need an index that the tree does not have.
+after its digest. Two copies with different leaves do not share their trunks. Finding nodes again by content would need an index that the tree does not have, or [a read of the whole target](copying-twice.md).
 
 ## Checking answers under faults
 

@@ -1,11 +1,12 @@
 //! `rootline copy-paths`
 
 use anyhow::{Result, ensure};
+use indicatif::HumanCount;
 use rootline_client::Client;
 use rootline_protocol::{NodeId, validate_tree_name};
 
 use crate::exit::is_retryable;
-use crate::import::{Progress, plan_copy, upload};
+use crate::import::{Progress, plan_copy, upload_missing};
 use crate::nodes::{ManyNodes, with_ids};
 use crate::output::{count, note, print};
 
@@ -24,21 +25,22 @@ pub async fn run(client: Client, Args { from, to, leaves }: Args) -> Result<()> 
     let progress = Progress::new();
     let read = async |ids: &[NodeId]| plan_copy(&client, &from, ids, &progress).await;
     let (plan, positions) = with_ids(&client, &from, &leaves.names()?, leaves.numbers(), read).await?;
-    let uploaded = upload(&client, &to, &plan, &progress).await.map_err(|error| {
+    let added = upload_missing(&client, &to, &plan, &positions, &progress).await.map_err(|error| {
         let stopped = "the copy stopped; the same command continues it";
         let outcome = if is_retryable(&error) { stopped } else { "the copy failed" };
         error.context(outcome)
     })?;
     drop(progress);
 
-    if uploaded.shares_keys {
+    if added.shares_keys {
         note(format!("warning: {to} also has other nodes with keys from these paths; name such nodes by id"));
     }
     let content =
         format!("{} with {}", count(positions.len() as u64, "path"), count(plan.nodes.into(), "node"));
-    note(match uploaded.saved_before == plan.nodes {
-        true => format!("Nothing to add: {to} already has these {content}."),
-        false => format!("Copied {content} into {to}."),
+    note(match plan.nodes - added.nodes {
+        0 => format!("Copied {content} into {to}."),
+        saved if saved == plan.nodes => format!("Nothing to add: {to} already has these {content}."),
+        saved => format!("Copied {content} into {to}, which had {} of them.", HumanCount(saved.into())),
     });
-    positions.into_iter().try_for_each(|position| print(uploaded.first_id + u64::from(position)))
+    added.ids.into_iter().try_for_each(print)
 }

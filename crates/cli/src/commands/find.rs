@@ -34,6 +34,9 @@ struct PageArgs {
     /// Stop after this many nodes [default: 100, except when following]
     #[arg(short = 'n', long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     limit: Option<u32>,
+    /// Stop only at the last node
+    #[arg(long, conflicts_with = "limit")]
+    all: bool,
     /// Go on where an earlier run stopped
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
@@ -47,7 +50,7 @@ impl PageArgs {
         &self,
         ask: impl AsyncFn(usize, Option<String>) -> rootline_protocol::Result<SearchPage>,
     ) -> Result<SearchPage> {
-        let most = self.limit.unwrap_or(DEFAULT_LIMIT) as usize;
+        let most = if self.all { usize::MAX } else { self.limit.unwrap_or(DEFAULT_LIMIT) as usize };
         let mut found = SearchPage { cursor: self.cursor.clone(), ..SearchPage::default() };
         loop {
             let page = ask(limits::SEARCH_PAGE_NODES.min(most - found.rows.len()), found.cursor).await?;
@@ -68,9 +71,7 @@ impl PageArgs {
         }
         self.output.write_nodes(&found.rows, Shape::Forest, true)?;
         match &found.cursor {
-            Some(cursor) => {
-                note(format!("There may be more: raise --limit, or go on with --cursor {cursor}"))
-            }
+            Some(cursor) => note(format!("There may be more: say --all, or go on with --cursor {cursor}")),
             None if found.rows.is_empty() => note(if_none),
             None => {}
         }

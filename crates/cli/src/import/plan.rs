@@ -8,11 +8,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Batch, NodeId, Payloads, limits};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::forest::{Nodes, numbered};
 use super::order::{self, NONE};
 use super::source::{self, Row, Rows};
-use super::spill::{Cursor, DAMAGED, Records, Sorter};
+use super::spill::{Cursor, DAMAGED, Records, Sorter, Spool};
 use super::{Memory, Options, Progress};
 use crate::output::count;
 
@@ -31,6 +32,8 @@ pub struct Plan {
     pub digest: u128,
     /// From position and parent's position to payload.
     placed: Records,
+    /// Parents that the tree has already. Their positions follow the plan's own.
+    saved_parents: Vec<NodeId>,
 }
 
 impl Plan {
@@ -77,24 +80,71 @@ impl Plan {
     ) -> Result<Plan> {
         progress.begin("Ordering", nodes.count.into());
         let (placed, digest) = nodes.place(parents, positions, progress)?;
-        Ok(Plan { nodes: nodes.count, events: 0, largest_node: nodes.largest, digest, placed })
+        Ok(Plan {
+            nodes: nodes.count,
+            events: 0,
+            largest_node: nodes.largest,
+            digest,
+            placed,
+            saved_parents: Vec::new(),
+        })
+    }
+
+    /// Gives `visit` each node's parent's position and its payload, in order.
+    pub(super) fn for_each(&self, mut visit: impl FnMut(Option<u32>, &[u8]) -> Result<()>) -> Result<()> {
+        let mut cursor = self.placed.read()?;
+        while let Some((key, payload)) = cursor.take()? {
+            visit(parent_in(key)?, payload)?;
+        }
+        Ok(())
+    }
+
+    /// The nodes for which `saved` has no id, in the same order. They hang from those for which it has one.
+    pub(super) fn without(&self, saved: &[Option<NodeId>]) -> Result<Plan> {
+        let nodes = saved.iter().filter(|id| id.is_none()).count() as u32;
+        let (mut placed, mut positions, mut saved_parents) = (Spool::new()?, Vec::new(), Vec::new());
+        let (mut digest, mut next) = (Xxh3::new(), 0u32);
+        digest.update(&self.digest.to_be_bytes());
+        self.for_each(|parent, payload| {
+            let position = match saved[positions.len()] {
+                Some(id) => {
+                    digest.update([positions.len() as u64, id].map(u64::to_be_bytes).as_flattened());
+                    saved_parents.push(id);
+                    nodes + saved_parents.len() as u32 - 1
+                }
+                None => {
+                    let parent = parent.map_or(NONE, |parent| positions[parent as usize]);
+                    placed.push([next, parent].map(u32::to_be_bytes).as_flattened(), payload)?;
+                    next += 1;
+                    next - 1
+                }
+            };
+            positions.push(position);
+            Ok(())
+        })?;
+        Ok(Plan { nodes, digest: digest.digest128(), placed: placed.finish()?, saved_parents, ..*self })
     }
 
     /// The nodes at `positions`, for a stream that begins at `first_id`.
-    pub fn batches(&self, first_id: NodeId, positions: Range<u32>) -> Result<Batches> {
+    pub fn batches(&self, first_id: NodeId, positions: Range<u32>) -> Result<Batches<'_>> {
         let mut cursor = self.placed.read()?;
         cursor.skip(if positions.is_empty() { 0 } else { positions.start })?;
-        Ok(Batches { cursor, first_id, positions })
+        Ok(Batches { plan: self, cursor, first_id, positions })
     }
 }
 
-pub struct Batches {
+fn parent_in(key: &[u8]) -> Result<Option<u32>> {
+    Ok(Some(u32::from_be_bytes(key[4..].try_into()?)).filter(|&parent| parent != NONE))
+}
+
+pub struct Batches<'a> {
+    plan: &'a Plan,
     cursor: Cursor,
     first_id: NodeId,
     positions: Range<u32>,
 }
 
-impl Iterator for Batches {
+impl Iterator for Batches<'_> {
     type Item = Result<Batch>;
 
     fn next(&mut self) -> Option<Result<Batch>> {
@@ -102,7 +152,7 @@ impl Iterator for Batches {
     }
 }
 
-impl Batches {
+impl Batches<'_> {
     fn cut(&mut self) -> Result<Batch> {
         let (mut parents, mut ends, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
         while parents.len() < BATCH_NODES.min(self.positions.len()) {
@@ -112,8 +162,10 @@ impl Batches {
                 break;
             }
             let (key, payload) = self.cursor.take()?.context(DAMAGED)?;
-            let parent = u32::from_be_bytes(key[4..].try_into()?);
-            parents.push((parent != NONE).then(|| self.first_id + u64::from(parent)));
+            parents.push(parent_in(key)?.map(|parent| match parent.checked_sub(self.plan.nodes) {
+                Some(saved) => self.plan.saved_parents[saved as usize],
+                None => self.first_id + u64::from(parent),
+            }));
             bytes.extend_from_slice(payload);
             ends.push(bytes.len() as u32);
         }

@@ -35,12 +35,8 @@ struct Upload<'a> {
 
 pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progress) -> Result<Uploaded> {
     let upload = Upload { client, tree, plan, progress };
-    client.create_tree(tree, None).await?;
-    let own_stream = async {
-        let first_id = client.open_named_stream(tree, &format!("import-{:032x}", plan.digest)).await?;
-        anyhow::Ok((first_id, upload.saved_nodes(first_id).await?))
-    };
-    let ((first_id, saved), mut others) = tokio::try_join!(own_stream, upload.nodes_with_first_key())?;
+    let first_id = stream_of(client, tree, plan).await?;
+    let (saved, mut others) = tokio::try_join!(upload.saved_nodes(first_id), upload.nodes_with_first_key())?;
     others.retain(|&id| id != first_id);
     if saved == 0 {
         for &other in &others {
@@ -57,6 +53,12 @@ pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progres
     progress.bar.set_position(saved.into());
     upload.send(first_id, saved..plan.nodes).await?;
     Ok(Uploaded { first_id, saved_before: saved, shares_keys: !others.is_empty() })
+}
+
+/// The first id of the stream that is named after the plan. Creates the tree if need be.
+pub(super) async fn stream_of(client: &Client, tree: &str, plan: &Plan) -> Result<NodeId> {
+    client.create_tree(tree, None).await?;
+    Ok(client.open_named_stream(tree, &format!("import-{:032x}", plan.digest)).await?)
 }
 
 impl Upload<'_> {

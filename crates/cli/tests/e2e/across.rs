@@ -65,11 +65,49 @@ async fn each_command_takes_its_filters_and_selections() {
     let largest: Vec<_> = counts.lines().nth(1).unwrap().split_whitespace().collect();
     assert_eq!([&largest[..3], &largest[5..]].concat(), ["2", c3.trim(), "2", "crash", "lost", "write"]);
     assert_eq!(program.json(&["counts", "t", "--under", "calm"]).await["total"], 4);
+}
 
-    let outcomes = program.ok(&["outcomes", "t", "c2", "--kinds", "crash,pass", "--show", "fault"]).await;
-    let verdict = "From depth 1 on, 2 of 2 outcomes are crash: 100%, against 60% at the root.\n\
-                   The last fault by then, at depth 1: kill beta\n";
-    assert!(outcomes.ends_with(verdict), "{outcomes}");
+#[tokio::test]
+async fn outcomes_name_a_turning_point_only_where_the_data_shows_one() {
+    let world = imported().await;
+    let runs = |parent: &str, end: &str| -> String {
+        (0..20).map(|run| format!("{parent}-{run},{parent},{end}\n")).collect()
+    };
+    let more =
+        [runs("calm", "pass,,fine"), runs("root", "crash,,timeout"), runs("late", "crash,,lost write")];
+    world.write("more.csv", [TREE, "late,step,fault,,cut link\n", &more.concat()].concat());
+    let program = world.program();
+    program.ok(&["import", "more", "more.csv"]).await;
+    let ends = async |command: &str, verdict: &str| {
+        let printed = program.ok(&Vec::from_iter(command.split(' '))).await;
+        assert!(printed.contains(verdict), "{command}: {printed}");
+    };
+    let turn =
+        "At depth 1, crash became likely: 22 of 22 outcomes below (100%), against 0 of 22 elsewhere (0%).\n";
+    let lost = "outcomes more late-0 --kinds crash,pass --contains lost --show fault";
+    ends(lost, &format!("{turn}The last fault there, at depth 1: kill beta\n")).await;
+    ends("outcomes more late-0 --kinds pass,crash --of crash --regex l.st", turn).await;
+    ends("outcomes more c1 --kinds crash,pass --contains 5", "no fork stands out by more than chance").await;
+    ends("outcomes t c2 --kinds crash,pass", "no fork stands out by more than chance").await;
+    ends("outcomes more late-0 --kinds crash", "no other outcome was counted").await;
+    ends("outcomes more late-0 --kinds crash,pass --contains never", "no crash event was counted").await;
+    program.fails(&["outcomes", "t", "c2", "--kinds", "crash", "--of", "pass"], 1, &["--of"]).await;
+
+    // No run leaves from a or b, so the cause may lie at a, b or c.
+    world.write(
+        "gap.csv",
+        [
+            "key,parent_key,kind,time,body\nroot,,fault,,early\na,root,log,,\nb,a,warn,,late\nc,b,log,,\n",
+            &runs("root", "pass,,"),
+            &runs("c", "crash,,"),
+        ]
+        .concat(),
+    );
+    program.ok(&["import", "gap", "gap.csv"]).await;
+    let gap = "outcomes gap c-0 --kinds crash,pass --show";
+    ends(&format!("{gap} warn"), "Between depths 1 and 3, crash became likely").await;
+    ends(&format!("{gap} warn"), "The last warn there, at depth 2: late").await;
+    ends(&format!("{gap} fault"), "No fault happened there. The last one before, at depth 0: early").await;
 }
 
 #[tokio::test]
@@ -102,17 +140,22 @@ async fn copied_paths_outlive_their_tree_and_are_copied_once() {
     assert_eq!(again.wait_with_output().await.unwrap().stdout, new_ids.as_bytes());
     program.fails(&["copy-paths", "t", "other", "c2", "nowhere"], 1, &["nowhere"]).await;
 
+    let more_ids = program.ok(&["copy-paths", "t", "kept", "c2", "p1", "kill", "c3"]).await;
+    assert!(more_ids.starts_with(&new_ids));
+    let new_ids = more_ids + &program.ok(&["copy-paths", "t", "kept", "p2"]).await;
+    assert!(program.run(&["copy-paths", "t", "kept", "p2", "c3"]).await.stderr.contains("Nothing to add"));
+
     let mut originals = Vec::new();
-    for key in ["c2", "p1", "kill"] {
+    for key in ["c2", "p1", "kill", "c3", "p2"] {
         originals.push((key, program.content("t", key).await));
     }
     program.ok(&["drop", "t", "--yes"]).await;
-    assert_eq!(new_ids.lines().count(), 3);
+    assert_eq!(new_ids.lines().count(), 5);
     for ((key, original), id) in originals.into_iter().zip(new_ids.lines()) {
         assert_eq!(program.content("kept", key).await, original);
         assert_eq!(program.ok(&["key", "kept", key]).await.trim(), id);
     }
-    assert_eq!(world.http().get("kept").await["nodes"], 6);
+    assert_eq!(world.http().get("kept").await["nodes"], 8);
 }
 
 #[tokio::test]
@@ -167,4 +210,48 @@ async fn a_follower_prints_each_crash_once_through_restarts() {
         ids_of(&program.json(&Vec::from_iter(["search", "t"].into_iter().chain(options))).await),
         later
     );
+}
+
+#[tokio::test]
+async fn a_copy_keeps_nodes_apart_that_look_alike() {
+    let world = World::start().await;
+    let (http, program) = (world.http(), world.program());
+    let root = http.open("t").await;
+    let twins = (1..=150).map(|twin| node(root + twin, Some(root), &[event("corpus", None, "")]));
+    http.append("t", &Vec::from_iter([node(root, None, &[])].into_iter().chain(twins))).await.assert_ok();
+    let found = program.json(&["search", "t", "--kinds", "corpus", "--all"]).await;
+    let leaves = Vec::from_iter(ids_of(&found).iter().map(u64::to_string));
+    for count in [2, 149, 150] {
+        let leaves = leaves[..count].iter().map(String::as_str);
+        let ids =
+            program.ok(&Vec::from_iter(["copy-paths", "t", "kept", "--ids"].into_iter().chain(leaves))).await;
+        assert_eq!(BTreeSet::from_iter(ids.lines()).len(), count);
+        assert_eq!(http.get("kept").await["nodes"], count + 1);
+    }
+}
+
+#[tokio::test]
+async fn a_follower_ends_with_its_reader_and_at_a_signal_whatever_the_reader_does() {
+    let world = World::start().await;
+    let (http, program) = (world.http(), world.program());
+    let root = http.open("t").await;
+    let logs = (1..5000).map(|log| node(root + log, Some(root), &[event("log", None, &"x".repeat(200))]));
+    let nodes = [node(root, None, &[event("crash", None, "lost write")])].into_iter().chain(logs);
+    http.append("t", &Vec::from_iter(nodes)).await.assert_ok();
+    let after_one_line = async |kind| {
+        let mut follower = program.command(&["search", "t", "--kinds", kind, "--follow"]).spawn().unwrap();
+        let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+        timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+        (follower, lines)
+    };
+
+    let (mut left, reader) = after_one_line("crash").await;
+    drop(reader);
+    assert!(timeout(PATIENCE, left.wait()).await.expect("it outlives its reader").unwrap().success());
+
+    let (stuck, _reader) = after_one_line("log").await;
+    kill(Pid::from_raw(stuck.id().unwrap() as i32), Signal::SIGTERM).unwrap();
+    let ended = timeout(PATIENCE, stuck.wait_with_output()).await.expect("it ignores the signal").unwrap();
+    assert_eq!(ended.status.code(), Some(1));
+    assert!(String::from_utf8(ended.stderr).unwrap().contains("prints it again"));
 }
