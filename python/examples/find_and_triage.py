@@ -115,12 +115,14 @@ def triage(tree: rootline.Tree) -> None:
         for event in rootline.events(tree.path(bug.shallowest, last=4), text=True).to_pylist():
             print(f"  {event['depth']:>3}  {event['kind']:<5}  {event['body']}")
 
-        outcomes = tree.outcomes(bug.shallowest, ["crash", "pass"], regex=f"{bug.text}|passed")
-        turn = outcomes.turning_point("crash")
-        assert turn is not None, "the crash's own subtree has nothing but crashes"
-        fork = outcomes.forks[turn]
-        before, after = (f.counts["crash"] / sum(f.counts.values()) for f in (outcomes.forks[0], fork))
-        faults = tree.path(bug.shallowest, kinds="fault", matching_only=True, to_depth=fork.depth, last=1)
+        outcomes = tree.outcomes(bug.shallowest, ["crash", "pass"], contains=bug.body)
+        turn = outcomes.turning_points.get("crash")
+        if turn is None:
+            print("The runs show no place where it became likely.")
+            continue
+        forks = outcomes.forks[0], outcomes.forks[turn.fork]
+        before, after = (fork.counts["crash"] / sum(fork.counts.values()) for fork in forks)
+        faults = tree.path(bug.shallowest, kinds="fault", matching_only=True, to_depth=turn.to_depth, last=1)
         (fault,) = rootline.events(faults, text=True).to_pylist()
         print(f"Its share went from {before:.0%} to {after:.0%} at depth {fault['depth']}: {fault['body']}")
         name = fault["body"].split()[0]

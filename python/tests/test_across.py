@@ -3,13 +3,17 @@
 import pickle
 import random
 import re
+import subprocess
 from collections import Counter
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import duckdb
+import pandas
 import pyarrow as pa
 import pytest
+from cluster import Cluster, program
 from proxy import Answer, Call, Proxy, refusal
 
 import rootline
@@ -115,10 +119,49 @@ def test_children_counts_and_outcomes(grown: Grown) -> None:
     assert tree.outcomes(crashes[-1], "crash,pass").forks == forks
 
 
-def test_the_turning_point_is_not_the_lone_crash_at_the_end() -> None:
-    counts = [(20, 80), (20, 9), (19, 1), (5, 0), (1, 0)]
-    outcomes = rootline.Outcomes([rootline.Fork(0, 0, {"crash": a, "pass": b}) for a, b in counts])
-    assert (outcomes.turning_point("crash"), outcomes.turning_point("other")) == (2, None)
+def test_a_text_narrows_only_the_outcomes_in_question(grown: Grown) -> None:
+    tree, leaf = grown.tree, max(grown.parents)
+    every = {kind: len(grown.having(kind)) for kind in ("crash", "pass")}
+    some = {kind: sum(grown.events[n][0].body == b"disk 1" for n in grown.having(kind)) for kind in every}
+    at_root = tree.outcomes(leaf, ["crash", "pass"], contains="disk 1").forks[0].counts
+    assert at_root == {"crash": some["crash"], "pass": every["pass"]}
+    at_root = tree.outcomes(leaf, ["crash", "pass"], of="pass", regex="1$").forks[0].counts
+    assert at_root == {"crash": every["crash"], "pass": some["pass"]}
+    assert tree.outcomes(leaf, "crash,pass", of="crash,pass", contains="disk 1").forks[0].counts == some
+
+
+def test_a_turning_point_needs_more_than_the_one_crash(tree: Tree) -> None:
+    with tree.writer() as w:
+        root = w.append(None)
+        for _ in range(30):
+            w.append(root, [("pass", "")])
+        fault = w.append(w.append(root), [("fault", "kill")])
+        crash = w.append(fault, [("crash", "")])
+        w.wait_durable()
+        assert tree.outcomes(crash, "crash,pass").turning_point("crash") is None
+        for _ in range(5):
+            w.append(fault, [("crash", "")])
+    outcomes = tree.outcomes(crash, "pass,crash")
+    assert outcomes.turning_points == {"crash": rootline.TurningPoint(fork=1, from_depth=1, to_depth=2)}
+    assert outcomes.turning_point("crash") == 1
+
+
+def test_pandas_keeps_every_digit(tree: Tree, cluster: Cluster, tmp_path: Path) -> None:
+    time = 2**62 + 1
+    with tree.writer() as w:
+        root = w.append(None, [("log", "", time), ("log", "")])
+        leaf = w.append(root, [("log", "")])
+    for command in (["export", tree.name], ["paths", tree.name, str(leaf)], ["search", tree.name]):
+        file = tmp_path / f"{command[0]}.parquet"
+        subprocess.run([program(), *command, "-o", file, "--url", cluster.url], check=True)
+    frames = [pandas.read_parquet(file) for file in tmp_path.glob("*.parquet")]
+    tables = [tree.paths([leaf]), tree.search(), tree.follow().poll(), tree.export().read_all()]
+    tables += [tree.search_page().nodes, pa.Table.from_batches(list(tree.export(under=root)))]
+    frames += [tree.export().read_pandas(), *(table.to_pandas() for table in tables)]
+    for frame in frames:
+        assert (str(frame["parent"].dtype), frame["parent"].dropna().tolist()) == ("UInt64", [root])
+    for table in [tree.path(leaf), *tables]:
+        assert rootline.events(table).to_pandas()["time"].dropna().tolist() == [time]
 
 
 def test_unions_and_exports(grown: Grown) -> None:

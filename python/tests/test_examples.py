@@ -42,7 +42,7 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
     script = ["bash", "-euo", "pipefail", "-c", "\n".join(commands)]
     printed = subprocess.check_output(script, env=env, text=True, timeout=300)
-    assert re.search(r"The last fault by then, at depth \d+: \w+ restarts\n", printed)
+    assert re.search(r"The last fault there, at depth \d+: \w+ restarts\n", printed)
 
     tree = rootline.Client(cluster.url).tree("demo")
     bugs = tree.counts("crash", group_by="body").groups
@@ -60,7 +60,43 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     (in_polars,) = blocks("tutorial.md", "python")
     found: dict[str, Any] = {}
     exec(in_polars, found)
-    assert sorted(found["bugs"].rows()) == sorted((bug.text, bug.count) for bug in bugs)
+    assert sorted(found["bugs"].rows()) == sorted((bug.body, bug.count) for bug in bugs)
+
+
+def test_the_tutorials_queries_take_bodies_that_are_not_text(
+    cluster: Cluster, tree: rootline.Tree, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    with tree.writer() as w:
+        for body in (b"\xc3\xa9", b"bad \xff", b"bad \xfe"):
+            w.append(None, [("crash", body)])
+    subprocess.run([program(), "export", tree.name, "-o", "demo.parquet", "--url", cluster.url], check=True)
+    with duckdb.connect() as db:
+        _, groups = [db.execute(query).fetchall() for query in blocks("tutorial.md", "sql")[:2]]
+    assert groups == [(body, 1, 0) for body in (r"bad \xFE", r"bad \xFF", "é")]
+    found: dict[str, Any] = {}
+    exec(blocks("tutorial.md", "python")[0], found)
+    assert len(found["bugs"]) == 3
+
+
+def test_the_retention_recipe_drops_a_tree_only_when_all_is_carried_over(
+    cluster: Cluster, client: rootline.Client, tmp_path: Path
+) -> None:
+    with client.create_tree("monday").writer() as w:
+        root = w.append(None, [("crash", "disk full")])
+        for _ in range(10_050):
+            w.append(root, [("corpus", "")])
+    section = (REPOSITORY / "docs/operating.md").read_text().split("## Retention")[1]
+    recipe = re.findall(r"(?m)(?:^    .*\n)+", section)[0]
+    assert "--limit" not in recipe
+    env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
+    (tmp_path / "monday.parquet").mkdir()
+    assert subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=False).returncode == 1
+    assert "monday" in client.trees()
+    (tmp_path / "monday.parquet").rmdir()
+    subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=True)
+    assert "monday" not in client.trees()
+    assert client.tree("tuesday").describe().events_by_kind == {"corpus": 10_050, "crash": 1}
 
 
 def test_the_manual_runs_from_top_to_bottom(cluster: Cluster) -> None:

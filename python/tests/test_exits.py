@@ -92,6 +92,32 @@ def test_a_failure_that_was_raised_is_the_callers_to_judge(script: Path, tree: T
     assert run(script, ending, proxy.url, tree) == (0, "")
 
 
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "w.close()",
+        "pass",
+        "del w; gc.collect(); time.sleep(0.5)",
+        "w.wait_durable(); os._exit(0)",
+    ],
+)
+@pytest.mark.parametrize("fault", ["1 / 0", "sys.exit(0)"])
+def test_a_callback_that_raises_fails_the_process(
+    script: Path, tree: Tree, proxy: Proxy, ending: str, fault: str
+) -> None:
+    start = f"work(); w.durable(w.first_id).add_done_callback(lambda saved: {fault})"
+    status, said = run(script, f"{start}; {ending}", proxy.url, tree)
+    assert (status, "Traceback" in said, tree.describe().nodes) == (1, True, 300), said
+
+
+def test_a_callback_that_raises_after_the_close_fails_the_process(
+    script: Path, tree: Tree, proxy: Proxy
+) -> None:
+    ending = "work(); w.close(); w.durable(w.first_id).add_done_callback(lambda saved: 1 / 0)"
+    status, said = run(script, ending, proxy.url, tree)
+    assert (status, "raised ZeroDivisionError" in said) == (1, True), said
+
+
 def test_a_node_that_an_exit_handler_appends_is_saved(script: Path, tree: Tree, proxy: Proxy) -> None:
     assert run(script, "work(); late.append(lambda: w.append(None))", proxy.url, tree) == (0, "")
     assert tree.describe().nodes == 301

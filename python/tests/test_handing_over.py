@@ -49,6 +49,17 @@ def test_a_callback_may_append_while_the_writer_closes(tree: Tree) -> None:
     assert tree.describe().nodes == 6
 
 
+def test_closing_raises_for_a_callback_that_failed_and_the_others_still_run(tree: Tree) -> None:
+    w, full, last = tree.writer(linger=3600), queue.Queue[int](maxsize=1), queue.Queue[int]()
+    for _ in range(2):
+        w.durable(w.append(None)).add_done_callback(lambda saved: full.put_nowait(saved.result()))
+    w.durable(w.append(None)).add_done_callback(lambda saved: last.put(saved.result()))
+    with pytest.raises(rootline.CallbackFailed) as raised:
+        w.close()
+    assert isinstance(raised.value.__cause__, queue.Full)
+    assert (last.get_nowait(), w.durable_until) == (w.first_id + 2, w.first_id + 3)
+
+
 def test_a_future_can_be_awaited_and_gives_the_writers_failure(tree: Tree, proxy: Proxy) -> None:
     w = Client(proxy.url).tree(tree.name).writer(linger=3600)
 

@@ -13,6 +13,7 @@ from rootline.durable import Durable
 from rootline.errors import (
     AmbiguousKey,
     BadRequest,
+    CallbackFailed,
     Conflict,
     Corrupt,
     FinalError,
@@ -47,17 +48,18 @@ from rootline.reports import (
     SearchPage,
     TreeDescription,
     TreeStatus,
+    TurningPoint,
 )
 from rootline.tables import FOREST_SCHEMA, NODE_SCHEMA, events, since, summary
 from rootline.tree import Tree
 from rootline.writer import Writer
 
 __all__ = [
-    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Client", "CommonAncestor", "Conflict",
-    "Corrupt", "Counts", "Diff", "Durable", "Event", "EventLike", "FinalError", "Follower", "Forbidden",
-    "Fork", "Group", "IncompleteReply", "LevelStatus", "MemberStatus", "Outcomes", "Overloaded",
-    "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage", "SequenceGap",
-    "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "Unauthorized", "Unavailable",
-    "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent", "UnknownTree", "Writer",
-    "events", "since", "summary",
+    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "CallbackFailed", "Client",
+    "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff", "Durable", "Event", "EventLike", "FinalError",
+    "Follower", "Forbidden", "Fork", "Group", "IncompleteReply", "LevelStatus", "MemberStatus", "Outcomes",
+    "Overloaded", "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage",
+    "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "TurningPoint",
+    "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent",
+    "UnknownTree", "Writer", "events", "since", "summary",
 ]  # fmt: skip

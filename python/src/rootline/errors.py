@@ -99,6 +99,12 @@ class AmbiguousKey(FinalError):
     ids: Sequence[int] = ()
 
 
+class CallbackFailed(FinalError):
+    """A callback of `Writer.durable` raised this error's `__cause__`. The writer's nodes are saved."""
+
+    code = "callback_failed"
+
+
 class TlsError(FinalError):
     """The server's certificate is not trusted."""
 

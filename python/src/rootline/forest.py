@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from rootline.errors import IncompleteReply, RetryableError
 from rootline.filters import Parameters
-from rootline.tables import FOREST_SCHEMA
+from rootline.tables import FOREST_SCHEMA, schema_with_since
 from rootline.transport import ARROW, Reply, Request, Transport
 
 END_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"
@@ -90,9 +90,7 @@ def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchRe
         if (count != plan["nodes"]) if top is None else (tops != 1):
             raise IncompleteReply(f"the export's {count:,} nodes do not fit its plan")
 
-    return pa.RecordBatchReader.from_batches(
-        FOREST_SCHEMA.with_metadata({"rootline.since": plan["since"]}), batches()
-    )
+    return pa.RecordBatchReader.from_batches(schema_with_since(plan["since"]), batches())
 
 
 def _as_root(nodes: pa.Table, top: int) -> pa.Table:

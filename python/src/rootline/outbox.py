@@ -16,13 +16,14 @@ import math
 import os
 import threading
 import time
+import traceback
 from collections import deque
 from collections.abc import Callable
 
 from rootline import exits, limits
 from rootline.batch import Batch, EncodedBatch, EventFields
 from rootline.durable import Durable
-from rootline.errors import BadRequest, RetryableError, SequenceGap, TooLarge, Unavailable
+from rootline.errors import BadRequest, CallbackFailed, RetryableError, SequenceGap, TooLarge, Unavailable
 from rootline.keys import RecentKeys
 from rootline.streams import Stream
 
@@ -50,6 +51,8 @@ class Outbox:
         self._asked = itertools.count()
         self._notifier: threading.Thread | None = None
         self._is_notifying = False
+        #: The first that a callback raised, until `close` raises it or it is reported.
+        self._callback_error: BaseException | None = None
         self._closing = self._stopped = self._abandoned = False
         #: A call has raised the failure, or it is printed.
         self._is_told = False
@@ -99,7 +102,7 @@ class Outbox:
         self._check_process()
         with self._lock:
             end = self._end_of(node)
-            future = Durable(lambda: self._hurry(end))
+            future = Durable(lambda: self._hurry(end), self._callback_failed)
             if self.durable_until >= end:
                 future.set_result(node)
             elif self.failure or self._stopped:
@@ -119,6 +122,9 @@ class Outbox:
                 if waits and not self._stopped:
                     self._closing = True
                     self._drain(None)
+                    if self._callback_error and not self._is_in_callback():
+                        error, self._callback_error = self._callback_error, None
+                        raise CallbackFailed(f"a callback raised {error!r}") from error
             finally:
                 self._stop()
 
@@ -153,6 +159,20 @@ class Outbox:
                 self._drain(self._stream.transport.retry_for)
             except Exception as error:
                 self._report_loss(error)
+            self._report_callback_error()
+
+    def _callback_failed(self, error: BaseException) -> None:
+        # At once, since someone may wait for ever for the node that the callback was to hand over.
+        traceback.print_exception(error)
+        with self._lock:
+            self._callback_error = self._callback_error or error
+            if self._stopped or exits.is_ending:
+                self._report_callback_error()
+
+    def _report_callback_error(self) -> None:
+        if error := self._callback_error:
+            self._callback_error = None
+            exits.report_loss(f"a callback of a writer of {self._stream.tree} raised {error!r}")
 
     def _stop_if_abandoned(self) -> None:
         if not self._abandoned or self._stopped:
@@ -174,6 +194,7 @@ class Outbox:
     def _stop(self) -> None:
         with self._lock:
             self._closing = self._stopped = True
+            self._report_callback_error()
             self._changed.notify_all()
         exits.unwatch(self._save_at_exit)
 

@@ -131,18 +131,24 @@ class Fork:
 
 
 @dataclass(frozen=True)
+class TurningPoint:
+    #: An index into the forks.
+    fork: int
+    #: No counted branch leaves the path between these depths, so the cause may lie at any of them.
+    from_depth: int
+    to_depth: int
+
+
+@dataclass(frozen=True)
 class Outcomes:
     #: The root, then each node of the path whose counts differ from its parent's.
     forks: list[Fork]
+    #: Where each kind became likely. A kind is left out if the counts show no such place.
+    turning_points: dict[str, TurningPoint]
 
     def turning_point(self, kind: str) -> int | None:
-        """Where `kind` became likely, as an index into `forks`.
-
-        That is the deepest of the forks below which it outnumbers the other kinds by most.
-        """
-        leads = (2 * fork.counts.get(kind, 0) - sum(fork.counts.values()) for fork in self.forks)
-        lead, index = max(((lead, index) for index, lead in enumerate(leads)), default=(0, 0))
-        return index if lead > 0 else None
+        """The index of the fork at which `kind` became likely, if the counts show one."""
+        return self.turning_points[kind].fork if kind in self.turning_points else None
 
 
 @dataclass(frozen=True)

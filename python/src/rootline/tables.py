@@ -16,8 +16,27 @@ EVENTS = pa.list_(pa.struct({"kind": pa.string(), "time": pa.int64(), "body": pa
 #: One row for each node, in paths and diffs.
 NODE_SCHEMA = pa.schema({"depth": pa.uint32(), "id": pa.uint64(), "key": pa.string(), "events": EVENTS})
 
+#: pandas makes floats of a column with a null, which rounds ids and times, unless this names a nullable type.
+_FOR_PANDAS = {
+    b"pandas": json.dumps(
+        {
+            "index_columns": [],
+            "columns": [
+                {
+                    "name": name,
+                    "field_name": name,
+                    "pandas_type": of.lower(),
+                    "numpy_type": of,
+                    "metadata": None,
+                }
+                for name, of in (("parent", "UInt64"), ("time", "Int64"))
+            ],
+        }
+    ).encode()
+}
+
 #: The same for nodes that are not one path. A root's parent is null.
-FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64()))
+FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64())).with_metadata(_FOR_PANDAS)
 
 _SUMMARY = b"rootline.summary"
 _SINCE = b"rootline.since"
@@ -32,7 +51,8 @@ def events(nodes: pa.Table, *, text: bool = False) -> pa.Table:
     flat = pc.list_flatten(nodes["events"])
     kind, time, body = (pc.struct_field(flat, name) for name in ("kind", "time", "body"))
     table = owners.append_column("kind", kind).append_column("time", time)
-    return table.append_column("body", _as_text(body) if text else body)
+    table = table.append_column("body", _as_text(body) if text else body)
+    return table.replace_schema_metadata({**(nodes.schema.metadata or {}), **_FOR_PANDAS})
 
 
 def summary(path: pa.Table) -> PathSummary:
@@ -51,8 +71,12 @@ def since(nodes: pa.Table | pa.RecordBatchReader) -> str:
     return stored.decode()
 
 
+def schema_with_since(token: str) -> pa.Schema:
+    return FOREST_SCHEMA.with_metadata({**_FOR_PANDAS, _SINCE: token.encode()})
+
+
 def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
-    return nodes if token is None else nodes.replace_schema_metadata({_SINCE: token.encode()})
+    return nodes if token is None else nodes.replace_schema_metadata(schema_with_since(token).metadata)
 
 
 def with_summary(path: pa.Table, summary: PathSummary) -> pa.Table:

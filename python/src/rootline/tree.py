@@ -31,6 +31,7 @@ from rootline.reports import (
     SearchPage,
     TreeDescription,
     TreeStatus,
+    TurningPoint,
     from_json,
 )
 from rootline.transport import Transport
@@ -216,12 +217,22 @@ class Tree:
         ]
         return Counts(reply["total"], reply["total_groups"], groups)
 
-    def outcomes(self, leaf: NodeName, kinds: str | Iterable[str], **where: Unpack[Selection]) -> Outcomes:
-        """The selected events of each kind below the root, and below each fork of the path to `leaf`."""
-        path = f"{self._path}/nodes/{resolve(leaf, self.node)}/outcomes"
-        reply = self._transport.json("GET", path, **of_selection(kinds, where, self.node))
+    def outcomes(
+        self, leaf: NodeName, kinds: str | Iterable[str], *, of: Kinds = None, **where: Unpack[Selection]
+    ) -> Outcomes:
+        """The selected events of each kind below the root, and below each fork of the path to `leaf`.
+
+        `of` names the kinds in question, by default the first. They share one turning point, and `contains`
+        and `regex` narrow only them.
+        """
+        path, names = f"{self._path}/nodes/{resolve(leaf, self.node)}/outcomes", kind_names(kinds) or []
+        in_question = ",".join(kind_names(of) or names[:1])
+        reply = self._transport.json("GET", path, of=in_question, **of_selection(names, where, self.node))
         self._warn(reply["unknown_kinds"])
-        return Outcomes([Fork(fork["depth"], int(fork["id"]), fork["counts"]) for fork in reply["forks"]])
+        return Outcomes(
+            [Fork(fork["depth"], int(fork["id"]), fork["counts"]) for fork in reply["forks"]],
+            {kind: from_json(TurningPoint, point) for kind, point in reply["turning_points"].items()},
+        )
 
     def export(self, *, under: NodeName | None = None) -> pa.RecordBatchReader:
         """Streams every node of one snapshot, in no order, as `FOREST_SCHEMA`.

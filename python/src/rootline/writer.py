@@ -49,6 +49,7 @@ class Writer:
         """A future that gives the id of `node` once it and all before it are saved. It does not block.
 
         Callbacks run one at a time on a thread of this writer, or at once if the future is done already.
+        If one raises, `close` raises `CallbackFailed`; without a `close`, the exit status is 1.
         """
         return self._outbox.durable(resolve(node, self._look_up))
 

@@ -36,12 +36,19 @@ pub(super) static REPLY: LazyLock<SchemaRef> = LazyLock::new(|| {
 
 /// For nodes that are not one path.
 pub(super) static FOREST: LazyLock<SchemaRef> = LazyLock::new(|| {
-    with_payload(vec![
+    let schema = with_payload(vec![
         Field::new("depth", DataType::UInt32, false),
         Field::new("id", DataType::UInt64, false),
         Field::new("parent", DataType::UInt64, true),
-    ])
+    ]);
+    Arc::new(Schema::new_with_metadata(
+        schema.fields().clone(),
+        [("pandas".to_owned(), FOR_PANDAS.to_owned())],
+    ))
 });
+
+/// pandas makes floats of a column with a null, which rounds ids, unless this names a nullable type for it.
+const FOR_PANDAS: &str = r#"{"index_columns":[],"columns":[{"name":"parent","field_name":"parent","pandas_type":"uint64","numpy_type":"UInt64","metadata":null}]}"#;
 
 pub(super) fn with_payload(mut fields: Vec<Field>) -> SchemaRef {
     let key = Field::new("key", DataType::Utf8, true);
