@@ -67,8 +67,11 @@ def test_the_hints_of_an_empty_cluster_work_as_shown(page: Page, cluster: Cluste
         shell, python = page.locator("pre").all_inner_texts()
         path = f"{program().parent}{os.pathsep}{os.environ['PATH']}"
         subprocess.run(["sh", "-ec", shell], cwd=tmp_path, env={**os.environ, "PATH": path}, check=True)
-        expect(page.locator(".tree-card")).to_contain_text("runs")
+        expect(page.locator(".tree-card")).to_contain_text("2 nodes")
         exec(python, {})
+        expect(page.locator(".tree-card")).to_contain_text("4 nodes")
+        rootline.Client(url).create_tree("later")
+        expect(page.locator(".tree-card h2")).to_have_text(["later", "runs"])
         page.goto(f"{url}/#/runs/groups")
         expect(page.locator(".results h2")).to_have_text("2 crashes, 1 message")
 
@@ -93,9 +96,37 @@ def test_a_follower_that_skips_a_flood_says_so(visit: Visit, tree: rootline.Tree
         append_chain(w, None, 5000)
     page.get_by_role("button", name="Follow").click()
     expect(page.locator(".arrivals-head")).to_contain_text("some were skipped")
+    expect(page.locator(".arrivals-head")).not_to_contain_text("latest")
     append(tree, ("log", "after the flood"))
     expect(page.locator(".arrivals .node").first).to_contain_text("after the flood")
     expect(page.locator(".arrivals .node")).to_have_count(300)
+
+
+def test_the_latest_of_a_large_batch_are_listed(visit: Visit, tree: rootline.Tree) -> None:
+    append(tree, ("crash", "old"))
+    page = visit(f"{tree.name}?kinds=crash&follow=1")
+    expect(row(page, 0)).to_be_visible()
+    with tree.writer(linger=3600) as w:
+        for number in range(2000):
+            w.append(None, [("crash", str(number))])
+    expect(page.locator(".arrivals-head")).to_contain_text("2,000 new nodes The latest 300 are listed.")
+    assert page.locator(".arrivals .body").all_inner_texts() == [str(n) for n in range(1999, 1699, -1)]
+
+
+def test_the_tabs_leave_the_kinds_of_crash_open_unless_they_were_chosen(
+    visit: Visit, tree: rootline.Tree
+) -> None:
+    append(tree, ("crash", "old"), ("log", "other"))
+    for query in ("?kinds=crash", ""):
+        page = visit(f"{tree.name}/groups{query}")
+        expect(page.locator(".group")).to_have_count(1)
+        page.get_by_role("link", name="Nodes").click()
+        expect(page.locator(".results .body")).to_have_text(["old"])
+        page.get_by_role("link", name="By message").click()
+        expect(page).to_have_url(re.compile(re.escape(f"/groups{query}") + "$"))
+    page.get_by_role("button", name="Follow").click()
+    append(tree, ("panic", "of a new kind"))
+    expect(page.locator(".results h2")).to_have_text("2 crashes, 2 messages")
 
 
 @pytest.fixture

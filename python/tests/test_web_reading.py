@@ -253,3 +253,19 @@ def test_a_saved_file_is_exact_and_whole_or_absent(visit: Visit, tree: rootline.
     page.get_by_role("button", name="CSV").click()
     expect(page.locator(".problem")).to_contain_text("Nothing was saved")
     assert downloads == []
+
+
+@pytest.mark.parametrize("query", ["contains=needle", "regex=ne%2Bdle&context=1"])
+def test_stepping_visits_each_match_of_one_node(visit: Visit, tree: rootline.Tree, query: str) -> None:
+    with tree.writer() as w:
+        root = w.append(None, [("log", text) for n in range(60) for text in ("hay", f"needle {n + 1}")])
+        leaf = w.append(root, [("log", "last needle")])
+    page = visit(f"{tree.name}/path/{leaf}?{query}&top=0")
+    expect(page.locator(".match-lane .total")).to_have_text("61")
+    page.locator(".scroller").focus()
+    for keys, rank in [("n", 1), ("n", 2), ("n" * 38, 40), ("N", 39), ("n" * 22, 61), ("N", 60)]:
+        page.keyboard.type(keys)
+        expect(page.locator(".remark")).to_have_text(f"Match {rank} of 61")
+        if rank <= 60:
+            expect(page.locator(".marked .current .body")).to_have_text(f"needle {rank}")
+            expect(page.locator(".marked .current")).to_be_in_viewport()

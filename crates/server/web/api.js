@@ -1,6 +1,7 @@
 // The calls that the page makes. Ids stay strings throughout: they do not fit in a JavaScript number.
 
-import { filterValues, isFiltered } from "./filter.js";
+import { sum } from "./dom.js";
+import { filterValues, isFiltered, withDigest } from "./filter.js";
 import { request } from "./request.js";
 
 const get = async (...call) => (await request(...call)).body;
@@ -26,20 +27,24 @@ export function describeTree(tree, signal) {
 export const lastDescription = (tree) => descriptions.get(tree);
 
 /** `paging` may have `limit`, `cursor` and `since`. */
-export function searchEvents(tree, filter, paging, signal) {
-  return get(`/${tree}/events`, { ...filterValues(filter), ...paging }, signal);
+export async function searchEvents(tree, filter, paging, signal) {
+  const page = await get(`/${tree}/events`, { ...filterValues(filter), digest: null, ...paging }, signal);
+  const nodes = page.nodes.map((node) => ({ ...node, events: withDigest(node.events, filter) }));
+  return { ...page, nodes: nodes.filter((node) => node.events.length > 0) };
 }
 
-export function countEvents(tree, filter, grouping, signal) {
-  return get(`/${tree}/counts`, { ...filterValues(filter), ...grouping }, signal);
+export async function countEvents(tree, filter, grouping, signal) {
+  const counts = await get(`/${tree}/counts`, { ...filterValues(filter), digest: null, ...grouping }, signal);
+  const groups = withDigest(counts.groups, filter);
+  return { ...counts, groups, total: sum(groups.map((group) => group.count)) };
 }
 
 export function readChildren(tree, id, paging, signal) {
   return get(`/${tree}/nodes/${id}/children`, paging, signal);
 }
 
-export async function readOutcomes(tree, leaf, kinds, signal) {
-  return (await get(`/${tree}/nodes/${leaf}/outcomes`, { kinds }, signal)).forks;
+export function readOutcomes(tree, leaf, kinds, of, signal) {
+  return get(`/${tree}/nodes/${leaf}/outcomes`, { kinds, of }, signal);
 }
 
 export async function unknownKinds(tree, kinds, signal) {

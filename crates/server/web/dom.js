@@ -65,6 +65,11 @@ export function whenSeen(element, action) {
   observer.observe(element);
 }
 
+export function isInView(element) {
+  const { top, bottom } = element.getBoundingClientRect();
+  return bottom >= 0 && top <= innerHeight;
+}
+
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 export const number = new Intl.NumberFormat("en").format;
 export const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format;

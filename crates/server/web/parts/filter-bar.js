@@ -22,7 +22,7 @@ export function filterBar({ tree, filter }, { extras = null, resets = {} } = {})
   };
   const apply = (values) => {
     const [contains, regex] = isPattern ? ["", text.value] : [text.value, filter.contains && filter.regex];
-    change({ contains, regex, ...values });
+    change({ contains, regex, digest: regex === filter.regex ? filter.digest : null, ...values });
   };
   const placeholder = () => (isPattern ? "Regular expression" : "Exact text in the body");
   const text = h("input", {

@@ -4,15 +4,19 @@ import { h, visible } from "../dom.js";
 import { splitKinds } from "../filter.js";
 
 const HUES = 7;
-const CRASH =
-  /^(crash(ed|es)?|panic(ked|s)?|fatal|fail(ed|s|ures?)?|violat\w+|assert(s|ions?)?|errors?|bugs?|segfaults?)$/;
+const CRASH_WORDS = [
+  "crash(ed|es)?|panic(ked|s)?|fatal|fail(ed|s|ures?)?|violat\\w+|assert(s|ions?)?|errors?|bugs?",
+  "abort(ed|s)?|exceptions?|oom(kill(ed)?)?|deadlock(ed|s)?|coredumps?|(a|m|t|ub)san",
+  "segfaults?|segv|sig(segv|abrt|bus|ill|fpe)",
+];
+const CRASH = new RegExp(`^(${CRASH_WORDS.join("|")})$`);
 const PASS = /^(pass(ed|es)?|ok|success|succeeded)$/;
 /** The server counts the outcomes of at most 64 kinds. */
 const MOST_OUTCOME_KINDS = 32;
 
-/** Whole words count, as in `node_crash` and `AssertionError`. So `failover` is no crash. */
+/** Whole words count, as in `node_crash`, `AssertionError` and `IOError`. So `failover` is no crash. */
 function hasWord(kind, word) {
-  const words = kind.replace(/([a-z])([A-Z])/g, "$1 $2").toLowerCase();
+  const words = kind.replace(/(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})/g, " ").toLowerCase();
   return words.split(/[^a-z]+/).some((each) => word.test(each));
 }
 

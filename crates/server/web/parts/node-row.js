@@ -13,12 +13,19 @@ const MORE_EVENTS = 500;
 
 /**
  * `depthLink` and `idLink` are where those lead, and `found` is the text to highlight.
- * With `wholeCrash`, a crash's trace is not cut short.
+ * With `wholeCrash`, a crash's trace is not cut short. The event at the index `current` stands out.
  */
-export function nodeRow(tree, node, { depthLink, idLink, found = "", wholeCrash = false, actions = null }) {
-  const line = (event) =>
-    eventLine(event, { found, size: wholeCrash && soundsLikeCrash(event.kind) ? LONG : SHORT });
-  const events = node.events.length > 0 ? eventLines(node.events, found, line) : noEvents();
+export function nodeRow(tree, node, options) {
+  const { depthLink, idLink, found = "", wholeCrash = false, current = -1, actions = null } = options;
+  const line = (event) => {
+    const element = eventLine(event, {
+      found,
+      size: wholeCrash && soundsLikeCrash(event.kind) ? LONG : SHORT,
+    });
+    element.classList.toggle("current", event === node.events[current]);
+    return element;
+  };
+  const events = node.events.length > 0 ? eventLines(node.events, found, current, line) : noEvents();
   const isTall = node.events.length > FIRST_EVENTS || node.events.some(({ kind }) => soundsLikeCrash(kind));
   return h(
     "div",
@@ -58,7 +65,7 @@ export function columnHeads() {
 
 const noEvents = () => h("div", { class: "no-events" }, "no events");
 
-function eventLines(events, found, line) {
+function eventLines(events, found, current, line) {
   if (events.length <= FIRST_EVENTS + LAST_EVENTS + NOTABLE_EVENTS) return events.map(line);
   const all = [...events.keys()];
   const lastOfKind = new Map(all.map((at) => [events[at].kind, at]));
@@ -66,6 +73,7 @@ function eventLines(events, found, line) {
     all.filter((at) => soundsLikeCrash(events[at].kind)),
     found ? all.filter((at) => events[at].body?.includes(found)) : [],
     [...lastOfKind.values()],
+    all.filter((at) => at === current),
   ];
   const ends = [all.slice(0, FIRST_EVENTS), all.slice(-LAST_EVENTS)];
   const shown = new Set([...ends, ...notable.map((some) => some.slice(0, NOTABLE_EVENTS))].flat());

@@ -1,7 +1,7 @@
 // A node never changes, so what is learnt about a finished run is appended as its children.
 
 import { readChildren } from "../api.js";
-import { h, put, whenSeen } from "../dom.js";
+import { h, isInView, put, whenSeen } from "../dom.js";
 import { pathLink } from "../links.js";
 import { eventBody } from "./body.js";
 import { kindBadge } from "./kinds.js";
@@ -49,10 +49,8 @@ function verdict(event) {
 /** A verdict often comes while the user looks at its crash. This reads those on the screen again. */
 export function keepVerdictsFresh(isWanted, signal) {
   const poll = async () => {
-    for (const element of document.querySelectorAll(".verdicts")) {
-      const { top, bottom } = element.getBoundingClientRect();
-      if (bottom >= 0 && top <= innerHeight) await refreshers.get(element)();
-    }
+    for (const element of document.querySelectorAll(".verdicts"))
+      if (isInView(element)) await refreshers.get(element)();
   };
   keepPolling({ poll, isWanted: () => isWanted() && !document.hidden, everyMs: REFRESH_EVERY_MS }, signal);
 }

@@ -4,7 +4,7 @@ import { readPath } from "../api.js";
 import { form, h, number } from "../dom.js";
 import { popoverButton } from "../parts/popover.js";
 import { saveButton } from "../save/button.js";
-import { NODES } from "../save/formats.js";
+import { PATH } from "../save/formats.js";
 import { DEEPEST, parseDepth } from "./source.js";
 
 const SAVED_DEPTHS_PER_PAGE = 25_000;
@@ -82,6 +82,6 @@ export class Footer {
       }
     }
     const description = `Every ${isFiltered ? "matching " : ""}node from the ${firstDepth ? "fork" : "root"} to the leaf.`;
-    return saveButton({ name: `${tree}-path-${leaf}`, what: NODES, description, pages }, signal);
+    return saveButton({ name: `${tree}-path-${leaf}`, what: PATH, description, pages }, signal);
   }
 }

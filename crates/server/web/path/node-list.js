@@ -15,6 +15,7 @@ const REPORT_EVERY_MS = 80;
 
 /** In a tall row, the crash or the match starts this far down the screen, below what led to it. */
 const SOUGHT_SHARE = 0.4;
+const SOUGHT = [".current mark", ".current", "mark", ".event.crash"];
 
 const depthOf = (row) => Number(row.dataset.depth);
 
@@ -187,7 +188,7 @@ export class NodeList {
   /** Puts `row` `share` of the way down, or with none shows the list's end. Its match or its crash stays in view. */
   #align({ row, share }) {
     const { scrollTop, scrollHeight, clientHeight } = this.scroller;
-    const sought = (share !== 0 && (row.querySelector("mark") ?? row.querySelector(".event.crash"))) || row;
+    const sought = (share !== 0 && SOUGHT.map((part) => row.querySelector(part)).find(Boolean)) || row;
     const showsSought = scrollTop + this.#offsetOf(sought) - SOUGHT_SHARE * clientHeight;
     this.scroller.scrollTop =
       share === null

@@ -16,7 +16,7 @@ export function outcomeLane(outcomes, scale, pane) {
     steps.map((step) => [Math.floor(scale.x(step.depth) * COLUMNS), 1 - outcomes.share(step)]),
   );
   const line = [...corners].map(([column, y]) => `H${column / COLUMNS}V${y}`).join("");
-  const turn = hasPasses && outcomes.turningPoint();
+  const turn = outcomes.turningPoint();
   const turnsHere = turn && turn.step.depth >= scale.firstDepth;
   // The branches leave at the node before a step.
   const forks = steps.map((step) => step.depth - 1).filter((depth) => depth >= scale.firstDepth);
@@ -53,7 +53,11 @@ export function outcomeLane(outcomes, scale, pane) {
       title,
     });
   };
-  return { element, showDepth, finding: turnsHere ? finding(outcomes, turn, pane) : null };
+  const none =
+    hasPasses &&
+    !turn &&
+    h("p", { class: "no-finding" }, "The runs show no place where crashes became likely.");
+  return { element, showDepth, finding: turnsHere ? finding(outcomes, turn, pane) : none };
 }
 
 function describe(outcomes, step) {
@@ -63,13 +67,14 @@ function describe(outcomes, step) {
     : `${number(step.crash)} of all ${number(outcomes.steps[0].crash)} crashes (${share})`;
 }
 
-function finding(outcomes, { step, outside }, pane) {
+function finding(outcomes, { step, toDepth, outside }, pane) {
   return h(
     "p",
     { class: "finding" },
-    "Crashes become likely at ",
+    `Crashes become likely ${toDepth > step.depth ? "between" : "at"} `,
     h("button", { class: "more", onclick: () => pane.mark(step.depth) }, `depth ${number(step.depth)}`),
-    `: ${percent(outcomes.share(step))} of the ${count(step.crash + step.pass, "run")} below it crash,`,
+    toDepth > step.depth && ` and ${number(toDepth)}`,
+    `: ${percent(outcomes.share(step))} of the ${count(step.crash + step.pass, "run")} below crash,`,
     ` and ${percent(outcomes.share(outside))} of the other ${number(outside.crash + outside.pass)}.`,
   );
 }

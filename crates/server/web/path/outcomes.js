@@ -3,24 +3,22 @@
 import { readOutcomes } from "../api.js";
 import { sum } from "../dom.js";
 
-/** A lead of one run shows nothing: every path to a crash has that at its last fork. */
-const LEAST_LEAD = 2;
-
 export async function loadOutcomes(tree, leaf, kinds, signal) {
-  const forks = await readOutcomes(tree, leaf, [...kinds.crash, ...kinds.pass], signal);
+  const reply = await readOutcomes(tree, leaf, [...kinds.crash, ...kinds.pass], kinds.crash, signal);
   const total = (counts, names) => sum(names.map((kind) => (Object.hasOwn(counts, kind) ? counts[kind] : 0)));
-  const steps = forks.map(({ depth, counts }) => ({
+  const runs = (counts) => ({ crash: total(counts, kinds.crash), pass: total(counts, kinds.pass) });
+  const steps = reply.forks.map(({ depth, counts, in_parent = {} }) => ({
     depth,
-    crash: total(counts, kinds.crash),
-    pass: total(counts, kinds.pass),
+    ...runs(counts),
+    inParent: runs(in_parent),
   }));
-  return new Outcomes(steps, kinds);
+  return new Outcomes(steps, kinds, new Map(Object.entries(reply.turning_points)).get(kinds.crash[0]));
 }
 
 class Outcomes {
   /** Each step has the crashes and passes below every node from its `depth` up to the next step. */
-  constructor(steps, kinds) {
-    Object.assign(this, { steps, kinds, hasPasses: steps[0].pass > 0 });
+  constructor(steps, kinds, turn) {
+    Object.assign(this, { steps, kinds, turn, hasPasses: steps[0].pass > 0 });
   }
 
   /** The share of the runs below that crash. Where passes are not recorded, the share of all crashes. */
@@ -44,20 +42,15 @@ class Outcomes {
     const index = this.indexAt(node.depth);
     const [here, next] = this.steps.slice(index, index + 2);
     if (next?.depth !== node.depth + 1) return null;
-    const own = (kinds) => node.events.filter((event) => kinds.includes(event.kind)).length;
-    const [crash, pass] = ["crash", "pass"].map((end) => here[end] - next[end] - own(this.kinds[end]));
+    const [crash, pass] = ["crash", "pass"].map((end) => here[end] - next[end] - next.inParent[end]);
     return crash + pass > 0 ? { crash, pass } : null;
   }
 
-  /**
-   * Where crashes became likely, as `rootline outcomes` marks it: the deepest of the steps below which they
-   * outnumber the passes by most. It comes with the runs `outside` its subtree.
-   */
+  /** The step at which the server says that crashes became likely, and the runs `outside` its subtree; or null. */
   turningPoint() {
-    const lead = ({ crash, pass }) => crash - pass;
-    const [root] = this.steps;
-    const step = this.steps.reduce((best, step) => (lead(step) >= lead(best) ? step : best));
+    if (!this.turn) return null;
+    const [root, step] = [this.steps[0], this.steps[this.turn.fork]];
     const outside = { crash: root.crash - step.crash, pass: root.pass - step.pass };
-    return lead(step) >= LEAST_LEAD && -lead(outside) >= LEAST_LEAD ? { step, outside } : null;
+    return { step, toDepth: this.turn.to_depth, outside };
   }
 }

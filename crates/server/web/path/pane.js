@@ -128,6 +128,7 @@ export class PathPane {
       depthLink: pathLink(tree, leaf, { at: node.depth, contains, regex, context, ...this.#endings }),
       found: contains,
       wholeCrash: true,
+      current: this.seeker.currentIn(node),
       actions: this.#forks(node),
     });
     row.addEventListener("click", ({ target }) => target.closest("a") || this.#setMark(node.depth));

@@ -13,9 +13,9 @@ function text(value) {
 
 const csvLine = (cells) => `${cells.join(",")}\n`;
 
-function nodeLines({ depth, id, key, events }) {
+function nodeLines({ depth, id, key, events }, ...last) {
   const line = ({ kind, time, body, body_base64 }) =>
-    csvLine([depth, id, text(key), text(kind), time, text(body), text(body_base64)]);
+    csvLine([depth, id, text(key), text(kind), time, text(body), text(body_base64), ...last]);
   return (events.length > 0 ? events : [{}]).map(line).join("");
 }
 
@@ -37,7 +37,14 @@ const formats = (header, line) => [
   { name: "JSON Lines", extension: "jsonl", header: "", line: jsonLine },
 ];
 
-export const NODES = { noun: "node", formats: formats("depth,id,key,kind,time,body,body_base64", nodeLines) };
+const NODE_HEADER = "depth,id,key,kind,time,body,body_base64";
+
+export const PATH = { noun: "node", formats: formats(NODE_HEADER, (node) => nodeLines(node)) };
+/** Nodes that are not one path name their parents. */
+export const NODES = {
+  noun: "node",
+  formats: formats(`${NODE_HEADER},parent`, (node) => nodeLines(node, node.parent)),
+};
 export const GROUPS = {
   noun: "group",
   formats: formats("kind,body,body_base64,count,shallowest,shallowest_depth,newest,newest_ms", groupLine),

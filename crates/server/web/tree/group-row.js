@@ -1,7 +1,7 @@
 // One message: how often it occurs, its shortest reproduction and its newest occurrence.
 
 import { age, h, number, percent, put } from "../dom.js";
-import { bodyPattern, filterValues } from "../filter.js";
+import { bodyFilter, filterValues } from "../filter.js";
 import { pathLink, treeLink } from "../links.js";
 import { eventBody } from "../parts/body.js";
 import { kindBadge, kindClass, soundsLikeCrash, soundsLikePass } from "../parts/kinds.js";
@@ -23,12 +23,8 @@ export class GroupRow {
   /** `countBefore` is the group's count when the view was opened. */
   constructor({ tree, filter }, group, countBefore, signal) {
     Object.assign(this, { tree, countBefore, signal });
-    const { pattern, isExact } = bodyPattern(group);
-    const members = treeLink(
-      tree,
-      filterValues({ ...filter, kinds: [group.kind], contains: "", regex: pattern }),
-    );
-    const title = `List the nodes ${isExact ? "with this message" : "whose messages start like this one"}`;
+    const members = treeLink(tree, filterValues({ ...filter, kinds: [group.kind], ...bodyFilter(group) }));
+    const title = "List the nodes with this message";
     const isEmpty = group.body === "";
     const body = isEmpty
       ? h("i", { class: "muted" }, "no message")

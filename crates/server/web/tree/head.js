@@ -44,6 +44,7 @@ export class TreeHead {
       ),
       this.#bar.element,
       hasSelection(filter) ? selectionSummary(tree, filter) : "",
+      filter.digest ? digestSummary() : "",
       this.notices,
       h("div", { class: "tab-row" }, this.#tabs, this.tools),
     );
@@ -89,13 +90,16 @@ export class TreeHead {
 
   #showTabs() {
     const { view, tree, filter, params } = this.#route;
-    const values = {
-      ...filterValues({ ...filter, kinds: this.#kinds }),
-      follow: this.#isFollowing ? 1 : null,
-    };
+    const values = { ...filterValues(filter), follow: this.#isFollowing ? 1 : null };
+    // Nodes must name the kinds that By message chose by itself. `implied` has the way back leave them open again.
+    const isImplied = filter.kinds.length === 0 || String(filter.kinds) === params.get("implied");
     const tabs = [
-      ["groups", "By message", groupsLink(tree, values)],
-      ["search", "Nodes", treeLink(tree, values)],
+      ["groups", "By message", groupsLink(tree, { ...values, kinds: isImplied ? null : filter.kinds })],
+      [
+        "search",
+        "Nodes",
+        treeLink(tree, { ...values, kinds: this.#kinds, implied: isImplied ? this.#kinds : null }),
+      ],
     ];
     tabs.forEach(([name, label, href], at) => {
       const isCurrent = name === view && !params.has("key");
@@ -125,23 +129,41 @@ function lookupForm(tree, key) {
 /** Chooses events by what came before them on their paths. */
 function selectionButton(filter) {
   const input = (name, attributes) => h("input", { name, value: filter[name], ...attributes });
+  const problem = h(
+    "p",
+    { class: "problem", role: "alert", hidden: true },
+    "Name the kind of the earlier event.",
+  );
   const fields = form(
     {},
     () => {
       const values = Object.fromEntries(new FormData(fields));
       for (const name of ["preceded_by", "not_preceded_by"])
         values[name] = typedKinds(values[name]).join(",");
-      if (!values.preceded_by && !values.not_preceded_by) values.preceded_by_contains = values.within = null;
-      go(changedLink({ ...values, ...RESETS }));
+      const lacksKind =
+        (values.preceded_by_contains || values.within) && !values.preceded_by && !values.not_preceded_by;
+      problem.hidden = !lacksKind;
+      if (lacksKind) fields.elements.preceded_by.focus();
+      else go(changedLink({ ...values, ...RESETS }));
     },
     field("Preceded by", input("preceded_by", { list: "all-kinds", placeholder: "kinds, such as fault" })),
     field("Not preceded by", input("not_preceded_by", { list: "all-kinds", placeholder: "kinds" })),
     field("whose body holds", input("preceded_by_contains", { placeholder: "any text" })),
     field("within", input("within", { pattern: "\\d+", placeholder: "any number of depths" })),
     field("Under the node", input("under", { pattern: "\\d+", placeholder: "id" })),
+    problem,
     h("div", { class: "actions" }, h("button", { class: "primary" }, "Apply")),
   );
   return popoverButton({}, "Preceded by…", fields);
+}
+
+function digestSummary() {
+  const without = h(
+    "a",
+    { href: changedLink({ digest: null, ...RESETS }) },
+    "Show all that the pattern matches",
+  );
+  return h("p", { class: "selection" }, "Only one message, which is too long for a pattern. ", without);
 }
 
 function selectionSummary(tree, { under, preceded_by, not_preceded_by, preceded_by_contains, within }) {

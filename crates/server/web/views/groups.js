@@ -13,11 +13,14 @@ import { TreeHead } from "../tree/head.js";
 import { ListPlace, PAGE_ROWS } from "../tree/place.js";
 import { kindsSearched, nothingFound } from "../tree/results.js";
 
-/** The server sends the largest first, which also settles ties in the other orders. */
+/** Events of one commit share a time. The server takes the highest id among them as the newest. */
+const newestFirst = (a, b) => b.newest_ms - a.newest_ms || Number(BigInt(b.newest) - BigInt(a.newest));
+
+/** The server sends the largest first, which also settles the other orders' last ties. */
 const ORDERS = new Map([
   ["count", { label: "Most", compare: () => 0 }],
   ["shallowest", { label: "Shallowest", compare: (a, b) => a.shallowest_depth - b.shallowest_depth }],
-  ["newest", { label: "Newest", compare: (a, b) => b.newest_ms - a.newest_ms }],
+  ["newest", { label: "Newest", compare: newestFirst }],
 ]);
 const AGE_EVERY_MS = 30_000;
 
@@ -44,6 +47,7 @@ class Groups {
   #before = null;
   /** The kinds that were counted, and a token from just before. */
   #counted = null;
+  #hasEvents = false;
   #order;
   #wanted;
 
@@ -75,6 +79,7 @@ class Groups {
     return this.head.describe((description) => {
       const kinds = this.namedKinds.length > 0 ? this.namedKinds : outcomeKinds(description).allCrash;
       this.filter = { ...this.filter, kinds };
+      this.#hasEvents = Object.keys(description.events_by_kind).length > 0;
       return kinds;
     });
   }
@@ -98,9 +103,9 @@ class Groups {
 
   /** Asking what is new costs far less than counting again. */
   async #hasChanged() {
-    const { kinds, since } = this.#counted;
+    const { kinds, since, hadEvents } = this.#counted;
     if (kinds !== String(this.filter.kinds.toSorted())) return true;
-    if (this.#isAimless) return false;
+    if (this.#isAimless) return hadEvents !== this.#hasEvents;
     const page = await searchEvents(this.tree, this.filter, { since, limit: 1 }, this.signal);
     if (page.nodes.length > 0 || page.cursor !== null) return true;
     this.#counted.since = page.since;
@@ -114,7 +119,8 @@ class Groups {
       ({ since } = await searchEvents(tree, filter, { since: "now" }, signal));
       counts = await countEvents(tree, filter, { group_by: "body" }, signal);
     }
-    [this.#counted, this.#counts] = [{ kinds: String(filter.kinds.toSorted()), since }, counts];
+    this.#counted = { kinds: String(filter.kinds.toSorted()), since, hadEvents: this.#hasEvents };
+    this.#counts = counts;
     this.#before ??= new Map(counts.groups.map((group) => [nameOf(group), group.count]));
     put(this.#warnings, unknownKindNotices(counts.unknown_kinds, filter));
     this.#show();
@@ -156,15 +162,19 @@ class Groups {
       h("button", { onclick: showMore }, "Show more"),
     ];
     if (total === 0)
-      put(this.#footer, this.#isAimless ? noCrashes(this.tree) : nothingFound(this.tree, this.filter));
+      put(
+        this.#footer,
+        this.#isAimless ? noCrashes(this.tree, this.#hasEvents) : nothingFound(this.tree, this.filter),
+      );
     else put(this.#footer, rows.size < groups.length && more, kindsSearched(this.tree, this.filter));
   }
 }
 
-function noCrashes(tree) {
+/** A crash is told only by its kind's name, so among other events there may be some. */
+function noCrashes(tree, hasEvents) {
   return emptyState(
-    "No crashes so far",
-    "Events of a kind like crash, panic or error show here as soon as they are appended. Choose other kinds above, or ",
+    hasEvents ? "No kind of event is named like a crash" : "No crashes so far",
+    "Events of a kind like crash, panic or error show here as soon as they are appended. If runs fail with another kind, choose it above. Or ",
     h("a", { href: treeLink(tree) }, "list the tree's nodes"),
     ".",
   );

@@ -13,8 +13,9 @@ import { kindsSearched, nothingFound, resultRow } from "../tree/results.js";
 
 /** A search for rare text in a huge tree asks before it goes on beyond this many short pages. */
 const REQUESTS_PER_CLICK = 25;
-/** A follower keeps this many new rows, and skips ahead when more than that come at once. */
+/** A follower keeps this many new rows. It skips ahead when more come at once than it may read. */
 const MOST_ARRIVALS = 300;
+const MOST_READ_AT_ONCE = 3_000;
 const SAVED_PER_PAGE = 10_000;
 
 export async function searchView(root, route, signal) {
@@ -110,14 +111,15 @@ class Search {
     const nodes = [];
     let page = { cursor: null };
     do {
-      page = await this.#search({ since: this.#since, cursor: page.cursor, limit: MOST_ARRIVALS });
+      page = await this.#search({ since: this.#since, cursor: page.cursor, limit: MOST_READ_AT_ONCE });
       nodes.push(...page.nodes);
-    } while (page.cursor !== null && nodes.length <= MOST_ARRIVALS);
+    } while (page.cursor !== null && nodes.length < MOST_READ_AT_ONCE);
     this.#since = page.cursor === null ? page.since : (await this.#search({ since: "now" })).since;
     this.#hasSkipped ||= page.cursor !== null;
     const fresh = this.#unseen(nodes);
     if (fresh.length === 0) return;
     this.#arrived += fresh.length;
+    for (const { id } of fresh.splice(0, fresh.length - MOST_ARRIVALS)) this.#ids.delete(id);
     this.#arrivals.prepend(...fresh.reverse().map(this.#row));
     for (const row of [...this.#arrivals.children].slice(MOST_ARRIVALS)) {
       this.#ids.delete(row.dataset.id);
@@ -128,9 +130,10 @@ class Search {
     put(
       this.#arrivalsHead,
       h("strong", {}, `${this.#hasSkipped ? "Over " : ""}${count(this.#arrived, "new node")}`),
-      this.#arrived > MOST_ARRIVALS && ` The latest ${number(MOST_ARRIVALS)} are listed.`,
-      this.#hasSkipped &&
-        " More came at once than a list can show, so some were skipped. By message counts them all.",
+      this.#hasSkipped
+        ? " More came at once than a list can show, so some were skipped. By message counts them all."
+        : this.#arrived > MOST_ARRIVALS &&
+            ` The latest ${number(MOST_ARRIVALS)} are listed. Among those that came at once, a higher id counts as later.`,
     );
     if (!this.#footer.querySelector(".waiting, .error, button")) this.#showFooter();
   }

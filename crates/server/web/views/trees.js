@@ -1,10 +1,11 @@
 // All trees, each with its size and its kinds.
 
 import { describeTree, listTrees } from "../api.js";
-import { compact, count, h, pause, put, visible } from "../dom.js";
+import { compact, count, h, isInView, pause, put, visible } from "../dom.js";
 import { groupsLink, treeLink } from "../links.js";
 import { byInterest, kindClass, soundsLikeCrash } from "../parts/kinds.js";
 import { emptyState, loadInto, waiting } from "../parts/notices.js";
+import { keepPolling } from "../parts/polling.js";
 import { treeFacts } from "../parts/tree-facts.js";
 import { currentToken } from "../token.js";
 
@@ -12,6 +13,8 @@ import { currentToken } from "../token.js";
 const PAGE_TREES = 24;
 const CHIPS = 6;
 const LIST_EVERY_MS = 1_000;
+/** A card is read again once half the time since its last change has passed, or this. */
+const OLDEST_CARD_MS = 60_000;
 
 export async function treesView(root, _route, signal) {
   root.append(waiting("Listing the trees…"));
@@ -25,7 +28,7 @@ export async function treesView(root, _route, signal) {
   const cardOf = (tree) => cards.get(tree) ?? cards.set(tree, treeCard(tree, signal)).get(tree);
   const show = (most) => {
     const matching = trees.filter((tree) => tree.includes(name.value.trim().toLowerCase()));
-    grid.replaceChildren(...matching.slice(0, most).map(cardOf));
+    grid.replaceChildren(...matching.slice(0, most).map((tree) => cardOf(tree).element));
     if (matching.length === 0) grid.append(emptyState("No tree has that name"));
     more.hidden = matching.length <= most;
   };
@@ -40,6 +43,17 @@ export async function treesView(root, _route, signal) {
   const facts = h("span", { class: "facts" }, count(trees.length, "tree"));
   root.replaceChildren(h("header", { class: "view-head" }, h("h1", {}, "Trees"), facts, name), grid, more);
   show(PAGE_TREES);
+  const poll = async () => {
+    const listed = await listTrees(signal);
+    if (String(listed) !== String(trees)) {
+      trees = listed;
+      for (const tree of cards.keys()) if (!trees.includes(tree)) cards.delete(tree);
+      facts.textContent = count(trees.length, "tree");
+      show(Math.ceil(grid.childElementCount / PAGE_TREES) * PAGE_TREES);
+    }
+    await Promise.allSettled([...cards.values()].map((card) => card.refresh()));
+  };
+  keepPolling({ poll, isWanted: () => !document.hidden, everyMs: LIST_EVERY_MS }, signal);
 }
 
 function noTrees() {
@@ -71,15 +85,26 @@ function treeCard(tree, signal) {
     const attributes = { class: `chip ${kindClass(kind)}`, href };
     return h("a", attributes, h("span", {}, visible(kind)), h("small", {}, compact(events)));
   };
-  loadInto(content, "Counting…", async () => {
+  let [shown, changedAt, readAt] = [null, 0, 0];
+  const read = async () => {
     const description = await describeTree(tree, signal);
+    const { nodes, bytes } = description;
+    readAt = performance.now();
+    if (shown === `${nodes} ${bytes}`) return;
+    [shown, changedAt] = [`${nodes} ${bytes}`, readAt];
     const kinds = byInterest(Object.entries(description.events_by_kind));
-    if (!kinds.some(([kind]) => soundsLikeCrash(kind))) link.href = treeLink(tree);
+    link.href = (kinds.some(([kind]) => soundsLikeCrash(kind)) ? groupsLink : treeLink)(tree);
     put(
       content,
       h("div", { class: "facts" }, treeFacts(description)),
       h("div", { class: "chips" }, kinds.slice(0, CHIPS).map(chip)),
     );
-  });
-  return h("article", { class: "tree-card card" }, h("h2", {}, link), content);
+  };
+  loadInto(content, "Counting…", read);
+  const element = h("article", { class: "tree-card card" }, h("h2", {}, link), content);
+  const refresh = async () => {
+    const isDue = performance.now() - readAt >= Math.min((readAt - changedAt) / 2, OLDEST_CARD_MS);
+    if (shown !== null && isDue && element.isConnected && isInView(element)) await read();
+  };
+  return { element, refresh };
 }
