@@ -204,6 +204,38 @@ def test_an_api_server_accepts_the_manifests_as_restricted_pods(
     run("kubectl", *access, *create, stdin=yaml.dump_all([namespace, *manifests]), HOME=str(secrets))
 
 
+def test_each_role_has_its_own_disruption_budget_and_may_use_a_workload_identity(
+    manifests: list[dict],
+) -> None:
+    def specs(kind: str) -> list[dict]:
+        return [item["spec"] for item in manifests if item["kind"] == kind]
+
+    pods = [spec["template"]["metadata"]["labels"] for spec in specs("StatefulSet")]
+    budgets = [spec["selector"]["matchLabels"].items() for spec in specs("PodDisruptionBudget")]
+    covered = [[pod["role"] for pod in pods if budget <= pod.items()] for budget in budgets]
+    assert sorted(covered) == [["compact"], ["ingest"], ["query"]]
+    assert {pod.get("azure.workload.identity/use") for pod in pods} == {"true"}
+
+
+def test_the_manuals_scrape_config_reaches_a_node_that_has_tls(
+    start: Start, store: dict[str, str], secrets: Path
+) -> None:
+    (text,) = re.findall(
+        r"```yaml\n(scrape_configs.*?)```", (HERE.parent / "docs/operating.md").read_text(), re.DOTALL
+    )
+    text = text.replace("/etc/prometheus/rootline-read-token", str(secrets / "read"))
+    (secrets / "prometheus.yml").write_text(text.replace("/etc/prometheus/rootline-", f"{secrets}/"))
+    shutil.copy(HERE / "alerts.yml", secrets)
+    run("promtool", "check", "config", secrets / "prometheus.yml")
+
+    (job,) = yaml.safe_load((secrets / "prometheus.yml").read_text())["scrape_configs"]
+    serve = "serve --role query --listen 127.0.0.1:0 --read-token-file read --cluster-token-file cluster"
+    node = start(ROOTLINE, *serve.split(), "--tls-cert=tls.crt", "--tls-key=tls.key", cwd=secrets, **store)
+    url = f"{job.get('scheme', 'http')}://{url_of(node).partition('://')[2]}/metrics"
+    token, ca = Path(job["authorization"]["credentials_file"]).read_text(), job["tls_config"]["ca_file"]
+    assert call(url, token=token, ca=Path(ca))[0] == 200
+
+
 def test_a_pod_serves_until_its_readiness_probe_has_failed(
     start: Start, store: dict[str, str], secrets: Path, manifests: list[dict]
 ) -> None:

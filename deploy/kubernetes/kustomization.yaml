@@ -4,6 +4,11 @@ kind: Kustomization
 namespace: rootline
 resources: [nodes.yaml, services.yaml]
 
+# AKS gives its workload identity only to pods with this label. Other clusters ignore it.
+labels:
+  - pairs: { azure.workload.identity/use: "true" }
+    includeTemplates: true
+
 images:
   - name: rootline
     newName: registry.example.com/rootline

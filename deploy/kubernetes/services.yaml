@@ -22,11 +22,30 @@ spec:
   selector: { app: rootline }
   ports: [{ name: https, port: 7401 }]
 ---
+# One for each role, so that a node that is down holds up the evictions of its own role only.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
-metadata: { name: rootline }
+metadata: { name: rootline-ingest-evictions }
 spec:
   maxUnavailable: 1
   unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
-    matchLabels: { app: rootline }
+    matchLabels: { app: rootline, role: ingest }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: rootline-query-evictions }
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: { app: rootline, role: query }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: rootline-compact-evictions }
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: { app: rootline, role: compact }
