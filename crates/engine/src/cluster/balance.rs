@@ -22,6 +22,9 @@ const SMOOTHING: f64 = 0.3;
 const LEAST_GAP: f64 = 0.2;
 /// The busier of the two must gain this share, or half of what is moved.
 const LEAST_GAIN: f64 = 0.1;
+/// Both are this much larger once all that has moved has rested. Moves end just short of them, so otherwise
+/// the noise in the measures would bring one more now and then.
+const INERTIA: f64 = 1.5;
 /// A partition that has moved stays for this long.
 const REST: Duration = Duration::from_secs(60);
 /// A pin goes once its partition has been quiet for this long.
@@ -70,7 +73,9 @@ impl Balancer {
         }
         if self.since.elapsed() > WINDOW.mul_f64(2.2) {
             self.since = Instant::now();
-            for (key, id) in plan(self.nodes(loads)) {
+            let last_move = self.pinned.values().map(|pinned| pinned.moved).max();
+            let inertia = if last_move.is_some_and(|moved| moved.elapsed() > REST) { INERTIA } else { 1.0 };
+            for (key, id) in plan(self.nodes(loads), inertia) {
                 roster.pins.insert(key, id);
                 self.pinned.insert(key, Pinned { moved: self.since, worked: self.since });
             }
@@ -115,11 +120,11 @@ impl Balancer {
 }
 
 /// Relieves each busy node, the busiest first. No partition moves twice.
-fn plan(mut nodes: Vec<Node>) -> Vec<(PartitionKey, MemberId)> {
+fn plan(mut nodes: Vec<Node>, inertia: f64) -> Vec<(PartitionKey, MemberId)> {
     let mut moves = Vec::new();
     nodes.sort_by(|a, b| b.busy.total_cmp(&a.busy));
     for from in 0..nodes.len() {
-        while let Some(Exchange { to, given, taken, work }) = best_exchange(&nodes, &nodes[from]) {
+        while let Some(Exchange { to, given, taken, work }) = best_exchange(&nodes, &nodes[from], inertia) {
             moves.push((nodes[from].movable.remove(given).0, nodes[to].id));
             moves.extend(taken.map(|taken| (nodes[to].movable.remove(taken).0, nodes[from].id)));
             nodes[from].busy -= work * nodes[from].cost;
@@ -129,8 +134,9 @@ fn plan(mut nodes: Vec<Node>) -> Vec<(PartitionKey, MemberId)> {
     moves
 }
 
-fn best_exchange(nodes: &[Node], from: &Node) -> Option<Exchange> {
-    let with_room = nodes.iter().positions(|to| from.busy > BUSY && to.busy < (1.0 - LEAST_GAP) * from.busy);
+fn best_exchange(nodes: &[Node], from: &Node, inertia: f64) -> Option<Exchange> {
+    let with_room =
+        nodes.iter().positions(|to| from.busy > BUSY && to.busy < (1.0 - inertia * LEAST_GAP) * from.busy);
     let exchanges = with_room.cartesian_product(0..from.movable.len()).flat_map(|(to, given)| {
         let returns = nodes[to].movable.iter().enumerate().map(|(taken, &(_, work))| (Some(taken), work));
         let exchange = move |(taken, back)| Exchange { to, given, taken, work: from.movable[given].1 - back };
@@ -141,7 +147,8 @@ fn best_exchange(nodes: &[Node], from: &Node) -> Option<Exchange> {
         shed.min(from.busy - to.busy - exchange.work * to.cost)
     };
     let is_worthwhile = |exchange: &Exchange| {
-        gain(exchange) > (LEAST_GAIN * from.busy).min(from.movable[exchange.given].1 * from.cost / 2.0)
+        gain(exchange)
+            > inertia * (LEAST_GAIN * from.busy).min(from.movable[exchange.given].1 * from.cost / 2.0)
     };
     exchanges.filter(is_worthwhile).max_by(|a, b| gain(a).total_cmp(&gain(b)))
 }
@@ -184,7 +191,7 @@ mod tests {
         for partitions in [32, 64, 256] {
             let (before, after, late_moves) =
                 balance(&[1.0, 0.5].repeat(8), &vec![1.0; partitions], 1.0).await;
-            assert!(before < 0.67 && after > 0.85 && late_moves <= 2, "{partitions} partitions");
+            assert!(before < 0.67 && after > 0.85 && late_moves == 0, "{partitions} partitions");
         }
     }
 
@@ -194,7 +201,7 @@ mod tests {
         let speeds = (0..16).map(|_| random.random_range(0.5..1.0)).collect_vec();
         let sizes = (0..64).map(|_| random.random_range(0.2..2.0)).collect_vec();
         let (before, after, late_moves) = balance(&speeds, &sizes, 1.0).await;
-        assert!(before < 0.67 && after > 0.85 && late_moves <= 2);
+        assert!(before < 0.67 && after > 0.85 && late_moves == 0);
     }
 
     #[tokio::test(start_paused = true)]
