@@ -9,6 +9,7 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
 use crate::cluster::Roster;
+use crate::format::file::SlotKind;
 use crate::format::jobs::Claim;
 use crate::format::levels::{Level, LevelsManifest, Work};
 use crate::format::tally::Tally;
@@ -26,10 +27,8 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         max_depth: tally.max_depth,
         nodes_by_level: (0..tally.levels.len()).map(|level| tally.levels[level..].iter().sum()).collect(),
         partitions: tree.partition_count(),
-        files: levels.files()
-            + views.iter().map(|view| view.manifest.stored().0 + view.tail.len() as u64).sum::<u64>(),
-        bytes: levels.bytes()
-            + views.iter().map(|view| view.manifest.stored().1 + view.tail_bytes()).sum::<u64>(),
+        files: levels.files() + views.iter().map(|view| stored(view).0).sum::<u64>(),
+        bytes: levels.bytes() + views.iter().map(|view| stored(view).1).sum::<u64>(),
         merge_lag_s,
         pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
         kinds_truncated: kinds.has_more,
@@ -76,6 +75,12 @@ async fn prove_with_levels(tree: &Tree, trace: &Trace) -> Result<(Vec<Arc<View>>
         Ok(levels::usable(tree, read)?.unwrap_or_default())
     };
     tokio::try_join!(tree.prove_all(&of_partitions), levels)
+}
+
+/// A partition's files and their bytes. Fences hold nothing, so they count no more in the log than once merged.
+fn stored(view: &View) -> (u64, u64) {
+    let commits = view.tail.iter().filter(|slot| slot.header.kind == SlotKind::Commit);
+    commits.fold(view.manifest.stored(), |(files, bytes), slot| (files + 1, bytes + slot.bytes))
 }
 
 fn total(views: &[Arc<View>]) -> Tally {

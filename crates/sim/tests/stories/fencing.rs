@@ -232,3 +232,13 @@ async fn split_brains(cluster: &Arc<Cluster>) -> Vec<Trap> {
     }
     traps
 }
+
+#[test]
+fn a_fence_counts_as_no_file_before_it_is_merged_either() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await;
+        assert_eq!((tree.describe("query-0").await.unwrap().files, fences(&world)), (2, 1));
+        assert_eq!(world.commits().len(), 2);
+    });
+}
