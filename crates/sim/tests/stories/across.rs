@@ -254,7 +254,7 @@ fn cost_follows_the_answer_and_not_the_tree() {
             .await,
             cold_bytes(&tree, async { assert_eq!(tree.counts(&small).await.unwrap().total, 241) }).await,
         ];
-        assert!(costs[0].max(costs[1]) < whole / 6 && costs[2] < whole / 4, "{costs:?} of {whole} bytes");
+        assert!(costs.iter().all(|&cost| cost < whole / 6), "{costs:?} of {whole} bytes");
 
         let path = |to_time| {
             let filter = EventFilter { regex: "line".parse().ok(), to_time, ..EventFilter::default() };
@@ -379,5 +379,27 @@ fn a_node_with_hardly_any_cache_counts_what_is_preceded_in_time() {
         let began = tokio::time::Instant::now();
         tree.counts(&CountsQuery { selection, ..CountsQuery::default() }).await.unwrap();
         assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
+    });
+}
+
+/// One fork has a child in each of 40 streams, which nobody has in memory.
+#[test]
+fn a_walk_down_a_subtree_looks_its_branches_up_side_by_side() {
+    story(|world| async move {
+        let (cluster, tree) =
+            scene_with(&world, [1, 1, 1], Settings { most_cache_bytes: 0, ..Settings::tiny() }).await;
+        let fork = Pen::start(&tree, 5).await.leaf();
+        for _ in 0..40 {
+            let mut pen = Pen::open(&tree, "query-0").await;
+            pen.tip = Some(fork);
+            pen.write(1).await;
+        }
+        fall_silent(&cluster).await;
+        world.store.faults.lock().latency_ms = 100;
+        let began = world.now();
+        let plan =
+            cluster.call("query-0", move |node| async move { node.export_plan("main", Some(fork)).await });
+        assert_eq!(plan.await.unwrap().parts.len(), 1);
+        assert!(world.now() - began < Duration::from_secs(4), "it took {:?}", world.now() - began);
     });
 }

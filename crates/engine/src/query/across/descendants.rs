@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rangemap::RangeSet;
@@ -17,7 +17,7 @@ use super::sources::{Candidates, Sources, all_blocks};
 use super::survey::Survey;
 use crate::base::Trace;
 use crate::base::fault::broken_links;
-
+use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::rows::Children;
 use crate::lsm::{FileBlocks, Region, View};
@@ -27,14 +27,30 @@ const MOST_BLOCKS: usize = 4096;
 const MOST_LOOKUPS: usize = 16_384;
 const READS_IN_FLIGHT: usize = 128;
 
-/// In order, ids that name each block in which the views have nodes of the subtree, the last of those among them.
-/// `None` if a scan of `work` events or nodes is the better way.
+/// What some views have of a subtree.
+pub struct Walked {
+    pub nodes: RangeSet<NodeId>,
+    /// In order, ids that name each of their blocks, the last of those nodes among them.
+    pub blocks: Vec<NodeId>,
+}
+
+/// Only [`Walked::blocks`].
 pub async fn blocks_under(
     survey: &Survey,
     views: &[Arc<View>],
     top: Option<NodeId>,
     work: u64,
 ) -> Result<Option<Vec<NodeId>>> {
+    Ok(walk(survey, views, top, work).await?.map(|walked| walked.blocks))
+}
+
+/// `None` if a scan of `work` events or nodes is the better way.
+pub async fn walk(
+    survey: &Survey,
+    views: &[Arc<View>],
+    top: Option<NodeId>,
+    work: u64,
+) -> Result<Option<Walked>> {
     let (tree, settings) = (&survey.tree, &survey.tree.storage.settings);
     let is_indexed = views.iter().all(|view| view.manifest.unindexed_below == 0);
     let Some(top) = top.filter(|_| is_indexed && work >= settings.subtree_scan_events) else {
@@ -61,19 +77,16 @@ pub async fn blocks_under(
         if lookups > MOST_LOOKUPS {
             break;
         }
-        named = in_runs(survey, views, groups, &found).await?;
-        for (ends_its_block, ids) in new {
+        let block_ends = new.iter().filter(|(ends_its_block, _)| *ends_its_block).map(|(_, ids)| ids.clone());
+        let (forks, followers) =
+            try_join(in_runs(survey, views, groups, &found), followers(tree, block_ends.collect())).await?;
+        let forks_in_logs = new.iter().flat_map(|(_, ids)| {
             let forks = &in_logs[in_logs.partition_point(|fork| fork.0 < ids.start)..];
-            named.extend(forks.iter().take_while(|fork| fork.0 < ids.end).map(|fork| fork.1));
-            if ends_its_block
-                && tree.partition_of(ids.start, &Trace::default()).await?.has_at_hand(ids.end).await?
-            {
-                named.push(ids.end);
-            }
-        }
-        named = named.into_iter().sorted_unstable().dedup().collect();
+            forks.iter().take_while(|fork| fork.0 < ids.end).map(|fork| fork.1)
+        });
+        named = forks_in_logs.chain(forks).chain(followers).sorted_unstable().dedup().collect();
         if named.is_empty() {
-            return Ok(Some(lasts.into_iter().collect()));
+            return Ok(Some(Walked { nodes: found, blocks: lasts.into_iter().collect() }));
         } else if blocks_read + named.len() > MOST_BLOCKS {
             break;
         }
@@ -103,6 +116,15 @@ fn take_in(head: &Head, top: NodeId, found: &mut RangeSet<NodeId>) -> Result<Vec
         }
     }
     Ok(new.into_iter().collect())
+}
+
+/// The nodes that come next after these `ids` in their streams, where there are any.
+async fn followers(tree: &Tree, ids: Vec<Range<NodeId>>) -> Result<Vec<NodeId>> {
+    let look_up = |ids: Range<NodeId>| async move {
+        let is_there = tree.partition_of(ids.start, &Trace::default()).await?.has_at_hand(ids.end).await?;
+        Ok(Vec::from_iter(is_there.then_some(ids.end)))
+    };
+    stream::iter(ids).map(look_up).buffered(READS_IN_FLIGHT).try_concat().await
 }
 
 /// The blocks that rows name as having children of found nodes in these groups.

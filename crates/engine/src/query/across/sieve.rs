@@ -6,10 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rangemap::RangeSet;
 use rootline_protocol::{Code, EventFilter, NodeId, Result, Selection, limits};
+use tokio::sync::OnceCell;
 
 use super::census::{self, Census};
-use super::descendants::blocks_under;
+use super::descendants::{Walked, walk};
 use super::hits::Hits;
 use super::line::Line;
 use super::precursors::Precursors;
@@ -19,7 +21,7 @@ use super::survey::Survey;
 use crate::base::Trace;
 use crate::catalog::Snapshot;
 use crate::lsm::View;
-use crate::query::resolve::find;
+use crate::query::resolve::{Found, find};
 use crate::query::select::Selector;
 
 const BLOCKS_IN_FLIGHT: usize = 64;
@@ -33,9 +35,17 @@ const CENSUS_EVENTS_PER_HIT: u64 = 256;
 pub struct Sieve {
     survey: Arc<Survey>,
     filter: EventFilter,
-    under: Option<Arc<Line>>,
+    under: Option<Found>,
+    subtree: OnceCell<Subtree>,
     /// With whether an event must be preceded by them, or must not.
     precursors: Vec<(Precursors, bool)>,
+}
+
+/// What tells the nodes under the selection's from the others.
+enum Subtree {
+    /// It is small, and these are all of them.
+    Walked(RangeSet<NodeId>),
+    EndOf(Arc<Line>),
 }
 
 impl Sieve {
@@ -47,8 +57,17 @@ impl Sieve {
             (Precursors::new(survey, theirs, selection.within, filter), is_wanted)
         });
         let precursors = precursors.collect();
-        let under = subtree(survey, selection.under).await?;
-        Ok(Sieve { survey: survey.clone(), filter: filter.clone(), under, precursors })
+        let under = match selection.under {
+            Some(top) => Some(find(&survey.tree, top, &Trace::default()).await?),
+            None => None,
+        };
+        Ok(Sieve {
+            survey: survey.clone(),
+            filter: filter.clone(),
+            under,
+            subtree: OnceCell::new(),
+            precursors,
+        })
     }
 
     /// The snapshot holds the node that the selection is under.
@@ -57,11 +76,8 @@ impl Sieve {
         filter: &EventFilter,
         selection: &Selection,
     ) -> Result<(Snapshot, Sieve)> {
-        let trace = &Trace::default();
-        if let Some(top) = selection.under {
-            find(&survey.tree, top, trace).await?;
-        }
-        tokio::try_join!(biased; survey.tree.snapshot(trace), Sieve::new(survey, filter, selection))
+        let sieve = Sieve::new(survey, filter, selection).await?;
+        Ok((survey.tree.snapshot(&Trace::default()).await?, sieve))
     }
 
     /// Hands all the selected events of a snapshot to `take`, in no order.
@@ -84,6 +100,8 @@ impl Sieve {
             );
             return Err(Code::TooLarge.error(message));
         }
+        // Not left to the scan's tasks, which hold memory while they wait.
+        self.subtree().await?;
         for (precursors, _) in &mut self.precursors {
             let filter = precursors.selector.filter.clone();
             let theirs = events_of(&snapshot.views, filter.kinds.as_ref());
@@ -105,8 +123,18 @@ impl Sieve {
 
     /// Names the blocks of the selection's subtree, if it has one and that is the shorter way.
     pub async fn blocks_under(&self, views: &[Arc<View>]) -> Result<Option<Vec<NodeId>>> {
-        let (top, kinds) = (self.under.as_ref().map(|line| line.end.id), self.filter.kinds.as_ref());
-        blocks_under(&self.survey, views, top, events_of(views, kinds)).await
+        let (top, kinds) = (self.under.as_ref().map(|top| top.link.id), self.filter.kinds.as_ref());
+        let walked = walk(&self.survey, views, top, events_of(views, kinds)).await?;
+        Ok(walked.map(|Walked { nodes, blocks }| {
+            let _either_will_do = self.subtree.set(Subtree::Walked(nodes));
+            blocks
+        }))
+    }
+
+    async fn subtree(&self) -> Result<Option<&Subtree>> {
+        let Some(top) = &self.under else { return Ok(None) };
+        let resolve = async || Box::pin(Line::to(&self.survey, top, true)).await.map(Subtree::EndOf);
+        self.subtree.get_or_try_init(resolve).await.map(Some)
     }
 
     pub async fn keep(&self, found: Vec<Hits>) -> Result<Vec<Hits>> {
@@ -117,8 +145,11 @@ impl Sieve {
     }
 
     async fn keep_among(&self, mut hits: Hits, in_flight: usize) -> Result<Hits> {
-        if let Some(line) = &self.under {
-            let are_under = line.are_under(&hits).await?;
+        if let Some(subtree) = self.subtree().await? {
+            let are_under = match subtree {
+                Subtree::Walked(nodes) => hits.rows.ids.iter().map(|id| nodes.contains(id)).collect(),
+                Subtree::EndOf(line) => line.are_under(&hits).await?,
+            };
             hits.retain(|row| are_under[row]);
         }
         if self.precursors.is_empty() {
