@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rootline_protocol::{NodeId, Result, Role};
+use tokio::time::Instant;
 
 use super::latest::Latest;
 use super::unknown_tree;
@@ -25,6 +27,7 @@ use crate::skiptree::{Levels, StoredLevels};
 
 /// A path touches a few dozen partitions at most, so reading ahead pays only in a tree with no more.
 const RENEWED_TOGETHER: usize = 64;
+const DOUBT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One incarnation of a tree.
 pub struct Tree {
@@ -35,7 +38,14 @@ pub struct Tree {
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
     size: RwLock<Size>,
     descriptor_reads: Refresher<Arc<Descriptor>>,
+    doubt: Mutex<Doubt>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
+}
+
+#[derive(Default)]
+struct Doubt {
+    last_raised: Option<Instant>,
+    is_dropped: bool,
 }
 
 /// It only grows, and every new partition comes with a new bank.
@@ -68,6 +78,7 @@ impl Tree {
             first_stream: descriptor.first_stream,
             size: Size::of(descriptor).into(),
             descriptor_reads: Refresher::default(),
+            doubt: Mutex::default(),
             partitions: RwLock::default(),
         })
     }
@@ -114,6 +125,20 @@ impl Tree {
     /// Rereads the descriptor to learn of growth, and says whether this incarnation is still live.
     pub async fn is_still_live(&self) -> Result<bool> {
         self.reread(&Trace::default()).await
+    }
+
+    /// For a command that has gone astray, since who keeps a partition depends on the tree's incarnation and size.
+    /// Rereads the descriptor in the background, and fails once that has shown this incarnation dropped.
+    pub fn doubt(self: &Arc<Self>) -> Result<()> {
+        let (tree, mut doubt) = (self.clone(), self.doubt.lock());
+        if doubt.last_raised.is_none_or(|raised| raised.elapsed() > DOUBT_INTERVAL) {
+            doubt.last_raised = Some(Instant::now());
+            self.storage.runtime.spawn(async move {
+                let is_dropped = tree.is_still_live().await == Ok(false);
+                tree.doubt.lock().is_dropped = is_dropped;
+            });
+        }
+        if doubt.is_dropped { Err(unknown_tree(&self.name)) } else { Ok(()) }
     }
 
     async fn reread(&self, trace: &Trace) -> Result<bool> {

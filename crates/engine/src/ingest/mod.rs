@@ -99,6 +99,7 @@ impl Ingest {
     pub async fn execute(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<NodeId> {
         let partition = partition_of(&tree, &command)?;
         if !self.keeps(&tree, partition) {
+            tree.doubt()?;
             return Err(Error::unavailable(format!("partition {partition} is moving to another node")));
         }
         self.membership.note_work(tree.key(partition), route::work(&command));

@@ -42,6 +42,7 @@ impl Ingest {
             if !result.as_ref().is_err_and(is_worth_retrying) {
                 return result;
             }
+            tree.doubt()?;
             let pause = retries.pause(&self.storage.runtime);
             let _either_way = timeout(pause, self.membership.changed_from(&roster)).await;
         }

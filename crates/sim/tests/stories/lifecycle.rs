@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootline_engine::Settings;
+use rootline_engine::{Node, Settings};
 use rootline_protocol::Code;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
@@ -189,4 +189,37 @@ fn a_dead_nodes_fence_that_lands_in_an_idle_partition_is_no_lag() {
         assert!(world.inspect(slot.as_ref()).contains("kind: Fence"));
         assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
     });
+}
+
+/// Who owns a partition depends on the tree's incarnation and size, so nodes that disagree send commands astray.
+#[test]
+fn a_node_that_remembers_an_earlier_tree_or_size_stalls_no_writer() {
+    for remembers in [&["query-0"][..], &["ingest-0", "ingest-1", "ingest-2"]] {
+        story(|world| async move {
+            let (cluster, _) = scene(&world, [3, 1, 1]).await;
+            let learn = |node: Node| async move { node.incarnation("main").await };
+            let all = ["query-0", "ingest-0", "ingest-1", "ingest-2"];
+            for step in 0..8 {
+                // The descriptor is then too young to be renewed by its use.
+                wait(7.0).await;
+                for node in all {
+                    cluster.call(node, learn).await.unwrap();
+                }
+                let partitions = 1 + step % 2 * 4;
+                if partitions == 1 {
+                    let drop = |node: Node| async move { node.drop_tree("main", None).await };
+                    cluster.call("compact-0", drop).await.unwrap();
+                }
+                let create =
+                    move |node: Node| async move { node.create_tree("main", Some(partitions)).await };
+                cluster.call("compact-0", create).await.unwrap();
+                for node in all.iter().filter(|node| !remembers.contains(node)) {
+                    cluster.call(node, learn).await.unwrap();
+                }
+                let began = world.now();
+                cluster.call("query-0", |node| async move { node.open_stream("main").await }).await.unwrap();
+                assert!(world.now() - began < Duration::from_secs(1), "it took {:?}", world.now() - began);
+            }
+        });
+    }
 }
