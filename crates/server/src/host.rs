@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
 pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", 4));
+static MATCHING: LazyLock<Runtime> = LazyLock::new(|| pool("matching", 4));
 static MERGES: LazyLock<Runtime> = LazyLock::new(|| pool("merges", 9));
 static UPKEEP: LazyLock<Runtime> = LazyLock::new(|| pool("upkeep", 14));
 static DERIVED: LazyLock<Runtime> = LazyLock::new(|| pool("derived", 19));
@@ -77,6 +78,7 @@ impl Host for Machine {
     fn compute_behind(&self, rank: Rank, job: Box<dyn FnOnce() + Send>) {
         let pool = match rank {
             Rank::Serving => &COMPUTE,
+            Rank::Matching => &MATCHING,
             Rank::LogMerge => &MERGES,
             Rank::Upkeep => &UPKEEP,
             Rank::Derived => &DERIVED,

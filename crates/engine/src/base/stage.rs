@@ -9,6 +9,8 @@ tokio::task_local! {
 pub enum Stage {
     /// Appends, queries, and all else that is no job.
     Serving,
+    /// A query's regular expression.
+    Matching,
     LogMerge,
     RunMerge,
     Archiving,
@@ -24,6 +26,8 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rank {
     Serving,
+    /// Beside serving, in a queue of its own, since a job may take minutes.
+    Matching,
     LogMerge,
     /// What keeps a partition's manifest small.
     Upkeep,
@@ -42,6 +46,7 @@ impl Stage {
     pub fn rank(self) -> Rank {
         match self {
             Stage::Serving => Rank::Serving,
+            Stage::Matching => Rank::Matching,
             Stage::LogMerge => Rank::LogMerge,
             Stage::RunMerge | Stage::Archiving | Stage::TableMerge | Stage::Collection => Rank::Upkeep,
             Stage::LowLevel | Stage::HighLevel | Stage::LevelMerge => Rank::Derived,
@@ -51,6 +56,7 @@ impl Stage {
     pub fn label(self) -> [(&'static str, &'static str); 1] {
         let name = match self {
             Stage::Serving => "serving",
+            Stage::Matching => "matching",
             Stage::LogMerge => "log_merge",
             Stage::RunMerge => "run_merge",
             Stage::Archiving => "archiving",

@@ -18,6 +18,7 @@ pub mod describe;
 pub mod keys;
 pub mod kinds;
 mod load;
+mod matcher;
 mod part;
 pub mod path;
 mod piece;

@@ -80,8 +80,9 @@ pub async fn encode(question: Arc<Question>, Loaded { step, events, room }: Load
     let encoded = match (events, step.source) {
         (Events::Span(part, body), _) => levels::usable(&question.tree, Box::pin(part.encode(body)).await)?,
         (Events::Blocks(blocks), Source::Stays { stays, .. }) => {
-            let work = move || Ok(encode_rows(&question, &select(&question, &stays, step.depths, blocks)?));
-            Some(queries.runtime.compute::<Result<_>>(bytes / COPIES, work).await?)
+            let asked = question.clone();
+            let work = move || Ok(encode_rows(&asked, &select(&asked, &stays, step.depths, blocks)?));
+            Some(question.selector.compute::<Result<_>>(&queries.runtime, bytes / COPIES, work).await?)
         }
         _ => unreachable!("the others need no encoding"),
     };
@@ -160,14 +161,16 @@ impl SpanPart {
     }
 
     async fn encode(self, body: Option<Bytes>) -> Outcome<Encoded> {
-        let (queries, key) = (self.question.queries.clone(), self.key());
-        let (runtime, bytes) = (queries.runtime.clone(), self.encoding_bytes() / COPIES);
+        let (question, key, bytes) = (self.question.clone(), self.key(), self.encoding_bytes() / COPIES);
+        let (queries, has_regex) = (question.queries.clone(), question.selector.filter.regex.is_some());
         let work = move || {
             let rows = self.rows(body.as_ref()).ok_or_else(|| self.span.damaged())?;
             Ok(encode_rows(&self.question, &rows))
         };
-        let encoding = async move { runtime.compute(bytes, work).await };
+        let encoding = async move { question.selector.compute(&question.queries.runtime, bytes, work).await };
         match key {
+            // What is shared runs to its end even if all its callers leave, and this may take minutes.
+            Some(key) if has_regex => Ok(Encoded::clone(&*queries.parts.insert(key, encoding.await?))),
             Some(key) => {
                 Ok(Encoded::clone(&*queries.parts.get_or_load(key, &Trace::default(), |_| encoding).await?))
             }

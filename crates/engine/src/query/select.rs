@@ -7,6 +7,9 @@ use memchr::memmem::Finder;
 use rootline_protocol::{EventFilter, NodeId, Payload, Payloads, RawEvent, Rows};
 use rustc_hash::FxHashSet;
 
+use super::matcher::{self, Matcher};
+use crate::base::Runtime;
+
 pub struct Selector {
     pub filter: Arc<EventFilter>,
     /// Leaves out the nodes with no matching event.
@@ -15,6 +18,7 @@ pub struct Selector {
     times: Option<RangeInclusive<i64>>,
     kinds: Option<FxHashSet<Vec<u8>>>,
     text: Option<Finder<'static>>,
+    regex: Option<Matcher>,
 }
 
 impl Selector {
@@ -23,7 +27,21 @@ impl Selector {
             filter.kinds.as_ref().map(|kinds| kinds.iter().map(|kind| kind.clone().into_bytes()).collect());
         let text = filter.contains.as_ref().map(|text| Finder::new(text).into_owned());
         let (keeps_all_events, times) = (filter == EventFilter::default(), filter.times());
-        Selector { filter: Arc::new(filter), matching_only, keeps_all_events, times, kinds, text }
+        let regex = filter.regex.clone().map(Matcher::new);
+        Selector { filter: Arc::new(filter), matching_only, keeps_all_events, times, kinds, text, regex }
+    }
+
+    /// Runs a job that applies this to about `bytes`. With a regular expression, nothing else may apply it.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        runtime: &Runtime,
+        bytes: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self.regex {
+            Some(_) => matcher::compute(runtime, job).await,
+            None => runtime.compute(bytes, job).await,
+        }
     }
 
     pub fn keeps_all(&self) -> bool {
@@ -62,6 +80,6 @@ impl Selector {
         self.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
             && self.times.as_ref().is_none_or(|times| event.time.is_some_and(|time| times.contains(&time)))
             && self.text.as_ref().is_none_or(|text| text.find(event.body).is_some())
-            && self.filter.regex.as_ref().is_none_or(|regex| regex.is_match(event.body))
+            && self.regex.as_ref().is_none_or(|regex| regex.is_match(event.body))
     }
 }

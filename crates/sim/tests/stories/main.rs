@@ -11,6 +11,7 @@ mod commits;
 mod damage;
 mod fencing;
 mod freshness;
+mod hang_ups;
 mod ids;
 mod kinds;
 mod kit;

@@ -96,29 +96,34 @@ impl Survey {
             }
             false => None,
         };
-        let (span, selector) = (span.clone(), selector.clone());
+        let (span, for_job) = (span.clone(), selector.clone());
         let select = move || {
             let (all, mut rows) =
                 (span.head.rows(body.as_deref()).ok_or_else(|| span.damaged())?, Rows::default());
             for row in depths.map(|depth| (depth - span.head.depth) as usize) {
                 let parent = row.checked_sub(1).map_or(span.head.parent, |above| Some(all.ids[above]));
-                selector.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
+                for_job.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
                 rows.parents.resize(rows.len(), parent);
             }
             Ok(rows)
         };
-        self.queries.runtime.compute(bytes, select).await
+        selector.compute(&self.queries.runtime, bytes, select).await
     }
 
-    async fn rows_of_stay(&self, piece: &Piece, selector: &Selector) -> Result<Rows> {
-        let (ids, mut rows) = (ids_of(piece)?, Rows::default());
+    async fn rows_of_stay(&self, piece: &Piece, selector: &Arc<Selector>) -> Result<Rows> {
+        let (ids, depths, for_job) = (ids_of(piece)?, piece.depths.clone(), selector.clone());
         let payloads = self.payloads(&ids, selector.filter.kinds.as_ref()).await?;
-        let mut parent = piece.depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
-        for ((depth, id), payload) in piece.depths.clone().zip(ids.iter()).zip(payloads.iter()) {
-            selector.push(&mut rows, depth, id, payload);
-            rows.parents.resize(rows.len(), parent.replace(id));
-        }
-        Ok(rows)
+        let mut parent = depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
+        let bytes = payloads.byte_len();
+        let select = move || {
+            let mut rows = Rows::default();
+            for ((depth, id), payload) in depths.zip(ids.iter()).zip(payloads.iter()) {
+                for_job.push(&mut rows, depth, id, payload);
+                rows.parents.resize(rows.len(), parent.replace(id));
+            }
+            rows
+        };
+        Ok(selector.compute(&self.queries.runtime, bytes, select).await)
     }
 
     /// One for each of these ids, which are in one block or were. Events of other `kinds` may be left out.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{EventFilter, NodeId, Result};
 
@@ -32,7 +32,7 @@ pub struct Precursors {
     survey: Arc<Survey>,
     pub selector: Arc<Selector>,
     /// Of the hits.
-    subjects: Selector,
+    subjects: Arc<Selector>,
     /// The kinds of both.
     kinds: Option<BTreeSet<String>>,
     pub within: Option<u32>,
@@ -58,7 +58,7 @@ impl Precursors {
             survey: survey.clone(),
             kinds: subjects.kinds.as_ref().zip(filter.kinds.as_ref()).map(|(a, b)| a | b),
             selector: Arc::new(Selector::new(filter, true)),
-            subjects: Selector::new(subjects.clone(), true),
+            subjects: Arc::new(Selector::new(subjects.clone(), true)),
             within,
             census: None,
             ranges: Memo::new(memo_bytes, |_| 0),
@@ -84,9 +84,13 @@ impl Precursors {
                     .survey
                     .payloads(&stay.slice(stay.len() - 1..stay.len()), self.kinds.as_ref())
                     .await?;
-                let events =
-                    own.get(0).raw_events().take_while_inclusive(|event| !self.selector.matches(event));
-                Ok(events.filter(|event| self.subjects.matches(event)).count())
+                let (theirs, subjects, bytes) =
+                    (self.selector.clone(), self.subjects.clone(), own.byte_len());
+                let count = move || {
+                    let events = own.get(0).raw_events().take_while_inclusive(|event| !theirs.matches(event));
+                    events.filter(|event| subjects.matches(event)).count()
+                };
+                Ok(self.subjects.compute(&self.survey.queries.runtime, bytes, count).await)
             }
         }
     }
@@ -167,7 +171,7 @@ impl Precursors {
         };
         let read = || async {
             let whole = Piece { depths: span.head.depths(), nodes: piece.nodes.clone() };
-            Ok(self.survey.rows_of(&whole, &self.selector).await?.depths.into())
+            Ok(self.survey.rows_of(&whole, &self.selector).boxed().await?.depths.into())
         };
         let depths = self.spans.get(span.name, read).await?;
         let deepest = depths[..depths.partition_point(|&depth| depth < piece.depths.end)].last();

@@ -214,7 +214,9 @@ impl Scan {
         let (scan, blocks, file) = (self.clone(), group.blocks.clone(), group.blocks);
         let mut hits = match group.events {
             Events::Excerpts(frames) => {
-                self.runtime().compute(bytes, move || scan.hits_of_excerpts(&blocks, &frames)).await?
+                self.selector
+                    .compute(&self.runtime(), bytes, move || scan.hits_of_excerpts(&blocks, &frames))
+                    .await?
             }
             Events::Blocks(heads) => {
                 let stored = match read_first {
@@ -223,7 +225,7 @@ impl Scan {
                 };
                 let decode =
                     move || heads.iter().zip(stored).map(|both| scan.hits_of_block(both)).try_collect();
-                self.runtime().compute(bytes, decode).await?
+                self.selector.compute(&self.runtime(), bytes, decode).await?
             }
         };
         hits.retain(|hits: &Hits| !hits.rows.is_empty());

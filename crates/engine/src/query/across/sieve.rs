@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rangemap::RangeSet;
 use rootline_protocol::{Code, EventFilter, NodeId, Result, Selection, limits};
@@ -133,7 +133,7 @@ impl Sieve {
 
     async fn subtree(&self) -> Result<Option<&Subtree>> {
         let Some(top) = &self.under else { return Ok(None) };
-        let resolve = async || Box::pin(Line::to(&self.survey, top, true)).await.map(Subtree::EndOf);
+        let resolve = || Line::to(&self.survey, top, true).map_ok(Subtree::EndOf).boxed();
         self.subtree.get_or_try_init(resolve).await.map(Some)
     }
 

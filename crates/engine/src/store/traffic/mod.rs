@@ -67,7 +67,7 @@ impl Class {
     /// This one, unless the task works for a job.
     pub fn outside_jobs(self) -> Class {
         match Stage::current().rank() {
-            Rank::Serving => self,
+            Rank::Serving | Rank::Matching => self,
             Rank::LogMerge => Class::LogMerge,
             Rank::Upkeep => Class::Bulk,
             Rank::Derived => Class::Derived,
