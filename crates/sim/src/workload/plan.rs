@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rootline_engine::Settings;
+use rootline_engine::{Settings, TableSettings};
 
 use super::faults::Incident;
 use crate::world::{Dice, Mishap, NetworkFaults, StoreFaults};
@@ -64,6 +64,7 @@ impl Plan {
 }
 
 pub fn random_settings(dice: &Dice) -> Settings {
+    let tiny = Settings::tiny().table;
     let ms = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
     Settings {
         // At the least, one query at a time has memory.
@@ -89,7 +90,12 @@ pub fn random_settings(dice: &Dice) -> Settings {
         stored_levels: dice.pick(&[[0, 1, 2, 3], [1, 2, 3, 4], [1, 3, 4, 6], [2, 4, 6, 7], [8, 10, 14, 17]]),
         window_interval: ms(&[50, 500, 3500]),
         largest_span_bytes: dice.pick(&[400, 2000, 16 << 10, 16 << 10]),
-        table: dice.pick(&[Settings::tiny().table, Settings::tiny().table, Settings::for_memory(0).table]),
+        table: dice.pick(&[
+            TableSettings { file_rows: 2, ..tiny },
+            tiny,
+            tiny,
+            Settings::for_memory(0).table,
+        ]),
         lookups_in_flight: dice.pick(&[2, 256, 256]),
         store_deadline: ms(&[1000, 7000]),
         ..Settings::tiny()

@@ -10,11 +10,10 @@ use crate::base::TableSettings;
 const MOST_YOUNG_INPUTS: usize = 32;
 /// A run of this many full files is ripe. One merge moves up to as many down, unless the table is behind.
 pub const RIPE_FILES: usize = 4;
-/// A table is behind once so many ripe files wait. For every so many, a merge moves one more ripe run's rows...
+/// A table is behind once so many files wait to move down. For every so many, a merge moves one more ripe run's rows...
 const WAITING_FILES: u64 = 16;
-/// ...up to this many runs'. Larger rows would take too much memory for that.
-const MOST_RUNS_MOVED: u64 = 4;
-const SMALL_ROW_BYTES: usize = 32;
+/// ...as far as they fit in this much memory.
+const MOST_MOVED_BYTES: usize = 48 << 20;
 /// The segments that become one list.
 const GROUPED: usize = 4;
 /// Bounds a merge whose rows are spread thinly over the level below. Rows that are left stay where they were.
@@ -24,6 +23,11 @@ pub const REWRITTEN_ROWS: usize = 1 << 18;
 
 pub fn ripe_rows(settings: &TableSettings) -> u64 {
     (RIPE_FILES * settings.file_rows) as u64
+}
+
+/// The rows that a level may keep.
+fn room_in(level: usize, settings: &TableSettings) -> u64 {
+    ripe_rows(settings).saturating_mul(settings.level_growth.saturating_pow(level as u32 + 1))
 }
 
 /// How many of the first segments have no more than `rows` together.
@@ -63,11 +67,14 @@ impl<R: Row> Table<R> {
     /// How many rows one merge may move down in whole segments, which is none unless the table is behind. Merges
     /// into the same segments go one after another, so only larger ones catch up.
     pub(super) fn catch_up_rows(&self, settings: &TableSettings) -> u64 {
-        let waiting: u64 = self.ripe.iter().map(|segment| segment.files).sum();
-        if waiting < WAITING_FILES || size_of::<R>() > SMALL_ROW_BYTES {
+        let excess = |(level, run)| rows_of(run).saturating_sub(room_in(level, settings));
+        let excess: u64 = self.levels.iter().enumerate().map(excess).sum();
+        let ripe: u64 = self.ripe.iter().map(|segment| segment.files).sum();
+        let waiting = ripe + excess / settings.file_rows as u64;
+        if waiting < WAITING_FILES {
             return 0;
         }
-        ripe_rows(settings) * MOST_RUNS_MOVED.min(1 + waiting / WAITING_FILES)
+        (ripe_rows(settings) * (1 + waiting / WAITING_FILES)).min((MOST_MOVED_BYTES / size_of::<R>()) as u64)
     }
 
     /// About the most that the merge holds at once.
@@ -124,9 +131,7 @@ impl<R: Row> Planner<'_, R> {
         let (run, ripe_rows) = (&self.table.levels[level], ripe_rows(self.settings));
         let is_leaving = |merge: &&&Merge| matches!(merge, Merge::Down { level: to, .. } if *to == level + 1);
         let leaving = ripe_rows * self.claimed.iter().filter(is_leaving).count() as u64;
-        if rows_of(run)
-            <= ripe_rows.saturating_mul(self.settings.level_growth.saturating_pow(level as u32 + 1)) + leaving
-        {
+        if rows_of(run) <= room_in(level, self.settings).saturating_add(leaving) {
             return None;
         }
         (0..run.len()).sorted_by_key(|&at| run[at].name).find_map(|at| {
