@@ -302,10 +302,10 @@ impl Node {
                 };
                 self.0.catalog.with_tree(&tree, Freshness::Refusals, &Trace::default(), execute).await
             }
-            Request::Ancestries { tree, ids } => {
+            Request::Ancestries { tree, ids, salt } => {
                 let lifetime = self.0.storage.settings.descriptor_lifetime;
                 self.0.storage.witness.confirm(lifetime / 2, &Trace::default()).await?;
-                Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, &ids)))
+                Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, salt, &ids)))
             }
             Request::Tail { tree, partition, from } => {
                 let tail = self.0.ingest.tail(PartitionKey { tree, number: partition }, from);

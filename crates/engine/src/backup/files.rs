@@ -5,24 +5,27 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Copied;
-use super::snapshot::Cut;
+use super::image::PartitionImage;
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
 use crate::format::archive::Target;
 use crate::format::file::{Extent, Index, Prelude};
 use crate::format::manifest::{Manifest, Run};
-use crate::format::names::{self, FileKey, FileName, PartitionKey};
+use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
 use crate::format::record::Record;
+use crate::format::stream_name::StreamName;
 use crate::format::table::{self, Row, Table};
+use crate::jobs::collect::is_fence;
 use crate::lsm::table::Files;
 use crate::lsm::{Partition, Storage, View};
 use crate::store::Fetched;
@@ -51,9 +54,9 @@ fn of_run(key: PartitionKey, run: &Run) -> impl Iterator<Item = Listed> {
 }
 
 /// All but the archived runs, in the order in which compaction is likely to collect them.
-pub async fn recent(storage: &Arc<Storage>, cuts: &[Cut]) -> Outcome<Vec<Listed>> {
+pub async fn recent(storage: &Arc<Storage>, partitions: &[PartitionImage]) -> Outcome<Vec<Listed>> {
     let mut ranked = Vec::new();
-    for Cut { key, manifest, nonces } in cuts {
+    for PartitionImage { key, manifest, nonces } in partitions {
         let slots =
             (manifest.floor..).zip(nonces).map(|(number, &print)| Listed { file: key.slot(number), print });
         ranked.extend(slots.map(|slot| (0, slot)));
@@ -100,19 +103,26 @@ pub async fn archived(
 pub struct Copier {
     from: Arc<Storage>,
     to: Arc<Storage>,
-    /// What the other side is known to have, archived runs aside.
+    /// The incarnation in whose folder the copies go.
+    to_tree: u64,
+    /// What the other side is known to have, archived runs aside, by its keys there.
     there: Mutex<FxHashMap<FileKey, u64>>,
     copied: Mutex<Copied>,
 }
 
 impl Copier {
-    pub fn new(from: Arc<Storage>, to: Arc<Storage>, there: Vec<Listed>) -> Arc<Self> {
+    pub fn new(from: Arc<Storage>, (to, to_tree): (Arc<Storage>, u64), there: Vec<Listed>) -> Arc<Self> {
         let there = there.into_iter().map(|listed| (listed.file, listed.print)).collect::<FxHashMap<_, _>>();
-        Arc::new(Copier { from, to, there: there.into(), copied: Mutex::default() })
+        Arc::new(Copier { from, to, to_tree, there: there.into(), copied: Mutex::default() })
     }
 
     pub fn copied(&self) -> Copied {
         *self.copied.lock()
+    }
+
+    /// From here on it looks for each file before it takes that for copied.
+    pub fn forget_what_is_there(&self) {
+        self.there.lock().clear();
     }
 
     /// Goes on past files that are gone, since the next snapshot needs most of the others too.
@@ -141,47 +151,81 @@ impl Copier {
         while *slot < partition.1.archive.end {
             let (files, end) = archived(&self.from, partition, *slot, RUNS_AT_ONCE).await?;
             self.copy(files.clone()).await?;
-            files.iter().for_each(|listed| _ = self.there.lock().remove(&listed.file));
+            files.iter().for_each(|listed| _ = self.there.lock().remove(&self.copy_of(listed.file)));
             *slot = end;
         }
         Ok(())
     }
 
+    /// Copies those below the floor, which say whether a token or a backup from before is of this history.
+    pub async fn copy_fences(self: &Arc<Self>, part: &PartitionImage) -> Result<()> {
+        let there = self.to.store.list(&part.under(self.to_tree).key.log()).await?;
+        let there: FxHashSet<_> = there.into_iter().map(|object| object.location).collect();
+        let copy = async |object: ObjectMeta| {
+            if let Some(file @ FileKey { name: FileName::Slot(number), .. }) =
+                part.key.folder().file_at(&object.location)
+                && number < part.manifest.floor
+                && !there.contains(&self.copy_of(file).path())
+                && is_fence(&self.from, file, object.size).await?
+            {
+                match self.transfer(file, None).await {
+                    // It was a commit, and has just been collected.
+                    Err(Fault::Missing(_)) => {}
+                    copied => copied?,
+                }
+            }
+            Ok(())
+        };
+        for_each_object(&self.from, &part.key.log(), copy).await
+    }
+
+    fn copy_of(&self, file: FileKey) -> FileKey {
+        let Folder::Partition(key) = file.folder else { unreachable!("the levels are not copied") };
+        FileKey { folder: PartitionKey { tree: self.to_tree, ..key }.folder(), ..file }
+    }
+
     async fn copy_one(&self, Listed { file, print }: Listed) -> Outcome<()> {
-        let known = self.there.lock().get(&file).copied();
+        let known = self.there.lock().get(&self.copy_of(file)).copied();
         if let Some(known) = known {
             return if known == print { Ok(()) } else { Err(another_history().into()) };
         }
-        if !self.was_copied_before(file).await? {
-            let bytes = self.from.store.read_whole(file, |bytes| is_sound(&bytes).then_some(bytes)).await?;
-            // A slot that was collected may have been refilled with a fence.
-            if matches!(file.name, FileName::Slot(_))
-                && Prelude::decode(&bytes).is_none_or(|prelude| prelude.nonce != print)
-            {
-                return Err(Fault::Missing(file.path().into()));
-            }
-            self.to.store.upload(&file.path(), bytes.clone()).await?;
-            let mut copied = self.copied.lock();
-            (copied.files, copied.bytes) = (copied.files + 1, copied.bytes + bytes.len() as u64);
+        let nonce = matches!(file.name, FileName::Slot(_)).then_some(print);
+        if !self.was_copied_before(file, nonce).await? {
+            self.transfer(file, nonce).await?;
         }
-        self.there.lock().insert(file, print);
+        self.there.lock().insert(self.copy_of(file), print);
         Ok(())
     }
 
-    /// By a run of this program that did not finish. Slots are always copied, so that their nonces are checked.
-    async fn was_copied_before(&self, file: FileKey) -> Outcome<bool> {
-        let start = async |storage: &Storage| {
+    async fn transfer(&self, file: FileKey, nonce: Option<u64>) -> Outcome<()> {
+        let bytes = self.from.store.read_whole(file, |bytes| is_sound(&bytes).then_some(bytes)).await?;
+        // A slot that was collected may have been refilled with a fence.
+        if lacks_nonce(&bytes, nonce) {
+            return Err(Fault::Missing(file.path().into()));
+        }
+        self.to.store.upload(&self.copy_of(file).path(), bytes.clone()).await?;
+        let mut copied = self.copied.lock();
+        (copied.files, copied.bytes) = (copied.files + 1, copied.bytes + bytes.len() as u64);
+        Ok(())
+    }
+
+    /// By a run of this program that did not finish.
+    async fn was_copied_before(&self, file: FileKey, nonce: Option<u64>) -> Outcome<bool> {
+        let start = async |storage: &Storage, file: FileKey| {
             let keep = |read: Fetched| Some((read.meta.size, read.bytes));
             storage.store.read(&file.path(), Extent::first(START_BYTES), &Trace::default(), keep).await
         };
-        if matches!(file.name, FileName::Slot(_)) {
-            return Ok(false);
-        }
-        match start(&self.to).await {
+
+        match start(&self.to, self.copy_of(file)).await {
             Err(Fault::Missing(_)) => Ok(false),
-            there => Ok(there? == start(&self.from).await?),
+            Ok((_, start)) if lacks_nonce(&start, nonce) => Ok(false),
+            there => Ok(there? == start(&self.from, file).await?),
         }
     }
+}
+
+fn lacks_nonce(start: &[u8], nonce: Option<u64>) -> bool {
+    nonce.is_some() && Prelude::decode(start).map(|prelude| prelude.nonce) != nonce
 }
 
 /// Whether every checksum of a partition's file matches, so that a bad read is never copied.
@@ -209,16 +253,27 @@ pub fn another_history() -> Error {
     )
 }
 
-/// Calls `visit` for each of the tree's stream names, a few at a time.
-pub async fn for_each_name<F: Future<Output = Result<()>>>(
+/// Calls `visit` for each object of a small folder, a few at a time.
+async fn for_each_object<F: Future<Output = Result<()>>>(
     storage: &Storage,
-    tree: u64,
-    visit: impl Fn(Path) -> F,
+    folder: &Path,
+    visit: impl Fn(ObjectMeta) -> F,
 ) -> Result<()> {
-    let listed = storage.store.list(&names::stream_names(tree)).await?;
-    stream::iter(listed)
-        .map(|object| visit(object.location))
-        .buffer_unordered(COPIES_IN_FLIGHT)
-        .try_collect()
-        .await
+    let listed = storage.store.list(folder).await?;
+    stream::iter(listed).map(visit).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
+}
+
+/// Copies the names of a tree's streams that `is_wanted` accepts.
+pub async fn copy_names<F: Future<Output = Result<bool>>>(
+    (from, from_tree): (&Storage, u64),
+    (to, to_tree): (&Storage, u64),
+    is_wanted: impl Fn(StreamName) -> F,
+) -> Result<()> {
+    let copy = async |ObjectMeta { location, .. }| {
+        let name: StreamName = from.store.load(&location, &Trace::default()).await?;
+        let (bytes, path) =
+            (name.encode(), names::stream_name(to_tree, location.filename().unwrap_or_default()));
+        if is_wanted(name).await? { to.store.upload(&path, bytes).await } else { Ok(()) }
+    };
+    for_each_object(from, &names::stream_names(from_tree), copy).await
 }

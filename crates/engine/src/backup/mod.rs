@@ -1,8 +1,9 @@
 //! Copies one committed snapshot of a tree to another bucket while appends go on, and puts it back.
 //!
 //! A backup is the tree's immutable files under their own names, and one record with its descriptor, its
-//! manifests and where each log ends. `snapshot` picks those ends, `files` says what a snapshot needs and copies
-//! it, `save` commits the record, and `restore` turns it into a tree again. The levels are left out.
+//! manifests and where each log ends. That is an `image`. `files` says what one needs and copies it,
+//! `inventory` sees that all is there, `save` commits the record, and `restore` turns it into a tree again. The
+//! levels are left out. Files are kept under the tree's salt, which every restored copy shares.
 //!
 //! What always holds:
 //! - The tree's store is only read, and nothing in it is pinned. If compaction collects a file before it is
@@ -12,9 +13,10 @@
 //! - A restored tree appears with its descriptor, which is written last.
 
 mod files;
+mod image;
+mod inventory;
 mod restore;
 mod save;
-mod snapshot;
 
 use std::sync::Arc;
 

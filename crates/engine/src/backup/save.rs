@@ -2,23 +2,22 @@
 
 use std::sync::Arc;
 
+use futures::future::ready;
 use itertools::Itertools;
 use object_store::ObjectStore;
 use rootline_protocol::{Code, Error, Result};
 
 use super::files::{self, Copier, another_history};
-use super::snapshot::{Cut, Snapshot};
+use super::image::Image;
+use super::inventory::replaced_files;
 use super::{Copied, storages};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Environment, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::format::backup::BackupRecord;
+use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey};
-use crate::format::record::Record;
-use crate::format::stream_name::StreamName;
-use crate::jobs::orphans_among;
-use crate::lsm::{Partition, Storage};
-use crate::store::PAGE_OBJECTS;
+use crate::lsm::Storage;
 
 /// Each needs only what was written during the one before, so they get shorter if copying is the faster.
 const MOST_SNAPSHOTS: usize = 64;
@@ -27,24 +26,29 @@ const MOST_SNAPSHOTS: usize = 64;
 pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Copied> {
     let [source, backup] = storages(&environment, backups, tree)?;
     let tree = Catalog::new(source.clone()).open(tree, &Trace::default()).await?;
-    let (version, previous) = Snapshot::load(&backup).await?;
-    let previous = previous.map_or(Vec::new(), |snapshot| snapshot.partitions);
-    for cut in &previous {
-        check_history(&tree, &backup, cut).await?;
+    let (version, previous) = Image::load(&backup).await?;
+    let (mut there, mut archived_to) = (Vec::new(), Vec::new());
+    if let Some(previous) = previous {
+        check_history(&tree, &backup, &previous).await?;
+        there = unless_damaged(files::recent(&backup, &previous.partitions).await)?.unwrap_or_default();
+        archived_to = previous.partitions.iter().map(|part| part.manifest.archive.end).collect();
     }
-    let copier = Copier::new(source.clone(), backup.clone(), files::recent(&backup, &previous).await?);
-    let snapshot =
-        copy_a_snapshot(&tree, &copier, previous.iter().map(|cut| cut.manifest.archive.end).collect())
-            .await?;
-
-    // A stream is named before it gets nodes, so these are all that the snapshot needs, and perhaps more.
-    let copy_name = async |path| {
-        let name: StreamName = source.store.load(&path, &Trace::default()).await?;
-        backup.store.upload(&path, name.encode()).await
+    let copier = Copier::new(source.clone(), (backup.clone(), tree.salt), there);
+    let (image, replaced) = match copy_all(&tree, &backup, &copier, archived_to).await? {
+        Some(whole) => whole,
+        None => {
+            tracing::warn!("the backup has lost files; looking for each, and copying what is missing");
+            copier.forget_what_is_there();
+            let whole = copy_all(&tree, &backup, &copier, Vec::new()).await?;
+            whole.ok_or_else(|| {
+                Error::unavailable("something deletes the backup's files as they are copied")
+            })?
+        }
     };
-    files::for_each_name(&source, tree.id, copy_name).await?;
+    // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
+    files::copy_names((&source, tree.id), (&backup, tree.salt), |_| ready(Ok(true))).await?;
 
-    let (record, committed) = (snapshot.record(version), snapshot.record(version + 1));
+    let (record, committed) = (image.record(version), image.record(version + 1));
     let commit = |stored: &mut BackupRecord| {
         if stored.version == version {
             stored.clone_from(&record);
@@ -54,42 +58,70 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
         Ok(())
     };
     backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
-    for cut in &snapshot.partitions {
-        delete_replaced(&backup, cut).await?;
-    }
-    Ok(Copied { nodes: snapshot.nodes, unix_ms: snapshot.unix_ms, ..copier.copied() })
+    backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
+    Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copier.copied() })
 }
 
 /// The tree must go on from the backup: one that was dropped, or put back to an older copy, does not replace it.
-async fn check_history(tree: &Tree, backup: &Arc<Storage>, cut: &Cut) -> Result<()> {
-    if cut.key.tree != tree.id || cut.key.number >= tree.partition_count() {
+async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> Result<()> {
+    let trace = &Trace::default();
+    tree.prove_all(trace).await?;
+    let ends = previous.partitions.iter().map(|part| (part.key.number, part.end())).collect();
+    if previous.descriptor.salt != tree.salt || tree.history(ends, trace).await? != Some(previous.history) {
         return Err(another_history());
     }
-    let (partition, trace) = (tree.partition(cut.key.number), &Trace::default());
-    let view = partition.prove_for_absence(trace).await?;
-    if view.end() < cut.end() || view.manifest.archive.end < cut.manifest.archive.end {
-        return Err(another_history());
-    }
-    if let Some(slot) = cut.manifest.archive.end.checked_sub(1) {
-        let last = || async {
-            files::archived(&tree.storage, (cut.key, &partition.known().manifest), slot, 1).await
+    // The same slots may have been merged in another way, into other files of the same names.
+    for part in previous.partitions.iter().filter(|part| part.manifest.archive.end > 0) {
+        let partition = tree.partition(part.key.number);
+        if partition.known().manifest.archive.end < part.manifest.archive.end {
+            return Err(another_history());
+        }
+        let last_run = async |storage: &Arc<Storage>, key, manifest: Arc<Manifest>| {
+            let (files, _) =
+                files::archived(storage, (key, &manifest), part.manifest.archive.end - 1, 1).await?;
+            Outcome::Ok(files.iter().map(|listed| listed.print).collect_vec())
         };
-        if partition.despite_compaction(trace, last).await?
-            != files::archived(backup, (cut.key, &cut.manifest), slot, 1).await?
-        {
+        let in_tree = || last_run(&tree.storage, partition.key, partition.known().manifest.clone());
+        let in_tree = partition.despite_compaction(trace, in_tree).await?;
+        let saved = unless_damaged(last_run(backup, part.key, part.manifest.clone()).await)?;
+        if saved.is_some_and(|saved| saved != in_tree) {
             return Err(another_history());
         }
     }
     Ok(())
 }
 
+/// What the backup has lost is copied again.
+fn unless_damaged<T>(outcome: Outcome<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(fault) if fault.is_damage() => Ok(None),
+        outcome => Ok(Some(outcome?)),
+    }
+}
+
+/// An image that the backup has every file of, and the files that it replaces. `None` if it lacks some.
+async fn copy_all(
+    tree: &Tree,
+    backup: &Arc<Storage>,
+    copier: &Arc<Copier>,
+    archived_to: Vec<u64>,
+) -> Result<Option<(Image, Vec<FileKey>)>> {
+    let (image, mut replaced) = (copy_a_snapshot(tree, copier, archived_to).await?, Vec::new());
+    for part in &image.partitions {
+        copier.copy_fences(part).await?;
+        let Some(files) = replaced_files(backup, &part.under(tree.salt)).await? else { return Ok(None) };
+        replaced.extend(files);
+    }
+    Ok(Some((image, replaced)))
+}
+
 /// `archived_to` is the slot of each partition below which the backup has the archived runs.
-async fn copy_a_snapshot(tree: &Tree, copier: &Arc<Copier>, mut archived_to: Vec<u64>) -> Result<Snapshot> {
+async fn copy_a_snapshot(tree: &Tree, copier: &Arc<Copier>, mut archived_to: Vec<u64>) -> Result<Image> {
     let mut failed = Vec::new();
     for _ in 0..MOST_SNAPSHOTS {
         let outcome = try_a_snapshot(tree, copier, &mut archived_to).await;
         match outcome {
-            Ok(Some(snapshot)) => return Ok(snapshot),
+            Ok(Some(image)) => return Ok(image),
             Ok(None) => {}
             // A file that a later snapshot names again is live, and so really damaged.
             Err(Fault::Missing(ref path) | Fault::Damaged(ref path)) if !failed.contains(path) => {
@@ -106,7 +138,7 @@ async fn try_a_snapshot(
     tree: &Tree,
     copier: &Arc<Copier>,
     archived_to: &mut Vec<u64>,
-) -> Outcome<Option<Snapshot>> {
+) -> Outcome<Option<Image>> {
     // The archive may take hours and its runs stay, so it goes before the snapshot is taken.
     for number in 0..tree.partition_count() {
         archived_to.resize(archived_to.len().max(usize::from(number) + 1), 0);
@@ -121,24 +153,11 @@ async fn try_a_snapshot(
             }
         }
     }
-    let Some(snapshot) = Snapshot::take(tree).await? else { return Ok(None) };
-    copier.copy(files::recent(&tree.storage, &snapshot.partitions).await?).await?;
-    archived_to.resize(snapshot.partitions.len(), 0);
-    for (cut, slot) in snapshot.partitions.iter().zip(archived_to) {
-        copier.copy_archive((cut.key, &cut.manifest), slot).await?;
+    let Some(image) = Image::take(tree).await? else { return Ok(None) };
+    copier.copy(files::recent(&tree.storage, &image.partitions).await?).await?;
+    archived_to.resize(image.partitions.len(), 0);
+    for (part, slot) in image.partitions.iter().zip(archived_to) {
+        copier.copy_archive((part.key, &part.manifest), slot).await?;
     }
-    Ok(Some(snapshot))
-}
-
-/// Deletes only what no later snapshot can need either, so another backup may be at work meanwhile.
-async fn delete_replaced(backup: &Arc<Storage>, Cut { key, manifest, .. }: &Cut) -> Result<()> {
-    let (partition, folder) = (Partition::new(backup.clone(), *key), key.folder().path());
-    let mut after = folder.clone();
-    loop {
-        let page = backup.store.list_page(&folder, &after, PAGE_OBJECTS).await?;
-        let replaced = orphans_among(&partition.files(), &page, &**manifest).await?;
-        backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
-        let Some(last) = page.get(PAGE_OBJECTS - 1) else { return Ok(()) };
-        after = last.location.clone();
-    }
+    Ok(Some(image))
 }

@@ -6,46 +6,44 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::try_join3;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
 use crate::base::Trace;
+use crate::format::epoch::Epoch;
 use crate::format::file::{File, SlotKind};
 use crate::lsm::{Holes, Partition, View};
 
 /// A busy owner wins every race for the next slot, until it learns that it should stop.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// A slot that this node wrote.
-#[derive(Clone, Copy)]
-pub struct Written {
-    pub number: u64,
-    pub nonce: u64,
-}
-
-/// Appends a fence of this `kind`, and returns a view that holds everything up to it, and the fence.
+/// Appends a fence of this `kind`, and returns a view that holds everything up to it, and its epoch.
 /// A log that is closed already is left as it is.
-pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<View>, Written)> {
+pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<View>, Epoch)> {
     let (trace, began) = (Trace::default(), Instant::now());
     // A tree whose log has a hole can still be dropped.
     let holes = if kind == SlotKind::Close { Holes::Ignored } else { Holes::RuledOut };
     let confirm = partition.storage.witness.confirm(Duration::ZERO, &trace);
-    let (mut view, ()) = try_join(partition.prove_even_if_closed(holes, &trace), confirm).await?;
+    let (mut view, (), ()) =
+        try_join3(partition.prove_even_if_closed(holes, &trace), partition.confirm_view(&trace), confirm)
+            .await?;
     loop {
-        let (number, nonce) = (view.end(), partition.storage.runtime.random());
+        let epoch =
+            Epoch { id: partition.storage.runtime.random(), start: view.end(), follows: view.epoch().id };
         if view.is_closed() {
-            return Ok((view, Written { number, nonce }));
+            return Ok((view, epoch));
         }
         if began.elapsed() > PATIENCE {
             return Err(Error::unavailable("another node keeps writing to the partition's log"));
         }
         let written_ms = partition.storage.runtime.unix_ms();
-        let won = partition.write_slot(File::empty_slot(number, kind, written_ms, nonce)).await?;
+        let won = partition.write_slot(File::fence(epoch, kind, written_ms)).await?;
         // The slot may have been free only because it was collected. Then the floor has passed it.
         view = partition.prove_even_if_closed(Holes::Ignored, &trace).await?;
-        if won && view.manifest.floor <= number && kind == SlotKind::Fence {
-            return Ok((view, Written { number, nonce }));
+        let is_in_log = view.slot(epoch.start).is_some_and(|slot| slot.header.epoch == epoch);
+        if won && is_in_log && kind == SlotKind::Fence {
+            return Ok((view, epoch));
         }
     }
 }

@@ -10,6 +10,6 @@ mod snapshot;
 mod tree;
 
 pub use directory::{Catalog, Freshness, unknown_tree};
-pub use fence::{Written, fence};
-pub use snapshot::{Cut, Snapshot};
+pub use fence::fence;
+pub use snapshot::{Cut, History, Snapshot};
 pub use tree::Tree;

@@ -49,13 +49,14 @@ impl Cut {
         self.0.get(usize::from(partition)).copied().unwrap_or(0)
     }
 
+    /// Each partition with its end.
+    pub fn ends(&self) -> Vec<(u16, u64)> {
+        (0..).zip(self.0.iter().copied()).collect()
+    }
+
     /// A partition's slots that this cut holds and `earlier` does not.
     fn slots_since(&self, earlier: &Cut, partition: u16) -> Range<u64> {
         earlier.end(partition)..self.end(partition)
-    }
-
-    pub fn holds(&self, earlier: &Cut) -> bool {
-        earlier.0.len() <= self.0.len() && earlier.0.iter().zip(&self.0).all(|(before, now)| before <= now)
     }
 
     pub fn regions_since(&self, earlier: &Cut, tree: &Tree) -> Vec<Region> {
@@ -63,6 +64,10 @@ impl Cut {
         (0..self.0.len() as u16).map(region).filter(|region| !region.slots.is_empty()).collect()
     }
 }
+
+/// Tells a place in some of a tree's logs from the same place in any other history: the sum of their epochs' ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History(pub u64);
 
 /// Holds every append that was acknowledged before it was taken, and every ancestor of what it holds. The tree
 /// knows the banks of all those nodes.
@@ -111,6 +116,19 @@ impl Tree {
             nodes -= cut_back(&mut cut, doubtful, &out, has_partition);
         }
         Ok(Snapshot { cut, nodes, views })
+    }
+
+    /// Of the slots before these `ends` of partitions. `None` if the views at hand do not hold them all.
+    pub async fn history(&self, ends: Vec<(u16, u64)>, trace: &Trace) -> Result<Option<History>> {
+        let epoch = async |(number, end): (u16, u64), trace: Trace| {
+            if number >= self.partition_count() {
+                return Ok(None);
+            }
+            let partition = self.partition(number);
+            partition.epoch_before(&partition.known(), end, &trace).await
+        };
+        let ids = try_join_all(ends.into_iter().map(|end| epoch(end, trace.fork())).collect_vec()).await?;
+        Ok(ids.into_iter().fold_options(0, u64::wrapping_add).map(History))
     }
 
     async fn commits(&self, regions: Vec<Region>, with_parents: bool) -> Result<Vec<Commit>> {

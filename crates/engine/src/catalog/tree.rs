@@ -34,6 +34,8 @@ pub struct Tree {
     pub storage: Arc<Storage>,
     pub name: String,
     pub id: u64,
+    /// A restored tree keeps this, though it may get another id.
+    pub salt: u64,
     pub first_stream: u32,
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
     size: RwLock<Size>,
@@ -75,6 +77,7 @@ impl Tree {
             storage,
             name: name.to_owned(),
             id: descriptor.current.id,
+            salt: descriptor.salt,
             first_stream: descriptor.first_stream,
             size: Size::of(descriptor).into(),
             descriptor_reads: Refresher::default(),
@@ -84,7 +87,7 @@ impl Tree {
     }
 
     pub fn levels(&self) -> Levels {
-        Levels { salt: self.id }
+        Levels { salt: self.salt }
     }
 
     pub fn stored_levels(&self) -> StoredLevels {

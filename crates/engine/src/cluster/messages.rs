@@ -21,6 +21,7 @@ pub enum Request {
     Ancestries {
         tree: u64,
         ids: Vec<NodeId>,
+        salt: u64,
     },
     /// To a compact node.
     Nudges(Vec<Nudge>),

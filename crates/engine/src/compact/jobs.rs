@@ -18,6 +18,7 @@ use crate::format::tally::KindCount;
 use crate::jobs::{Root, collect};
 use crate::lsm::View;
 use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
+use crate::skiptree::Levels;
 
 pub enum Output {
     Merged(Merged),
@@ -99,10 +100,16 @@ async fn is_archived(archive: &Archive, files: &Files, name: u64) -> Outcome<boo
 }
 
 /// `view` has the manifest in which the claim was made, and the log that it may be for.
-pub async fn run(files: Files, budgets: Arc<Budgets>, view: View, claim: Claim<Work>) -> Result<Output> {
+pub async fn run(
+    files: Files,
+    budgets: Arc<Budgets>,
+    view: View,
+    levels: Levels,
+    claim: Claim<Work>,
+) -> Result<Output> {
     let (manifest, job) = (&view.manifest, claim.job);
     Ok(match claim.work {
-        Work::Merge(slots) => Output::Merged(merge::merge(files, &budgets, &view, slots, job).await?),
+        Work::Merge(slots) => Output::Merged(merge::merge(files, &budgets, &view, levels, slots, job).await?),
         Work::Archive(_) => {
             let run = manifest.runs[0].clone();
             let _memory = budgets.runs.reserve(archive::memory_bytes(&run, &files.storage.settings)).await;

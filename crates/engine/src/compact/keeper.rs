@@ -44,7 +44,7 @@ pub async fn keep(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> 
             |manifest: &Manifest| policy::next_work(manifest, &log_merge, held_from, &storage.settings);
         let start = |manifest: &Manifest, claim| {
             let view = View { manifest: Arc::new(manifest.clone()), ..View::clone(&view) };
-            jobs::run(partition.files(), compactor.budgets.clone(), view, claim)
+            jobs::run(partition.files(), compactor.budgets.clone(), view, tree.levels(), claim)
         };
         // A partition has one keeper, so any other member's claim is lost.
         if let Some(manifest) = worker.update(&*view.manifest, |_, _| true, next, start).await? {

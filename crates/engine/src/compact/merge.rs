@@ -25,6 +25,7 @@ use crate::lsm::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
 use crate::lsm::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
 use crate::lsm::table::{Files, Writer};
 use crate::lsm::{Source, View};
+use crate::skiptree::Levels;
 
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
 const UNIT_BYTES: usize = 512 << 10;
@@ -67,6 +68,7 @@ pub async fn merge(
     files: Files,
     budgets: &Budgets,
     view: &View,
+    levels: Levels,
     claimed: Range<u64>,
     job: u64,
 ) -> Result<Merged> {
@@ -103,7 +105,7 @@ pub async fn merge(
 
     let rarity = if runs.is_empty() { RARER_IN_LOG } else { 1 };
     let share = storage.settings.rare_kinds_share.saturating_mul(rarity);
-    let mut writer = RunWriter::new(storage.clone(), view.key, job, share);
+    let mut writer = RunWriter::new(storage.clone(), view.key, levels, job, share);
     let stamps = runs.iter().map(|run| run.stamp()).chain(slots.iter().map(|slot| slot.header.stamp()));
     let items = inputs.iter().zip(stamps).map(|(files, stamp)| stamped_items(&storage, files, stamp));
     let mut children = merge_items(&storage, items.collect(), runs.is_empty(), &mut writer).await?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rootline_protocol::Result;
 
 use crate::base::Settings;
+use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::tally::{KindCount, KindCounts, Tally, are_few};
@@ -21,6 +22,7 @@ pub struct LogSummary {
     few_kinds: BTreeMap<String, u64>,
     many_kinds: Vec<Segment<Arc<str>>>,
     streams: u32,
+    epoch: Epoch,
     /// The slots that are no fences.
     commits: Vec<u64>,
 }
@@ -37,6 +39,7 @@ impl LogSummary {
         for Slot { header, .. } in slots.iter().map(Arc::as_ref) {
             summary.nodes.add_nodes(&header.tally);
             summary.streams = summary.streams.max(header.streams);
+            summary.epoch = header.epoch;
             summary.commits.extend((header.kind == SlotKind::Commit).then_some(header.number));
         }
         counts.add_all(&view.manifest.tally.kinds);
@@ -55,6 +58,7 @@ impl LogSummary {
         manifest.tally.kinds.clone_from(&self.few_kinds);
         manifest.kinds.add_run(self.many_kinds.clone(), &settings.table);
         manifest.streams = manifest.streams.max(self.streams);
+        manifest.epoch = self.epoch;
         manifest.jobs.discard_slots(self.commits.iter().copied());
     }
 }

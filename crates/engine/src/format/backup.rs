@@ -4,6 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Record, Versioned};
+use super::{after_header, upgrade};
+use crate::base::wire::unframe;
 
 /// It holds other records encoded, so that each is read as in a store, whichever version wrote it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,10 +17,17 @@ pub struct BackupRecord {
     pub descriptor: Bytes,
     /// Of each partition: its manifest, and the nonces of the slots from its floor on.
     pub partitions: Vec<(Bytes, Vec<u64>)>,
+    /// The sum of the ids of the epochs in which the logs end.
+    pub history: u64,
 }
 
 impl Record for BackupRecord {
     const MAGIC: [u8; 4] = *b"RLBK";
+    const VERSION: u16 = 4;
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        upgrade::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, 0u64)
+    }
 }
 
 impl Versioned for BackupRecord {

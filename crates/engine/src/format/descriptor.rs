@@ -3,8 +3,8 @@
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::after_header;
 use super::record::{Record, Versioned};
+use super::{after_header, upgrade};
 use crate::base::id::{self, BANKS};
 use crate::base::wire::unframe;
 
@@ -18,6 +18,8 @@ pub struct Descriptor {
     /// Dropped incarnations whose files are still to be collected.
     pub retired: Vec<Incarnation>,
     pub banks: Banks,
+    /// Of the levels and the index rows. It is the id of the current incarnation, or of the one that it was restored from.
+    pub salt: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ pub enum State {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Incarnation {
-    /// Random. It is in every object name and cache key, and salts the levels.
+    /// Random. It is in every object name and cache key.
     pub id: u64,
     pub partitions: u16,
 }
@@ -81,17 +83,20 @@ impl Descriptor {
 
 impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
-    const VERSION: u16 = 3;
+    const VERSION: u16 = 4;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        let Some(before_banks) = after_header(record, Self::MAGIC, 1) else {
-            return postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok();
-        };
-        let (version, state, current, first_stream, retired): (_, _, Incarnation, _, _) =
-            postcard::from_bytes(before_banks).ok()?;
-        let banks = Banks { first: 0, partitions: (0..current.partitions).collect() };
-        Some(Descriptor { version, state, current, first_stream, retired, banks })
+        let fields = after_header(record, Self::MAGIC, Self::VERSION)?;
+        let is_before = |version: u16| after_header(record, Self::MAGIC, version - 1).is_some();
+        let mut descriptor: Descriptor = upgrade::extended(fields, (Banks::default(), 0u64))?;
+        if is_before(3) {
+            descriptor.banks.partitions.extend(0..descriptor.current.partitions);
+        }
+        if is_before(4) {
+            descriptor.salt = descriptor.current.id;
+        }
+        Some(descriptor)
     }
 }
 

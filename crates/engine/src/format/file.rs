@@ -13,6 +13,7 @@ use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
+use super::epoch::Epoch;
 use super::excerpt::{Excerpt, Excerpts, extend_excerpts, rare_kinds};
 use super::rows::{Row, encode_page, sum_row};
 use super::stamps::Stamp;
@@ -114,9 +115,27 @@ pub struct SlotHeader {
     pub streams: u32,
     pub written_ms: u64,
     pub tally: Tally,
+    /// These two are stored after the index.
+    #[serde(skip)]
+    pub epoch: Epoch,
+    /// If its writer had just found the slots before it in the store, and did not only look beside the write.
+    #[serde(skip)]
+    pub voucher: Option<Voucher>,
+}
+
+/// A node's witness, and a count that the store had confirmed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Voucher {
+    pub witness: u64,
+    pub count: u64,
 }
 
 impl SlotHeader {
+    /// The id of the epoch of the slot before it.
+    pub fn follows(&self) -> u64 {
+        if self.number == self.epoch.start { self.epoch.follows } else { self.epoch.id }
+    }
+
     pub fn stamp(&self) -> Stamp {
         Stamp { slot: self.number, ms: self.written_ms }
     }
@@ -129,7 +148,7 @@ pub enum SlotKind {
     Fence,
     /// A fence after which nobody may write: the tree was dropped.
     Close,
-    /// It replaces a commit that followed slots which the store had lost. It holds nothing, and shows no hole.
+    /// Format 3 put it in the place of a stray. It holds nothing.
     Void,
 }
 
@@ -150,8 +169,12 @@ impl Index {
         let end = Prelude::decode(file)?.index_end;
         let encoded = unframe(file.get(PRELUDE_BYTES as usize..end as usize)?)?;
         let (mut index, rest): (Index, _) = postcard::take_from_bytes(encoded).ok()?;
-        if !rest.is_empty() {
-            index.excerpts = postcard::from_bytes(rest).ok()?;
+        match (&mut index.slot, rest) {
+            // Before format 4, a stray was made void.
+            (Some(slot), []) => slot.voucher = (slot.kind != SlotKind::Void).then(Voucher::default),
+            (Some(slot), _) => (slot.epoch, slot.voucher) = postcard::from_bytes(rest).ok()?,
+            (None, []) => {}
+            (None, _) => index.excerpts = postcard::from_bytes(rest).ok()?,
         }
         index.shift(end, end, end);
         Some(index)
@@ -241,10 +264,11 @@ pub struct File {
 }
 
 impl File {
-    /// A slot that holds nothing.
-    pub fn empty_slot(number: u64, kind: SlotKind, written_ms: u64, nonce: u64) -> File {
-        let header = SlotHeader { number, kind, streams: 0, written_ms, tally: Tally::default() };
-        FileWriter::default().finish(Some(header), nonce)
+    /// The slot that begins an epoch, whose id is also its nonce.
+    pub fn fence(epoch: Epoch, kind: SlotKind, written_ms: u64) -> File {
+        let (number, tally) = (epoch.start, Tally::default());
+        let header = SlotHeader { number, kind, streams: 0, written_ms, tally, epoch, voucher: None };
+        FileWriter::default().finish(Some(header), epoch.id)
     }
 }
 
@@ -289,9 +313,10 @@ impl FileWriter {
         let FileWriter { mut index, heads, bodies, pages } = self;
         index.slot = slot;
         index.shift(0, heads.len, heads.len + bodies.len);
-        let encoded = match index.excerpts == Excerpts::default() {
-            true => postcard::to_stdvec(&index),
-            false => postcard::to_stdvec(&(&index, &index.excerpts)),
+        let encoded = match &index.slot {
+            Some(slot) => postcard::to_stdvec(&(&index, slot.epoch, slot.voucher)),
+            None if index.excerpts == Excerpts::default() => postcard::to_stdvec(&index),
+            None => postcard::to_stdvec(&(&index, &index.excerpts)),
         };
         let encoded = frame(encoded.expect("an index is plain data"));
         let prelude = Prelude { nonce, index_end: PRELUDE_BYTES + encoded.len() as u32 };

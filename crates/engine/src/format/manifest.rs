@@ -6,6 +6,7 @@ use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archive, Totals};
+use super::epoch::Epoch;
 use super::file::File;
 use super::jobs::Jobs;
 use super::record::{Record, Versioned};
@@ -42,6 +43,8 @@ pub struct Manifest {
     pub unindexed_below: u64,
     /// It came from an earlier format, whose packs are still to be deleted.
     pub may_have_packs: bool,
+    /// Of the slot before the floor.
+    pub epoch: Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -163,13 +166,14 @@ impl RunFile {
 
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"RLMF";
-    const VERSION: u16 = 3;
+    const VERSION: u16 = 4;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        match after_header(record, Self::MAGIC, 2) {
-            Some(old) => upgrade::manifest(old),
-            None => postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok(),
+        match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
+            [Some(fields), ..] => upgrade::manifest(fields),
+            [_, Some(fields), _] => upgrade::extended(fields, Epoch::default()),
+            [.., fields] => postcard::from_bytes(fields?).ok(),
         }
     }
 }

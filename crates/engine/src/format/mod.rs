@@ -5,6 +5,7 @@ pub mod backup;
 pub mod block;
 pub mod contents;
 pub mod descriptor;
+pub mod epoch;
 pub mod excerpt;
 pub mod file;
 pub mod inspect;
@@ -21,10 +22,10 @@ pub mod stamps;
 pub mod stream_name;
 pub mod table;
 pub mod tally;
-mod upgrade;
+pub mod upgrade;
 
 /// The format that this program writes.
-pub const LATEST: u16 = 3;
+pub const LATEST: u16 = 4;
 /// The version of the objects and messages that no later format has changed.
 pub const VERSION: u16 = 1;
 

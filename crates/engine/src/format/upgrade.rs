@@ -1,14 +1,20 @@
-//! Reads the manifests of formats 1 and 2. The next swap writes one in today's format.
+//! Reads the records of earlier formats. The next swap writes one in today's format.
 
 use std::ops::Range;
 
-use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::jobs::{Garbage, Jobs};
 use super::manifest::{Manifest, Run};
 use super::tally::Tally;
 
-/// What followed the claims was about packs.
+/// For a record that has only gained fields at its end, which then have the values `added`.
+pub fn extended<T: DeserializeOwned>(fields: &[u8], added: impl Serialize) -> Option<T> {
+    postcard::from_bytes(&postcard::to_extend(&added, fields.to_vec()).ok()?).ok()
+}
+
+/// Of formats 1 and 2. What followed the claims was about packs.
 #[derive(Deserialize)]
 struct OldManifest {
     version: u64,
@@ -23,7 +29,7 @@ struct OldManifest {
 }
 
 /// An old program cannot swap the new manifest, so its claims are as good as revoked.
-pub fn manifest(fields: &[u8]) -> Option<Manifest> {
+pub(super) fn manifest(fields: &[u8]) -> Option<Manifest> {
     let OldManifest { version, floor, streams, closed, runs, tally, next_job, claims } =
         postcard::from_bytes(fields).ok()?;
     let garbage = claims.into_iter().map(|(job, ..)| Garbage::Job(job)).collect();

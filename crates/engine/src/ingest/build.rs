@@ -92,18 +92,18 @@ impl Draft {
         batch.payloads.byte_len() / 2 + self.blocks.iter().map(|block| block.byte_len()).sum::<usize>()
     }
 
-    pub fn encode(self, tree: u64, batch: &Batch) -> Entry {
+    pub fn encode(self, salt: u64, batch: &Batch) -> Entry {
         let Draft { blocks, mut entry } = self;
         for topology in &blocks {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
             for (id, node) in ids.clone().zip(nodes.clone()) {
-                entry.rows.extend(batch.payloads.get(node).key().map(|key| Term::key(tree, key).row(id)));
+                entry.rows.extend(batch.payloads.get(node).key().map(|key| Term::key(salt, key).row(id)));
             }
             let block = Block::encode(topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
-                entry.rows.push(Term::kind(tree, kind.name).row(ids.end - 1));
+                entry.rows.push(Term::kind(salt, kind.name).row(ids.end - 1));
             }
             entry.rows.extend(block.head.contents.kinds().next().map(|_| Term::ANY_EVENT.row(ids.end - 1)));
             entry.items.push(Item::Block(block));

@@ -1,7 +1,8 @@
 //! Group commit: everything that is waiting when a slot is due goes into it, one slot at a time.
 //!
-//! A store that was restored takes any slot, though no reader could reach it. So a commit also needs a read,
-//! begun after its batches came, which shows that the slot before is still there.
+//! A store that was restored takes any slot, though no reader could reach it. So a commit also needs reads,
+//! begun after its batches came, which show that the slots before are still there. On a busy log they run beside
+//! the write.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use super::pace::Pace;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Reservation, Trace};
-use crate::catalog::Written;
+use crate::format::epoch::Epoch;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
@@ -26,8 +27,11 @@ use crate::jobs::Nudger;
 use crate::lsm::{Partition, RecentSlots};
 use crate::skiptree::Topology;
 
-/// After a silence this long, a restore may have spared this log and still have lost the parents of its next nodes.
-const SILENCE: Duration = Duration::from_secs(1);
+/// A log is busy once it has gone without a silence for a while. Until then its owner looks before it writes: a
+/// restore may have spared it and still have lost the parents of its next nodes, and a slot that may stay the last
+/// for long should be able to show a hole.
+const SILENCE: Duration = Duration::from_millis(400);
+const BUSY_AFTER: Duration = Duration::from_secs(1);
 /// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
 const MEMORY_IN_SLOTS: usize = 256;
 
@@ -60,6 +64,7 @@ impl Commit {
 
 pub struct Log {
     partition: Arc<Partition>,
+    epoch: Epoch,
     pub nudger: Arc<Nudger>,
     pub recent: RecentSlots,
     state: Mutex<State>,
@@ -68,14 +73,37 @@ pub struct Log {
 }
 
 struct State {
-    last: Written,
+    last: u64,
     /// When the write of the last slot began.
     last_began: Instant,
+    last_silence: Instant,
     pace: Pace,
     waiting: VecDeque<Group>,
     writing: bool,
     /// A write lost its slot or may still land, so this log may never write again.
     failed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    AfterSilence,
+    SoonAfterSilence,
+    Busy,
+}
+
+impl State {
+    fn next_slot(&mut self) -> (u64, Turn) {
+        let turn = if std::mem::replace(&mut self.last_began, Instant::now()).elapsed() > SILENCE {
+            self.last_silence = self.last_began;
+            Turn::AfterSilence
+        } else if self.last_silence.elapsed() < BUSY_AFTER {
+            Turn::SoonAfterSilence
+        } else {
+            Turn::Busy
+        };
+        self.last += 1;
+        (self.last, turn)
+    }
 }
 
 struct Group {
@@ -88,17 +116,18 @@ struct Group {
 }
 
 impl Log {
-    pub fn after_fence(partition: Arc<Partition>, fence: Written, nudger: Arc<Nudger>) -> Arc<Self> {
+    pub fn after_fence(partition: Arc<Partition>, epoch: Epoch, nudger: Arc<Nudger>) -> Arc<Self> {
         let state = State {
-            last: fence,
+            last: epoch.start,
             last_began: Instant::now(),
+            last_silence: Instant::now(),
             pace: Pace::new(partition.storage.settings.commit_interval),
             waiting: VecDeque::new(),
             writing: false,
             failed: false,
         };
-        let recent = RecentSlots::after(partition.clone(), fence.number);
-        Arc::new(Log { partition, nudger, recent, state: Mutex::new(state), filled: Notify::new() })
+        let recent = RecentSlots::after(partition.clone(), epoch.start);
+        Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled: Notify::new() })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -192,7 +221,7 @@ impl Log {
     }
 
     async fn write(&self, entries: Vec<BoxFuture<'_, Entry>>, bytes: usize) -> Result<()> {
-        let (storage, number) = (&self.partition.storage, self.state.lock().last.number + 1);
+        let storage = &self.partition.storage;
         let (mut items, mut rows, mut tally, mut held) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
         for entry in entries {
@@ -204,12 +233,15 @@ impl Log {
         }
         let head = |item: &Item| if let Item::Block(block) = item { Some(block.head.clone()) } else { None };
         let (heads, nodes) = (items.iter().filter_map(head).collect::<Vec<_>>(), tally.nodes());
+        let (number, turn) = self.state.lock().next_slot();
         let header = SlotHeader {
             number,
             kind: SlotKind::Commit,
             streams: 0,
             written_ms: storage.runtime.unix_ms(),
             tally,
+            epoch: self.epoch,
+            voucher: (turn != Turn::Busy).then(|| storage.witness.voucher()),
         };
         let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
         let assemble = move || {
@@ -223,7 +255,7 @@ impl Log {
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
         let file = storage.runtime.compute(bytes / 16, assemble).await;
         let start = RecentSlots::start_of(&file);
-        self.commit(file, Written { number, nonce }).await?;
+        self.commit(file, number, turn).await?;
         self.recent.push(start);
         heads.into_iter().for_each(|head| storage.cache_head(self.partition.key.tree, head));
         storage.metrics.appended_nodes.inc_by(nodes);
@@ -232,32 +264,16 @@ impl Log {
         Ok(())
     }
 
-    async fn commit(&self, file: File, slot: Written) -> Result<()> {
-        let (partition, storage, trace) = (&self.partition, &self.partition.storage, Trace::default());
-        let (last, silence) = {
-            let State { last, last_began, .. } = &mut *self.state.lock();
-            (std::mem::replace(last, slot), std::mem::replace(last_began, Instant::now()).elapsed())
-        };
-        let lost = || storage.store.has_lost(&partition.key.slot(last.number).path());
-        let check = partition.still_has(last.number, last.nonce, &trace);
-        let won = if silence > SILENCE {
-            match try_join(check, storage.witness.confirm(Duration::ZERO, &trace)).await? {
-                (true, ()) => partition.write_slot(file).await?,
-                (false, ()) => return Err(lost()),
-            }
+    async fn commit(&self, file: File, number: u64, turn: Turn) -> Result<()> {
+        let (partition, trace) = (&self.partition, Trace::default());
+        let look = partition.confirm_slots_before(number);
+        let won = if turn == Turn::Busy {
+            let (won, looked) = join(partition.write_slot(file), look).await;
+            looked.and(won)?
         } else {
-            let (won, follows) = join(partition.write_slot(file), check).await;
-            if follows == Ok(false) {
-                if won == Ok(true) {
-                    // Were it deleted, a slow copy of the write could put it back.
-                    let Written { number, nonce } = slot;
-                    let void = File::empty_slot(number, SlotKind::Void, storage.runtime.unix_ms(), nonce);
-                    let path = partition.key.slot(number).path();
-                    let _stops_either_way = storage.store.upload(&path, void.bytes).await;
-                }
-                return Err(lost());
-            }
-            follows.and(won)?
+            let trusted_for = if turn == Turn::AfterSilence { Duration::ZERO } else { Duration::MAX };
+            try_join(look, partition.storage.witness.confirm(trusted_for, &trace)).await?;
+            partition.write_slot(file).await?
         };
         if won { Ok(()) } else { Err(Error::unavailable("another node has taken it over")) }
     }

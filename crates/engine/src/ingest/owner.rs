@@ -63,13 +63,13 @@ impl Owner {
         let fenced = fence(&partition, SlotKind::Fence).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.nudge();
-        let (view, slot) = fenced?;
+        let (view, epoch) = fenced?;
         if view.is_closed() {
             return Err(unknown_tree(&tree.name));
         }
         tree.storage.metrics.takeovers.inc();
-        tracing::info!(tree = tree.name, partition = number, slot = slot.number, "took a partition over");
-        let log = Log::after_fence(partition.clone(), slot, nudger);
+        tracing::info!(tree = tree.name, partition = number, slot = epoch.start, "took a partition over");
+        let log = Log::after_fence(partition.clone(), epoch, nudger);
         let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
         Ok(Owner {
             tree,
@@ -222,8 +222,8 @@ impl Owner {
 
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
         let (blocks, bytes) = (draft.blocks.clone(), draft.stored_bytes(batch));
-        let (tree, new) = (self.tree.id, batch.clone());
-        let encode = move || Entry { memory: Some(memory), ..draft.encode(tree, &new) };
+        let (salt, new) = (self.tree.salt, batch.clone());
+        let encode = move || Entry { memory: Some(memory), ..draft.encode(salt, &new) };
         let commit = self.log.push(bytes, storage.runtime.start_computing(size, encode));
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)

@@ -40,13 +40,16 @@ const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
 /// All batches together get a lookup for each of these bytes. Most only wait for a read that they share.
 const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 
+/// An owner's address, and a tree's id and salt.
+type Asked = (String, u64, u64);
+
 /// Boxed, since a table has up to twice as many places as entries.
 pub type Ancestries = FxHashMap<NodeId, Box<Ancestry>>;
 
 pub struct Parents {
     membership: Arc<Membership>,
     /// By owner and tree. A key is present while a task sends its questions.
-    waiting: Mutex<BTreeMap<(String, u64), Vec<Question>>>,
+    waiting: Mutex<BTreeMap<Asked, Vec<Question>>>,
     /// Of all batches together, since a lookup holds far more memory than the node that asks for it.
     store_lookups: Arc<Semaphore>,
 }
@@ -70,10 +73,10 @@ pub fn ancestry_in(blocks: &[Arc<Topology>], id: NodeId, levels: Levels) -> Opti
 }
 
 /// Answers [`Request::Ancestries`].
-pub fn ancestries_at_hand(storage: &Storage, tree: u64, ids: &[NodeId]) -> Vec<Bytes> {
+pub fn ancestries_at_hand(storage: &Storage, tree: u64, salt: u64, ids: &[NodeId]) -> Vec<Bytes> {
     let encode = |&id: &NodeId| {
         let mut bytes = Vec::new();
-        storage.cached_head(tree, id)?.topology.ancestry(id, Levels { salt: tree })?.encode(id, &mut bytes);
+        storage.cached_head(tree, id)?.topology.ancestry(id, Levels { salt })?.encode(id, &mut bytes);
         Some(bytes.into())
     };
     ids.iter().map(|id| encode(id).unwrap_or_default()).collect()
@@ -191,7 +194,7 @@ impl Parents {
         owner: &str,
         ids: Vec<NodeId>,
     ) -> oneshot::Receiver<Vec<Bytes>> {
-        let (key, (answer, answered)) = ((owner.to_owned(), tree.id), oneshot::channel());
+        let (key, (answer, answered)) = ((owner.to_owned(), tree.id, tree.salt), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
             tree.storage.runtime.spawn(self.clone().send_waiting(key.clone(), tree.storage.runtime.clone()));
@@ -200,7 +203,7 @@ impl Parents {
         answered
     }
 
-    async fn send_waiting(self: Arc<Self>, key: (String, u64), runtime: Runtime) {
+    async fn send_waiting(self: Arc<Self>, key: Asked, runtime: Runtime) {
         let calls = Arc::new(Semaphore::new(CALLS_IN_FLIGHT));
         loop {
             let place = calls.clone().acquire_owned().await;
@@ -213,9 +216,9 @@ impl Parents {
         }
     }
 
-    async fn call(self: Arc<Self>, key: (String, u64), questions: Vec<Question>) {
+    async fn call(self: Arc<Self>, key: Asked, questions: Vec<Question>) {
         let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
-        let request = Request::Ancestries { tree: key.1, ids };
+        let request = Request::Ancestries { tree: key.1, ids, salt: key.2 };
         let Ok(Reply::Ancestries(answers)) =
             self.membership.messenger.ask(&key.0, &request, OWNER_PATIENCE).await
         else {
@@ -229,7 +232,7 @@ impl Parents {
     }
 
     /// `None` once there are neither questions nor calls, which ends the key's task.
-    fn take_waiting(&self, key: &(String, u64), is_quiet: bool) -> Option<Vec<Question>> {
+    fn take_waiting(&self, key: &Asked, is_quiet: bool) -> Option<Vec<Question>> {
         let mut waiting = self.waiting.lock();
         let questions = std::mem::take(waiting.get_mut(key)?);
         if questions.is_empty() && is_quiet {

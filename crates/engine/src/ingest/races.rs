@@ -19,8 +19,8 @@ fn a_log_with_entries_has_exactly_one_writer() {
             Membership::join(storage.store.clone(), environment.peers, Role::Ingest, "here".into()).await;
         let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
         let tree = Tree::new(storage, "t", &Descriptor::default());
-        let (_, slot) = fence(&tree.partition(0), SlotKind::Fence).await.unwrap();
-        let log = Log::after_fence(tree.partition(0), slot, Nudger::new(outbox, tree, 0));
+        let (_, epoch) = fence(&tree.partition(0), SlotKind::Fence).await.unwrap();
+        let log = Log::after_fence(tree.partition(0), epoch, Nudger::new(outbox, tree, 0));
         on_two_threads(|| {
             let log = log.clone();
             async move {

@@ -9,6 +9,7 @@ mod bulk;
 mod continuity;
 mod file_blocks;
 mod head_cache;
+mod holes;
 pub mod kinds;
 pub mod lost_manifest;
 mod partition;
@@ -18,15 +19,17 @@ mod region;
 mod rows;
 pub mod run_writer;
 pub mod scan;
+mod slots;
 mod storage;
 pub mod table;
 mod tail;
 mod view;
 
 pub use bulk::{Visit, Visitor};
-pub use continuity::Holes;
+
 pub use file_blocks::{FileBlocks, StampedHead};
 pub use head_cache::HeadCache;
+pub use holes::Holes;
 pub use partition::Partition;
 pub use region::{Region, RegionFile};
 pub use storage::Storage;

@@ -5,11 +5,10 @@
 //! **proven** by finding the log's end and *then* reading a manifest whose floor has not passed that end.
 //! Slots below that floor are dropped from the view, and the others cannot have been collected yet.
 //!
-//! A slot that something else has deleted is a **hole**, which `continuity` tells from the end.
+//! A slot that something else has deleted is a **hole**, which `holes` tells from the end.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::SeqCst;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,22 +19,21 @@ use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::continuity::{Continuity, Holes};
+use super::continuity::Continuity;
+use super::holes::{HoleSearch, Holes};
 use super::lost_manifest::Unwritten;
+use super::slots::{Prefixes, StoredSlot};
 use super::tail::Follower;
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::sync::Mutex;
 use crate::base::{Refresher, Trace};
 use crate::format::block::Head;
-use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
+
 use crate::format::manifest::Manifest;
 use crate::format::names::PartitionKey;
 use crate::lsm::Storage;
-use crate::store::Fetched;
 
-/// How much of a slot's start one read takes.
-const SLOT_PREFIX_BYTES: std::ops::Range<u32> = (16 << 10)..(1 << 20);
 /// How many slots are probed at once.
 const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
 /// A log that may have gained more slots than this is asked of its owner first.
@@ -54,15 +52,15 @@ pub struct Partition {
     unwritten: Unwritten,
     log_reads: Refresher<End>,
     pub(super) continuity: Continuity,
+    pub(super) hole_search: HoleSearch,
     pub(super) follower: Follower,
     log_probed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
-    /// How much to read of the next slot: for its index, and for its heads too.
-    slot_prefix_bytes: [AtomicU32; 2],
+    pub(super) slot_prefixes: Prefixes,
 }
 
-/// The first slot that was missing.
+/// The first slot that was missing, or was a stray.
 #[derive(Clone)]
 pub(super) struct End {
     number: u64,
@@ -79,20 +77,24 @@ struct State {
 
 impl Partition {
     pub fn new(storage: Arc<Storage>, key: PartitionKey) -> Arc<Self> {
-        let view = Arc::new(View { key, manifest: Arc::default(), tail: Vec::new() });
+        Partition::with_view(storage, Arc::new(View { key, manifest: Arc::default(), tail: Vec::new() }))
+    }
+
+    pub(super) fn with_view(storage: Arc<Storage>, view: Arc<View>) -> Arc<Self> {
         Arc::new(Partition {
             storage,
-            key,
+            key: view.key,
             state: Mutex::new(State { view, manifest_read: None, renewing: false }),
             extended: Notify::new(),
             manifest_reads: Refresher::default(),
             unwritten: Unwritten::default(),
             log_reads: Refresher::default(),
             continuity: Continuity::default(),
+            hole_search: HoleSearch::default(),
             follower: Follower::default(),
             log_probed: Mutex::default(),
             node_sought: Mutex::default(),
-            slot_prefix_bytes: [1, 4].map(|times| AtomicU32::new(times * SLOT_PREFIX_BYTES.start)),
+            slot_prefixes: Prefixes::default(),
         })
     }
 
@@ -139,15 +141,17 @@ impl Partition {
     }
 
     /// A proven view, but for holes. It also looks past the end: at the next slot, and if it `lists`, at all.
-    pub(super) async fn find_end(self: &Arc<Self>, lists: bool, trace: &Trace) -> Result<Arc<View>> {
+    /// Then it returns what [`Self::list_past_the_end`] does too.
+    pub(super) async fn find_end(self: &Arc<Self>, lists: bool, trace: &Trace) -> Result<(Arc<View>, u64)> {
         loop {
             let End { number: end, next_probe } = self.follow_log(trace).await?;
             let beside = trace.fork();
-            let list = async { if lists { self.list_past_the_end(&beside).await } else { Ok(()) } };
-            try_join3(self.reload_manifest(&trace.fork()), list, next_probe.map(Ok)).await?;
+            let list = async { if lists { self.list_past_the_end(&beside).await } else { Ok(0) } };
+            let ((), reached, ()) =
+                try_join3(self.reload_manifest(&trace.fork()), list, next_probe.map(Ok)).await?;
             let view = self.known();
-            if view.manifest.floor <= end {
-                return Ok(view);
+            if view.manifest.floor <= end && (end <= view.end() || view.manifest.closed) {
+                return Ok((view, reached));
             }
         }
     }
@@ -182,45 +186,37 @@ impl Partition {
         self.manifest_reads.any(&self.storage.runtime, trace, |trace| self.clone().read_manifest(trace)).await
     }
 
-    pub fn install_manifest(&self, manifest: Manifest) {
+    pub fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
         let mut state = self.state.lock();
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
-            let tail =
-                state.view.tail.iter().filter(|slot| slot.header.number >= manifest.floor).cloned().collect();
-            state.view = Arc::new(View { key: self.key, manifest: Arc::new(manifest), tail });
+            let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
+            state.view.tail.iter().for_each(|slot| _ = view.extend(slot));
+            if view.end() > state.view.end() {
+                self.watch();
+            }
+            state.view = Arc::new(view);
         }
     }
 
-    /// Adds the slot that follows the view's end. A slot that this node wrote also replaces what was read.
-    pub(super) fn install_slot(&self, slot: Slot, written_here: bool) {
-        let mut state = self.state.lock();
-        let view = Arc::make_mut(&mut state.view);
-        let Some(position) = slot.header.number.checked_sub(view.manifest.floor) else { return };
-        if position == view.tail.len() as u64 {
-            view.tail.push(Arc::new(slot));
-        } else if written_here && let Some(read) = view.tail.get_mut(position as usize) {
-            *read = Arc::new(slot);
-        }
+    /// Does what [`View::extend`] does.
+    pub(super) fn install_slot(self: &Arc<Self>, slot: &Arc<Slot>) -> bool {
+        let is_passed = Arc::make_mut(&mut self.state.lock().view).extend(slot);
         self.extended.notify_waiters();
+        self.watch();
+        is_passed
     }
 
-    /// Offers a file to the slot that its header names, and says whether the slot took it.
-    pub async fn write_slot(&self, mut file: File) -> Result<bool> {
-        let header = file.index.slot.take().expect("a slot has a header");
-        let won = self.storage.store.create_slot(&self.key.slot(header.number).path(), &file).await?;
-        if won {
-            self.install_slot(
-                Slot {
-                    header,
-                    nonce: file.prelude.nonce,
-                    index: Arc::new(file.index),
-                    bytes: file.bytes.len() as u64,
-                },
-                true,
-            );
+    /// The same for one that was read. If the view takes it, it may keep the heads in its `start` too.
+    pub(super) fn take_slot(self: &Arc<Self>, slot: &Arc<Slot>, start: &Bytes) -> bool {
+        let view = self.known();
+        if self.follows_heads() && view.epoch_before(slot.header.number) == Some(slot.header.follows()) {
+            let heads =
+                slot.index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(start, 0)?));
+            heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
         }
-        Ok(won)
+        drop(view);
+        self.install_slot(slot)
     }
 
     /// Repeats `read` while it meets files that compaction has replaced. Such a file is missing, or looks
@@ -247,12 +243,12 @@ impl Partition {
     }
 
     async fn read_manifest(self: Arc<Self>, trace: Trace) -> Outcome<()> {
-        let (seen, path) = (self.known().manifest.version, self.key.manifest());
+        let (seen, path) = (self.known(), self.key.manifest());
         let mut manifest: Manifest = self.storage.store.load(&path, &trace).await?;
-        if manifest.version < seen {
+        if !self.continues(&manifest, &seen, &trace).await? {
             return Err(self.storage.store.has_lost(&path).into());
         } else if manifest.version == 0 {
-            manifest = self.unwritten.confirm(&self.storage, self.key, &trace).await?;
+            manifest = self.unwritten.confirm(&self, &trace).await?;
         }
         self.install_manifest(manifest);
         Ok(())
@@ -273,20 +269,31 @@ impl Partition {
             }
             let numbers = view.end()..view.end() + window;
             let probe =
-                |number| self.storage.runtime.spawn_detached(self.clone().read_slot(number, trace.fork()));
+                |number| self.storage.runtime.spawn_detached(self.clone().probe(number, trace.fork()));
             let mut probes: FuturesOrdered<_> = numbers.clone().map(probe).collect();
             self.check_last_slot(&trace.fork()).await?;
             for number in numbers {
-                let Some(slot) = probes.next().await.expect("each slot has a probe")? else {
-                    if probes.is_empty() {
-                        probes.push_back(probe(number + 1));
+                let found = probes.next().await.expect("each slot has a probe")?;
+                if let Some(StoredSlot { slot, start, .. }) = &found {
+                    if self.take_slot(slot, start) {
+                        continue;
                     }
-                    return Ok(End { number, next_probe: probes.into_future().map(drop).boxed().shared() });
-                };
-                self.install_slot(slot, false);
+                    self.confirm_end(&trace).await?;
+                    if self.take_slot(slot, start) {
+                        continue;
+                    }
+                }
+                if probes.is_empty() {
+                    probes.push_back(probe(number + 1));
+                }
+                return Ok(End { number, next_probe: probes.into_future().map(drop).boxed().shared() });
             }
             window = PROBE_WINDOW.end.min(4 * window);
         }
+    }
+
+    async fn probe(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<StoredSlot>> {
+        Ok(self.read_slot(number, &trace).await?.inspect(|found| self.note_probed(&found.slot.header)))
     }
 
     /// A guess at how many slots to probe to pass the log's end.
@@ -306,48 +313,8 @@ impl Partition {
 
     /// A node that is looking for recent nodes keeps the heads that come with a slot's index, which its next
     /// lookups are about to need. They are a tenth of the log, so others leave them.
-    fn follows_heads(&self) -> bool {
+    pub(super) fn follows_heads(&self) -> bool {
         self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR)
-    }
-
-    pub(super) fn keep_heads(&self, index: &Index, start: &Bytes) {
-        if self.follows_heads() {
-            let heads = index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(start, 0)?));
-            heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
-        }
-    }
-
-    /// Reads a slot's index.
-    pub async fn read_slot(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<Slot>> {
-        let path = self.key.slot(number).path();
-        let follows_heads = self.follows_heads();
-        let prefix_bytes = &self.slot_prefix_bytes[usize::from(follows_heads)];
-        let mut extent = Extent::first(prefix_bytes.load(SeqCst));
-        let (index, read) = loop {
-            let decode = |read: Fetched| match Prelude::decode(&read.bytes)?.index_end {
-                end if end > extent.len => Some(Err(end)),
-                _ => Index::decode(&read.bytes)
-                    .filter(|index| index.slot.as_ref().is_some_and(|slot| slot.number == number))
-                    .map(|index| Ok((index, read))),
-            };
-            match self.storage.store.read(&path, extent, &trace, decode).await {
-                Ok(Ok(found)) => break found,
-                Ok(Err(index_end)) => extent = Extent::first(index_end),
-                Err(Fault::Missing(_)) => return Ok(None),
-                Err(fault) => return Err(fault),
-            }
-        };
-        if index.slot.as_ref().is_some_and(|slot| slot.kind != SlotKind::Void) {
-            self.continuity.furthest.fetch_max(number, SeqCst);
-        }
-        self.keep_heads(&index, &read.bytes);
-        if let Some((first, last)) = index.blocks.first().zip(index.blocks.last()) {
-            let needed = if follows_heads { last.head.end() } else { first.head.start };
-            // Slots vary in size, so aim well above this one and come down slowly.
-            let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
-            prefix_bytes.store(prefix.clamp(SLOT_PREFIX_BYTES.start, SLOT_PREFIX_BYTES.end), SeqCst);
-        }
-        Ok(Slot::new(index, &read.bytes, read.meta.size))
     }
 }
 

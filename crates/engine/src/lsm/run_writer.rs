@@ -23,6 +23,7 @@ const FILE_ENTRIES: usize = 4096;
 pub struct RunWriter {
     storage: Arc<Storage>,
     partition: PartitionKey,
+    levels: Levels,
     job: u64,
     rare_kinds_share: usize,
     file: FileWriter,
@@ -35,9 +36,27 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn new(storage: Arc<Storage>, partition: PartitionKey, job: u64, rare_kinds_share: usize) -> Self {
+    pub fn new(
+        storage: Arc<Storage>,
+        partition: PartitionKey,
+        levels: Levels,
+        job: u64,
+        rare_kinds_share: usize,
+    ) -> Self {
         let (file, blocks, page, files, sum, uploads) = Default::default();
-        RunWriter { storage, partition, job, rare_kinds_share, file, blocks, page, files, sum, uploads }
+        RunWriter {
+            storage,
+            partition,
+            levels,
+            job,
+            rare_kinds_share,
+            file,
+            blocks,
+            page,
+            files,
+            sum,
+            uploads,
+        }
     }
 
     pub async fn push_item(&mut self, item: Item) -> Result<()> {
@@ -79,7 +98,7 @@ impl RunWriter {
 
     async fn end_file(&mut self) {
         let (storage, mut writer) = (self.storage.clone(), std::mem::take(&mut self.file));
-        let (blocks, levels) = (std::mem::take(&mut self.blocks), Levels { salt: self.partition.tree });
+        let (blocks, levels) = (std::mem::take(&mut self.blocks), self.levels);
         let (work, share) = (writer.byte_len() / 8, self.rare_kinds_share);
         let finish = move || {
             writer.push_excerpts(&blocks, share, levels);

@@ -142,8 +142,9 @@ impl Partition {
             return Ok(None);
         };
         for (slot, start) in decoded.into_iter().zip(slots) {
-            self.keep_heads(&slot.index, &start.bytes);
-            self.install_slot(slot, false);
+            if !self.take_slot(&Arc::new(slot), &start.bytes) {
+                return Ok(None);
+            }
         }
         Ok(Some(end))
     }

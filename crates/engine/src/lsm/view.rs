@@ -9,6 +9,7 @@ use rootline_protocol::NodeId;
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::base::id;
+use crate::format::epoch::Epoch;
 use crate::format::file::{Extent, Index, Prelude, SlotHeader, SlotKind};
 use crate::format::manifest::{Manifest, Run, RunFile};
 use crate::format::names::{FileKey, PartitionKey};
@@ -21,7 +22,7 @@ use crate::store::{Fetched, Stored};
 pub struct View {
     pub key: PartitionKey,
     pub manifest: Arc<Manifest>,
-    /// The log from the manifest's floor on, without gaps.
+    /// The log from the manifest's floor on, without gaps. Each slot follows the epoch of the one before.
     pub tail: Vec<Arc<Slot>>,
 }
 
@@ -53,6 +54,39 @@ impl View {
     /// The first slot that this view does not hold.
     pub fn end(&self) -> u64 {
         self.manifest.floor + self.tail.len() as u64
+    }
+
+    pub fn slot(&self, number: u64) -> Option<&Arc<Slot>> {
+        self.tail.get(number.checked_sub(self.manifest.floor)? as usize)
+    }
+
+    /// Of the last slot.
+    pub fn epoch(&self) -> Epoch {
+        self.tail.last().map_or(self.manifest.epoch, |slot| slot.header.epoch)
+    }
+
+    /// The id of the epoch of the slot before `end`, for any from the floor to the view's end.
+    pub fn epoch_before(&self, end: u64) -> Option<u64> {
+        self.slot(end).map(|slot| slot.header.follows()).or((end == self.end()).then(|| self.epoch().id))
+    }
+
+    /// Whether no later slot can be of this epoch, which would have begun by now.
+    pub(super) fn has_left(&self, epoch: Epoch) -> bool {
+        epoch.start < self.end() && epoch != self.epoch()
+    }
+
+    /// Only fences follow it.
+    pub fn end_of_commits(&self) -> u64 {
+        let last = self.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit);
+        last.map_or(self.manifest.floor, |slot| slot.header.number + 1)
+    }
+
+    /// Adds a slot if it is the next, and says whether the view has passed its number.
+    pub(super) fn extend(&mut self, slot: &Arc<Slot>) -> bool {
+        if slot.header.number == self.end() && slot.header.follows() == self.epoch().id {
+            self.tail.push(slot.clone());
+        }
+        slot.header.number < self.end()
     }
 
     /// Streams numbered below this have been opened.

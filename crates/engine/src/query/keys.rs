@@ -16,7 +16,7 @@ const FEW_ROWS: usize = 256;
 const FILES: usize = 16;
 
 pub async fn find_key(queries: &Queries, tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<NodeId>> {
-    let (term, admission) = (Term::key(tree.id, key), queries.scans.admission());
+    let (term, admission) = (Term::key(tree.salt, key), queries.scans.admission());
     let range = &term.rows_from(0);
     let first_rows = |number| {
         let (partition, trace) = (tree.partition(number), trace.fork());

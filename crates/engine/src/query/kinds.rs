@@ -52,7 +52,7 @@ pub(super) async fn unknown_in(
     };
     let untallied = views.iter().filter(|view| !view.tallies_have_all_kinds()).collect_vec();
     let if_unknown = async |kind: &String, trace: Trace| {
-        let range = &Term::kind(tree.id, kind).rows_from(0);
+        let range = &Term::kind(tree.salt, kind).rows_from(0);
         for some in untallied.chunks(PARTITIONS_IN_FLIGHT) {
             admission.work(some.len() * LOOKUP_BYTES).await?;
             let look =

@@ -6,6 +6,7 @@ mod liveness;
 mod neighbours;
 mod probe;
 mod replies;
+mod slots;
 mod traffic;
 mod witness;
 
@@ -24,13 +25,13 @@ use replies::found;
 use rootline_protocol::{Error, Result};
 pub use traffic::REWRITE_INTERVAL;
 use traffic::{Attempt, Class, Request, Traffic};
-pub use witness::Witness;
+pub use witness::{WITNESSED_AFTER, Witness};
 
 use crate::base::fault::{Fault, Outcome};
 use crate::base::metrics::{Metrics, Verb};
 use crate::base::runtime::Runtime;
 use crate::base::{Settings, Trace};
-use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
+use crate::format::file::Extent;
 use crate::format::names::FileKey;
 use crate::format::record::Versioned;
 
@@ -144,39 +145,6 @@ impl Store {
             }
         }
         Err(Error::unavailable(format!("{path} keeps changing")))
-    }
-
-    /// Creates a log slot, and says whether the slot holds this file or another writer's.
-    ///
-    /// Every attempt sends the same bytes. After an error the file may have landed, or may land later, so
-    /// the caller must never offer the slot anything else.
-    pub async fn create_slot(&self, path: &Path, file: &File) -> Result<bool> {
-        self.runtime().unless_stopped()?;
-        let attempt = || {
-            let (store, path, bytes, nonce) =
-                (self.clone(), path.clone(), file.bytes.clone(), file.prelude.nonce);
-            async move {
-                if store.clone().put(path.clone(), bytes, PutMode::Create).await? {
-                    return Ok(true);
-                }
-                // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
-                let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
-                let prelude = found.and_then(|found| Prelude::decode(&found.bytes));
-                prelude
-                    .map(|prelude| prelude.nonce == nonce)
-                    .ok_or_else(|| "a clash left no readable slot".into())
-            }
-        };
-        self.write(Class::Commit, path, file.bytes.len(), attempt).await
-    }
-
-    /// The nonce of a log slot, if it is there.
-    pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
-        let decode = |read: Fetched| Prelude::decode(&read.bytes);
-        match self.read_in(Class::Record, path, Some(Extent::first(PRELUDE_BYTES)), trace, decode).await {
-            Err(Fault::Missing(_)) => Ok(None),
-            prelude => Ok(Some(prelude?.nonce)),
-        }
     }
 
     /// Stops this node, which has seen a later state of the object than the store has.

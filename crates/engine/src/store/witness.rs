@@ -17,11 +17,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Store;
 use crate::base::{Refresher, Trace};
+use crate::format::file::Voucher;
 use crate::format::names::WITNESSES;
 use crate::format::record::Count;
 
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
 const INTERVAL: Duration = Duration::from_secs(4);
+/// What a node has learned this long ago is older than its last count.
+pub const WITNESSED_AFTER: Duration = INTERVAL.saturating_add(Duration::from_secs(1));
 /// A node goes on learning from the store for about this long after it last asked for a confirmation.
 const IN_USE_FOR: Duration = Duration::from_secs(6);
 /// An idle node raises its count this often, so that it is not taken for one that has ended.
@@ -30,6 +33,7 @@ const ENDED_AFTER: Duration = Duration::from_hours(7 * 24);
 
 pub struct Witness {
     store: Store,
+    id: u64,
     path: Path,
     /// The store has confirmed this count. It stays 0 in a program that only reads.
     written: AtomicU64,
@@ -40,10 +44,16 @@ pub struct Witness {
     reads: Refresher<()>,
 }
 
+fn path_of(id: u64) -> Path {
+    format!("{WITNESSES}/{id:016x}").into()
+}
+
 impl Witness {
     pub fn new(store: Store) -> Arc<Self> {
+        let id = store.runtime().random();
         Arc::new(Witness {
-            path: format!("{WITNESSES}/{:016x}", store.runtime().random()).into(),
+            id,
+            path: path_of(id),
             store,
             written: 0.into(),
             confirmed: Instant::now().into(),
@@ -75,6 +85,15 @@ impl Witness {
             Ok(witness.judge(began, written, witness.store.load(&witness.path, &trace).await)?)
         };
         self.reads.fresh(self.store.runtime(), trace, read).await
+    }
+
+    pub fn voucher(&self) -> Voucher {
+        Voucher { witness: self.id, count: self.written.load(SeqCst) }
+    }
+
+    /// False if the store has gone back to before another node gave this.
+    pub async fn honours(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
+        Ok(count == 0 || self.store.load::<Count>(&path_of(witness), trace).await?.count >= count)
     }
 
     async fn keep_raising(self: Arc<Self>) {

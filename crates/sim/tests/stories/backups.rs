@@ -7,9 +7,9 @@ use rootline_engine::{Copied, Settings};
 use rootline_protocol::{Code, Result};
 use rootline_sim::layout::Object;
 use rootline_sim::model::Moment;
-use rootline_sim::workload::fall_silent;
+use rootline_sim::workload::{fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
-use rootline_sim::{Cluster, Tree, persist};
+use rootline_sim::{Cluster, Follower, Tree, persist};
 
 use crate::kit::*;
 
@@ -269,17 +269,13 @@ fn a_damaged_file_stops_a_backup_or_a_restore_and_is_named() {
 }
 
 #[test]
-fn a_restore_goes_only_where_the_tree_has_never_been_and_may_be_cut_short() {
+fn a_restore_replaces_no_live_tree_and_may_be_cut_short() {
     stories(0..2, |world| async move {
         let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
         assert_eq!(tree.cluster.restore("main").await.unwrap_err().code, Code::UnknownTree);
         zigzag(&mut pens, 90).await;
         fall_silent(&tree.cluster).await;
         back_up(&tree).await.unwrap();
-        assert_eq!(tree.cluster.restore("main").await.unwrap_err().code, Code::Conflict);
-        let drop = |node: rootline_engine::Node| async move { node.drop_tree("main", None).await };
-        tree.cluster.call("query-0", drop).await.unwrap();
-        fall_silent(&tree.cluster).await;
         assert_eq!(tree.cluster.restore("main").await.unwrap_err().code, Code::Conflict);
 
         // A cluster that is running on another store takes it up.
@@ -293,6 +289,134 @@ fn a_restore_goes_only_where_the_tree_has_never_been_and_may_be_cut_short() {
         fall_silent(&tree.cluster).await;
         assert_served_by_levels(&tree, pens[0].leaf()).await;
         assert_intact(&tree).await;
+    });
+}
+
+/// Restores into the running cluster, and gives clients that know only what the backup holds.
+async fn undo_a_drop(tree: &Arc<Tree>, backup: Copied, is_collected: bool) {
+    let drop = |node: rootline_engine::Node| async move { node.drop_tree("main", None).await };
+    tree.cluster.call("query-0", drop).await.unwrap();
+    if is_collected {
+        fall_silent(&tree.cluster).await;
+    }
+    let last_step = tree
+        .world()
+        .store
+        .trap_all(Mishap::Error, |request| request.is_from("restore") && request.writes(Object::Descriptor));
+    assert!(tree.cluster.restore("main").await.unwrap_err().is_retryable());
+    last_step.release();
+    assert_eq!(tree.cluster.restore("main").await.unwrap().files, 0);
+    tree.model.lock().go_back_to(Moment(backup.nodes as usize));
+    // A node that has not heard of the drop trusts its descriptor for this long.
+    tokio::time::sleep(Settings::tiny().descriptor_lifetime).await;
+}
+
+#[test]
+fn a_tree_that_was_dropped_is_restored_into_the_running_cluster_and_backed_up_again() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 90).await;
+        for is_collected in [true, false] {
+            let (backup, _) = back_up(&tree).await.unwrap();
+            zigzag(&mut pens, 6).await;
+            let lost = pens[0].leaf();
+            tree.path("query-0", lost).await.unwrap();
+            undo_a_drop(&tree, backup, is_collected).await;
+
+            let ask =
+                |node: rootline_engine::Node| async move { node.common_ancestor("main", &[lost; 2]).await };
+            assert_eq!(tree.cluster.call("query-0", ask).await.unwrap_err().code, Code::UnknownNode);
+            read_back(&tree).await;
+            for (partition, pen) in (0..).zip(&mut pens) {
+                *pen = pen_in(&tree, partition).await;
+            }
+            pens[0].tip = tree.model.lock().deepest_saved();
+            zigzag(&mut pens, 90).await;
+            fall_silent(&tree.cluster).await;
+            assert_served_by_levels(&tree, pens[0].leaf()).await;
+            assert_intact(&tree).await;
+        }
+        let (backup, acknowledged) = back_up(&tree).await.unwrap();
+        assert_eq!(backed_up_files(&world).len(), world.stored(Object::Data).len());
+        assert_restores(&tree, backup, acknowledged).await;
+    });
+}
+
+#[test]
+fn a_restored_copy_goes_on_from_its_own_backup_and_from_no_later_one() {
+    for is_overtaken in [false, true] {
+        stories(0..2, |world| async move {
+            let (_, tree) = scene(&world, [1, 1, 1]).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            let mut last = back_up(&tree).await.unwrap();
+            let (first, first_bucket) = (last, world.store.bucket.lock().clone());
+            pen.write(1).await;
+            if is_overtaken {
+                last = back_up(&tree).await.unwrap();
+            }
+            let (model, backups) = (tree.model.lock().clone(), world.store.bucket.lock().clone());
+
+            // The copy is restored from the first backup, and has its log grow past the second's end.
+            lose_the_store(&tree).await;
+            *world.store.bucket.lock() = first_bucket;
+            assert_restores(&tree, first.0, first.1).await;
+            for _ in 0..2 {
+                tree.cluster.restart("ingest-0").await;
+                Pen::start(&tree, 1).await.write(1).await;
+                fall_silent(&tree.cluster).await;
+            }
+            for key in backups.keys().filter(|key| key.starts_with("backups/")) {
+                let bytes = backups.get(key).unwrap().1;
+                world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), 0).unwrap();
+            }
+            if is_overtaken {
+                assert_eq!(back_up(&tree).await.unwrap_err().code, Code::Conflict);
+                *tree.model.lock() = model;
+            } else {
+                last = back_up(&tree).await.unwrap();
+            }
+            assert_restores(&tree, last.0, last.1).await;
+        });
+    }
+}
+
+#[test]
+fn a_token_outlasts_takeovers_and_a_restore_into_another_store() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let (mut pen, mut follower) = (Pen::start(&tree, 5).await, Follower::default());
+        tree.follow(&mut follower).await.unwrap();
+        for _ in 0..2 {
+            cluster.restart("ingest-0").await;
+            pen.write(5).await;
+        }
+        fall_silent(&cluster).await;
+        let (backup, acknowledged) = back_up(&tree).await.unwrap();
+        assert_restores(&tree, backup, acknowledged).await;
+        tree.follow(&mut follower).await.unwrap();
+    });
+}
+
+#[test]
+fn a_backup_copies_again_whichever_file_it_has_lost() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 90).await;
+        fall_silent(&tree.cluster).await;
+        tree.cluster.kill("compact-0");
+        zigzag(&mut pens, 3).await;
+        let (backup, acknowledged) = back_up(&tree).await.unwrap();
+        let whole = world.store.bucket.lock().clone();
+        for key in whole.keys().filter(|key| key.starts_with("backups/main/trees/")) {
+            if key.contains("/data/") && world.dice.chance(0.5) {
+                world.store.bucket.lock().damage(key, |bytes| bytes.truncate(bytes.len() / 2));
+            } else {
+                world.store.bucket.lock().delete(key);
+            }
+            assert_eq!(back_up(&tree).await.unwrap().0.files, 1, "{key}");
+            assert_eq!(world.store.bucket.lock().get(key).unwrap().1, whole.get(key).unwrap().1);
+        }
+        assert_restores(&tree, backup, acknowledged).await;
     });
 }
 

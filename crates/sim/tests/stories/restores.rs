@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rootline_engine::Settings;
-use rootline_protocol::{Format, NodeId, PathQuery, Result, Role};
-use rootline_sim::Tree;
+use futures::future::join_all;
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{
+    ChildrenQuery, Code, ExportQuery, Format, NodeId, PathQuery, Result, Role, SearchQuery,
+};
 use rootline_sim::layout::Object;
 use rootline_sim::model::Model;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Bucket, World};
+use rootline_sim::world::{Bucket, Mishap, World};
+use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
 
@@ -37,6 +40,13 @@ impl Backup {
             world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap();
         }
     }
+}
+
+/// Appends with no check against the model, to which these nodes are only in doubt.
+async fn append_unchecked(tree: &Tree, pen: &mut Pen) -> Result<()> {
+    let ids = pen.number(2);
+    let batch = tree.model.lock().batch(ids);
+    tree.cluster.call("ingest-0", |node| async move { node.append("main", batch).await.map(drop) }).await
 }
 
 /// Asks with no check against the model, which has forgotten what was lost.
@@ -239,5 +249,303 @@ fn a_new_reader_takes_no_lost_slot_from_an_owner_that_has_not_noticed_the_restor
             |node: rootline_engine::Node| async move { node.common_ancestor("main", &[lost, lost]).await };
         let refusal = cluster.call("query-0", ask).await.expect_err("a lost node");
         assert_eq!(refusal.code, rootline_protocol::Code::UnknownNode);
+    });
+}
+
+/// What follows every restore: the tree is what the copy held, and its log grows past all that the lost one left.
+async fn assert_recovers(tree: &Arc<Tree>, backup: Backup) {
+    tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+    wait(1.0).await;
+    *tree.model.lock() = backup.1;
+    tree.cluster.restart_all().await;
+    persist(|| tree.describe("query-0")).await.unwrap();
+    let found = tree.cluster.verify("main").await.unwrap();
+    assert_eq!(found.problems, [""; 0]);
+
+    let number = |key: &String| u64::from_str_radix(key.rsplit('/').next().unwrap(), 16).unwrap();
+    let last = |object| tree.world().stored(object).iter().map(number).max().unwrap_or(0);
+    let (last_slot, last_file) = (last(Object::Slot), last(Object::Data));
+    let mut pen = Pen::start(tree, 1).await;
+    let takeovers = fences(tree.world());
+    for _ in 0..last_slot {
+        pen.write(1).await;
+    }
+    assert_eq!(fences(tree.world()), takeovers, "a stray has cost the owner its partition");
+    // A file that a lost job had on its way is collected once the jobs have passed its number.
+    while last(Object::Data) >> 20 <= last_file >> 20 {
+        pen.write_slowly(1).await;
+    }
+    assert_intact(tree).await;
+}
+
+/// The owner is killed as soon as it notices, and the store changes under its requests with no error.
+#[test]
+fn a_restore_under_a_busy_owner_leaves_the_copy_and_no_late_acknowledgement() {
+    for (age, is_witnessed) in [(1.3, false), (1.3, true), (6.0, true)] {
+        let left_strays = &std::sync::atomic::AtomicBool::new(false);
+        stories(0..12, |world| async move {
+            let (_, tree) = scene(&world, [1, 1, 1]).await;
+            let mut pens = [Pen::start(&tree, 5).await, Pen::start(&tree, 5).await];
+            let (backup, restored) =
+                (Backup::of(&tree), world.now().as_secs_f64() + age + world.dice.roll(0.0..0.1));
+            let write = pens.iter_mut().map(async |pen| {
+                loop {
+                    let began = world.now().as_secs_f64();
+                    if append_unchecked(&tree, pen).await.is_err() {
+                        return tree.cluster.kill("ingest-0");
+                    }
+                    assert!(
+                        began <= restored + 0.002,
+                        "an append that came after the restore is acknowledged"
+                    );
+                }
+            });
+            let restore = async {
+                wait(restored - world.now().as_secs_f64()).await;
+                let model = tree.model.lock().clone();
+                if is_witnessed {
+                    backup.restore(&tree)
+                } else {
+                    backup.restore_unwitnessed(&tree)
+                }
+                *tree.model.lock() = model;
+                world.commits().len()
+            };
+            let (_, in_copy) = futures::join!(join_all(write), restore);
+            left_strays.fetch_or(world.commits().len() > in_copy, Ordering::Relaxed);
+            assert_recovers(&tree, backup).await;
+        });
+        assert!(left_strays.load(Ordering::Relaxed), "no write landed past the restored log's end");
+    }
+}
+
+/// The write lands after its owner has found the slots before it, so the next commit finds it in the store.
+#[test]
+fn a_write_that_a_restore_overtakes_carries_no_later_acknowledgement() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        fall_silent(&tree.cluster).await;
+        let (backup, began) = (Backup::of(&tree), world.now());
+        // A manifest that went back would tell.
+        tree.cluster.pause("compact-0");
+        while (world.now() - began).as_secs_f64() < 1.2 {
+            append_unchecked(&tree, &mut pen).await.unwrap();
+        }
+        let write = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        let overtake = async {
+            write.sprung().await;
+            wait(0.1).await;
+            let model = tree.model.lock().clone();
+            backup.restore_unwitnessed(&tree);
+            *tree.model.lock() = model;
+            write.release();
+        };
+        let (_lost_with_the_rest, ()) = futures::join!(append_unchecked(&tree, &mut pen), overtake);
+        append_unchecked(&tree, &mut pen).await.expect_err("no reader could find it");
+        assert_recovers(&tree, backup).await;
+    });
+}
+
+/// Its slot says that the log was whole. Either the witness refutes that, or the write is not repeated.
+#[test]
+fn a_restore_under_the_write_of_a_quiet_owner_leaves_no_hole() {
+    for (batches, mishap) in [(2, Mishap::Error), (12, Mishap::SlowRequest)] {
+        story(|world| async move {
+            let (_, tree) = scene(&world, [1, 1, 1]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let backup = Backup::of(&tree);
+            pen.write_slowly(batches).await;
+            let write = world.store.trap_all(mishap, |request| request.writes(Object::Slot));
+            let overtake = async {
+                write.sprung().await;
+                // With the error, the store is down between the two.
+                world.store.faults.lock().outage = mishap == Mishap::Error;
+                wait(0.1).await;
+                match mishap {
+                    Mishap::Error => backup.restore_unwitnessed(&tree),
+                    _ => backup.restore(&tree),
+                }
+                world.store.faults.lock().outage = false;
+                write.release();
+            };
+            let _lost_or_refused = futures::join!(append_unchecked(&tree, &mut pen), overtake);
+            assert_recovers(&tree, backup).await;
+        });
+    }
+}
+
+/// A node that slept through the restore writes to a slot that the new log has filled, or is about to.
+#[test]
+fn a_lost_owners_write_neither_joins_the_new_log_nor_replaces_its_slots() {
+    for new_batches in 0..6 {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            let mut lost = Pen::start(&tree, 5).await;
+            fall_silent(&cluster).await;
+            cluster.pause("compact-0");
+            let backup = Backup::of(&tree);
+            for _ in 0..5 {
+                lost.write(2).await;
+            }
+            let write = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+            let go_on = async {
+                write.sprung().await;
+                cluster.pause("ingest-0");
+                backup.restore_unwitnessed(&tree);
+                cluster.restart("query-0").await;
+                cluster.restart("compact-0").await;
+                cluster.add(Role::Ingest).await;
+                wait_until_presumed_dead().await;
+                cluster.pause("compact-0");
+                let mut pen = Pen::start(&tree, 2).await;
+                for _ in 0..new_batches {
+                    pen.write(2).await;
+                }
+                write.release();
+                wait(0.1).await;
+                cluster.resume("ingest-0");
+                wait(0.5).await;
+                cluster.kill("ingest-0");
+                tree.describe("query-0").await.unwrap();
+                cluster.resume("compact-0");
+                pen.write_slowly(5).await;
+            };
+            let _lost_or_refused = futures::join!(append_unchecked(&tree, &mut lost), go_on);
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_hole_in_a_busy_log_gives_corrupt() {
+    story(|world| async move {
+        let (tree, mut pen) = unmerged(&world).await;
+        for _ in 0..80 {
+            pen.write(1).await;
+        }
+        let commits = world.commits();
+        let (hole, after) = (&commits[commits.len() - 4], &commits[commits.len() - 3]);
+        assert!(world.inspect(after).contains("voucher: None"));
+        world.store.bucket.lock().delete(hole);
+        *tree.cluster.excuses_corrupt.lock() = true;
+        tree.cluster.restart_all().await;
+        let refusal = tree.describe("query-0").await.unwrap_err();
+        assert!(refusal.code == Code::Corrupt && refusal.message.contains(hole), "{refusal}");
+    });
+}
+
+#[test]
+fn a_node_whose_cache_holds_a_lost_node_stops_within_seconds_although_it_reads_nothing() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 2, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        cluster.pause("compact-0");
+        let backup = Backup::of(&tree);
+        let lost = pen.write(5).await;
+        tree.path("query-1", lost).await.unwrap();
+        backup.restore_unwitnessed(&tree);
+        wait(7.0).await;
+        path_unchecked(&tree, "query-1", lost).await.expect_err("a lost node");
+    });
+}
+
+/// Its manifest's version and floor have passed those that the node knows.
+#[test]
+fn a_node_takes_no_manifest_of_another_history() {
+    for takeovers in [1, 3] {
+        story(|world| async move {
+            let settings = Settings { idle_after: std::time::Duration::from_secs(600), ..Settings::tiny() };
+            let (cluster, tree) = scene_with(&world, [1, 2, 1], settings).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            fall_silent(&cluster).await;
+            let backup = Backup::of(&tree);
+            pen.write_slowly(3).await;
+            fall_silent(&cluster).await;
+            tree.describe("query-1").await.unwrap();
+            fall_silent(&cluster).await;
+
+            backup.restore_unwitnessed(&tree);
+            for name in ["query-0", "compact-0"] {
+                cluster.restart(name).await;
+            }
+            for _ in 0..takeovers {
+                cluster.restart("ingest-0").await;
+                Pen::start(&tree, 5).await.write_slowly(6).await;
+            }
+            fall_silent(&cluster).await;
+            tree.describe("query-1").await.expect_err("it has the lost files' names in its caches");
+            assert!(cluster.has_stopped("query-1"));
+        });
+    }
+}
+
+/// Takes a token of each sort, and returns what asks with them all.
+async fn tokens(tree: &Arc<Tree>, parent: NodeId) -> impl AsyncFn() -> Vec<Result<()>> {
+    let take = move |node: Node| async move {
+        let (search, children) = (
+            SearchQuery { limit: 1, ..Default::default() },
+            ChildrenQuery { limit: 1, ..Default::default() },
+        );
+        let cursor = node.search("main", search.clone()).await?.cursor;
+        let siblings = node.children("main", parent, children.clone()).await?.cursor;
+        let (mut plan, subtree) =
+            (node.export_plan("main", None).await?, node.export_plan("main", Some(parent)).await?);
+        assert!(cursor.is_some() && siblings.is_some());
+        Ok((
+            [SearchQuery { cursor, ..search.clone() }, SearchQuery { since: Some(plan.since), ..search }],
+            ChildrenQuery { cursor: siblings, ..children },
+            [plan.parts.pop().unwrap(), subtree.parts.last().unwrap().clone()],
+        ))
+    };
+    let (tree, tokens) = (tree.clone(), tree.cluster.call("query-0", take).await.unwrap());
+    async move || {
+        let (searches, children, parts) = tokens.clone();
+        let ask = move |node: Node| async move {
+            let mut replies = vec![node.children("main", parent, children).await.map(drop)];
+            for query in searches {
+                replies.push(node.search("main", query).await.map(drop));
+            }
+            for part in parts {
+                replies.push(node.export("main", ExportQuery::Part(part), Format::Json).await.map(drop));
+            }
+            Ok(replies)
+        };
+        tree.cluster.call("query-0", ask).await.unwrap()
+    }
+}
+
+#[test]
+fn a_token_holds_for_ever_if_its_appends_were_kept_and_never_again_if_they_were_lost() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let root = pen.leaf();
+        for _ in 0..3 {
+            pen.tip = Some(root);
+            pen.write_alike(2, None, b"step").await;
+        }
+        let kept = tokens(&tree, root).await;
+        fall_silent(&cluster).await;
+        let backup = Backup::of(&tree);
+        pen.write_slowly(4).await;
+        let lost = tokens(&tree, root).await;
+
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        wait(1.0).await;
+        backup.restore(&tree);
+        for _ in 0..4 {
+            cluster.restart_all().await;
+            for has_grown in [false, true] {
+                assert!(kept().await.iter().all(Result::is_ok));
+                for reply in lost().await {
+                    assert_eq!(reply.unwrap_err().code, Code::BadRequest);
+                }
+                if !has_grown {
+                    Pen::start(&tree, 5).await.write_slowly(4).await;
+                }
+            }
+        }
     });
 }

@@ -16,7 +16,7 @@ use super::page::{Least, fill};
 use super::scan::{Scan, Wanted};
 use super::sources::{Candidates, all_blocks};
 use super::survey::Survey;
-use super::token::CHILDREN;
+use super::token::{CHILDREN, Token};
 use crate::base::Trace;
 use crate::catalog::{Cut, Tree};
 use crate::format::rows::Children;
@@ -38,14 +38,22 @@ struct Cursor {
     next_id: NodeId,
 }
 
+impl Token for Cursor {
+    fn ends(&self) -> Vec<(u16, u64)> {
+        self.up_to.ends()
+    }
+}
+
 pub async fn children(
     queries: &Arc<Queries>,
     tree: Arc<Tree>,
     parent: NodeId,
     query: &ChildrenQuery,
 ) -> Result<SearchPage> {
-    let cursor: Option<Cursor> =
-        query.cursor.as_deref().map(|text| CHILDREN.read(&tree, text)).transpose()?;
+    let cursor: Option<Cursor> = match &query.cursor {
+        Some(text) => Some(CHILDREN.read(&tree, text).await?),
+        None => None,
+    };
     let from = cursor.as_ref().map_or(0, |cursor| cursor.next_id);
     let (survey, trace) = (Survey::new(queries, tree.clone(), &queries.scans), &Trace::default());
     let scan = Scan::new(&survey, Selector::new(query.filter.clone(), false), Wanted::ChildrenOf(parent));
@@ -55,9 +63,10 @@ pub async fn children(
     let views = try_join_all(partitions.iter().map(|partition| partition.view(trace))).await?;
     // Shared, so that the parent and the rows are looked up meanwhile.
     let up_to = async {
-        let Some(Cursor { up_to, .. }) = cursor else { return Ok(tree.snapshot(trace).await?.cut) };
-        let now = Cut::of(&tree.prove_all(trace).await?);
-        if now.holds(&up_to) { Ok(up_to) } else { Err(CHILDREN.is_ahead()) }
+        match cursor {
+            Some(Cursor { up_to, .. }) => Result::<_>::Ok(up_to),
+            None => Ok(tree.snapshot(trace).await?.cut),
+        }
     }
     .shared();
     let regions = |up_to: &Cut, slots: fn(&View) -> Range<u64>| {
@@ -108,8 +117,10 @@ pub async fn children(
 
     let (next_id, mut page) = (least.end(), SearchPage::default());
     fill(&mut page.rows, query.limit, &least.take());
-    let cursor = (next_id < NodeId::MAX).then(|| CHILDREN.write(&tree, &Cursor { up_to, next_id }));
-    Ok(SearchPage { cursor, ..page })
+    if next_id < NodeId::MAX {
+        page.cursor = Some(CHILDREN.write(&tree, &Cursor { up_to, next_id }).await?);
+    }
+    Ok(page)
 }
 
 /// The last ids of the first `limit` blocks, from the id `from` on, that rows name for this parent.

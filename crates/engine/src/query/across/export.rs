@@ -16,7 +16,7 @@ use super::scan::{Scan, Wanted};
 use super::sieve::subtree;
 use super::sources::{Candidates, all_blocks};
 use super::survey::Survey;
-use super::token::{PART, SINCE};
+use super::token::{PART, SINCE, Token};
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::lsm::{Region, RegionFile, View};
@@ -30,8 +30,9 @@ const MOST_PARTS: u64 = 20_000;
 const PARTITIONS_IN_FLIGHT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
-enum Token {
-    Region(Part),
+enum Parcel {
+    /// With the end of the partition in the plan's snapshot, whose epoch takes no listing to find.
+    Region(Part, u64),
     /// A subtree that is small enough to be walked, and so has one part.
     Subtree(Cut, NodeId),
 }
@@ -44,18 +45,16 @@ struct Part {
     under: Option<NodeId>,
 }
 
-impl Part {
-    async fn region(&self, tree: &Tree) -> Result<Region> {
-        let partition = (self.partition < tree.partition_count()).then(|| tree.partition(self.partition));
-        let (partition, trace) = (partition.ok_or_else(|| PART.is_ahead())?, &Trace::default());
-        if partition.view(trace).await?.end() < self.slots.end
-            && partition.prove(trace).await?.end() < self.slots.end
-        {
-            return Err(PART.is_ahead());
+impl Token for Parcel {
+    fn ends(&self) -> Vec<(u16, u64)> {
+        match self {
+            Parcel::Region(part, end) => vec![(part.partition, part.slots.end.max(*end))],
+            Parcel::Subtree(cut, _) => cut.ends(),
         }
-        Ok(Region { partition, slots: self.slots.clone(), ids: self.ids.clone() })
     }
+}
 
+impl Part {
     /// Takes in the part that follows it, if together they are a region.
     fn absorb(&mut self, next: &Part) -> bool {
         if self.slots == next.slots && self.ids.end == next.ids.start {
@@ -76,11 +75,11 @@ pub async fn export_plan(
 ) -> Result<ExportPlan> {
     let (survey, snapshot) =
         (Survey::new(queries, tree.clone(), &queries.scans), snapshot(&tree, under).await?);
-    let since = SINCE.write(&tree, &snapshot.cut);
+    let since = SINCE.write(&tree, &snapshot.cut).await?;
     if let Some((top, _)) = under.zip(blocks_under(&survey, &snapshot.views, under, snapshot.nodes).await?) {
         return Ok(ExportPlan {
             nodes: None,
-            parts: vec![PART.write(&tree, &Token::Subtree(snapshot.cut, top))],
+            parts: vec![PART.write(&tree, &Parcel::Subtree(snapshot.cut, top)).await?],
             since,
         });
     }
@@ -102,16 +101,12 @@ pub async fn export_plan(
     };
     let regions = stream::iter(snapshot.cut.regions_since(&Cut::default(), &tree));
     let parts = regions.map(|region| region.files().try_fold(Vec::new(), add)).buffered(PARTITIONS_IN_FLIGHT);
-    Ok(ExportPlan {
-        parts: parts
-            .try_concat()
-            .await?
-            .into_iter()
-            .map(|(part, _)| PART.write(&tree, &Token::Region(part)))
-            .collect(),
-        nodes: under.is_none().then_some(snapshot.nodes),
-        since,
-    })
+    let mut tokens = Vec::new();
+    for (part, _) in parts.try_concat().await? {
+        let end = snapshot.cut.end(part.partition);
+        tokens.push(PART.write(&tree, &Parcel::Region(part, end)).await?);
+    }
+    Ok(ExportPlan { parts: tokens, nodes: under.is_none().then_some(snapshot.nodes), since })
 }
 
 pub async fn export(
@@ -135,12 +130,14 @@ pub async fn export(
             let Snapshot { cut, nodes, views } = snapshot(&tree, under).await?;
             (whole(cut, views, under, nodes).await?, under)
         }
-        ExportQuery::Part(part) => match PART.read(&tree, part)? {
-            Token::Subtree(cut, top) => {
-                let views = Some(tree.prove_all(trace).await?).filter(|views| Cut::of(views).holds(&cut));
-                (whole(cut, views.ok_or_else(|| PART.is_ahead())?, Some(top), u64::MAX).await?, Some(top))
+        ExportQuery::Part(part) => match PART.read(&tree, part).await? {
+            Parcel::Subtree(cut, top) => {
+                (whole(cut, tree.prove_all(trace).await?, Some(top), u64::MAX).await?, Some(top))
             }
-            Token::Region(part) => (all_blocks(vec![part.region(&tree).await?], None, ahead), part.under),
+            Parcel::Region(Part { partition, slots, ids, under }, _) => {
+                let region = Region { partition: tree.partition(partition), slots, ids };
+                (all_blocks(vec![region], None, ahead), under)
+            }
         },
     };
     let wanted = subtree(&survey, under).await?.map_or(Wanted::All, Wanted::Under);

@@ -16,7 +16,7 @@ use super::scan::{Scan, Wanted};
 use super::sieve::Sieve;
 use super::sources::{BANKS_IN_FLIGHT, Candidates};
 use super::survey::Survey;
-use super::token::{CURSOR, SINCE};
+use super::token::{CURSOR, SINCE, Token};
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::format::rows::Row;
@@ -35,6 +35,12 @@ struct Cursor {
     up_to: Cut,
     /// The first id that earlier pages do not cover.
     next_id: NodeId,
+}
+
+impl Token for Cursor {
+    fn ends(&self) -> Vec<(u16, u64)> {
+        self.up_to.ends()
+    }
 }
 
 pub async fn search(
@@ -84,8 +90,8 @@ pub async fn search(
         }
     }
     Ok(match cursor.next_id {
-        NodeId::MAX => SearchPage { since: Some(SINCE.write(&tree, &cursor.up_to)), ..page },
-        _ => SearchPage { cursor: Some(CURSOR.write(&tree, &cursor)), ..page },
+        NodeId::MAX => SearchPage { since: Some(SINCE.write(&tree, &cursor.up_to).await?), ..page },
+        _ => SearchPage { cursor: Some(CURSOR.write(&tree, &cursor).await?), ..page },
     })
 }
 
@@ -96,23 +102,17 @@ async fn begin(
     trace: &Trace,
 ) -> Result<(Cursor, Vec<Arc<View>>, Sieve)> {
     let tree = &survey.tree;
-    let since = query.since.as_deref().filter(|&since| since != SearchQuery::NOW);
-    let after: Cut = since.map(|since| SINCE.read(tree, since)).transpose()?.unwrap_or_default();
     if let Some(cursor) = &query.cursor {
-        let cursor: Cursor = CURSOR.read(tree, cursor)?;
         let sieve = Sieve::new(survey, &query.filter, &query.selection);
         let (views, sieve) = tokio::try_join!(biased; tree.prove_all(trace), sieve)?;
-        return if Cut::of(&views).holds(&cursor.up_to) {
-            Ok((cursor, views, sieve))
-        } else {
-            Err(CURSOR.is_ahead())
-        };
+        return Ok((CURSOR.read(tree, cursor).await?, views, sieve));
     }
     let (Snapshot { cut, views, .. }, sieve) =
         Sieve::with_snapshot(survey, &query.filter, &query.selection).await?;
-    if !cut.holds(&after) {
-        return Err(SINCE.is_ahead());
-    }
-    let after = if query.since.as_deref() == Some(SearchQuery::NOW) { cut.clone() } else { after };
+    let after = match query.since.as_deref() {
+        None => Cut::default(),
+        Some(SearchQuery::NOW) => cut.clone(),
+        Some(since) => SINCE.read(tree, since).await?,
+    };
     Ok((Cursor { after, up_to: cut, next_id: 0 }, views, sieve))
 }

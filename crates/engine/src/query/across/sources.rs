@@ -76,7 +76,7 @@ pub struct Candidates {
 
 impl Candidates {
     pub fn new(tree: &Arc<Tree>, regions: Vec<Region>, kinds: Option<&BTreeSet<String>>) -> Self {
-        let terms = |kinds: &BTreeSet<String>| kinds.iter().map(|kind| Term::kind(tree.id, kind)).collect();
+        let terms = |kinds: &BTreeSet<String>| kinds.iter().map(|kind| Term::kind(tree.salt, kind)).collect();
         let regions = regions.into_iter().filter(|region| !region.slots.is_empty());
         Candidates {
             tree: tree.clone(),

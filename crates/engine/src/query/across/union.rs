@@ -98,7 +98,7 @@ fn weight(piece: &Piece, selector: &Selector) -> usize {
 async fn nodes_with(tree: &Arc<Tree>, keys: &[String]) -> Result<BTreeSet<NodeId>> {
     tree.prove_all(&Trace::default()).await?;
     let look_up = |key: &String| {
-        let (range, tree) = (Term::key(tree.id, key).rows_from(0), tree.clone());
+        let (range, tree) = (Term::key(tree.salt, key).rows_from(0), tree.clone());
         tree.storage.runtime.clone().spawn_child(async move {
             let (partitions, trace) = (
                 (0..tree.partition_count()).map(|number| tree.partition(number)).collect_vec(),

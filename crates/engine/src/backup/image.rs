@@ -1,0 +1,120 @@
+//! What a backup holds: a [`Snapshot`] of a tree, as the manifests and the slots that make it up.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use itertools::{Itertools, izip};
+use rootline_protocol::Result;
+
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::catalog::{History, Snapshot, Tree, unknown_tree};
+use crate::format::backup::BackupRecord;
+use crate::format::descriptor::Descriptor;
+use crate::format::file::SlotKind;
+use crate::format::manifest::Manifest;
+use crate::format::names::{self, PartitionKey};
+use crate::format::record::Record;
+use crate::lsm::{Storage, View};
+
+pub struct Image {
+    pub unix_ms: u64,
+    pub nodes: u64,
+    pub descriptor: Descriptor,
+    pub history: History,
+    pub partitions: Vec<PartitionImage>,
+}
+
+#[derive(Clone)]
+pub struct PartitionImage {
+    /// Where its files are read from.
+    pub key: PartitionKey,
+    pub manifest: Arc<Manifest>,
+    /// Of the slots from the floor on.
+    pub nonces: Vec<u64>,
+}
+
+impl PartitionImage {
+    pub fn end(&self) -> u64 {
+        self.manifest.floor + self.nonces.len() as u64
+    }
+
+    /// The same, in another incarnation's folder.
+    pub fn under(&self, tree: u64) -> PartitionImage {
+        PartitionImage { key: PartitionKey { tree, ..self.key }, ..self.clone() }
+    }
+
+    /// The `earlier` view's manifest, and the slots from its floor to `end`.
+    async fn up_to(tree: &Tree, earlier: &View, later: &View, end: u64) -> Outcome<PartitionImage> {
+        let nonce = async |number: u64| {
+            if let Some(slot) = earlier.slot(number).or(later.slot(number)) {
+                return Ok(slot.nonce);
+            }
+            // It was merged between the two views. A fence may have refilled it since, but no commit can.
+            let read = tree.partition(earlier.key.number).read_slot(number, &Trace::default()).await?;
+            let commit = read.filter(|read| read.slot.header.kind == SlotKind::Commit);
+            commit
+                .map(|read| read.slot.nonce)
+                .ok_or_else(|| Fault::Missing(earlier.key.slot(number).path().into()))
+        };
+        let nonces = try_join_all((earlier.manifest.floor..end).map(nonce).collect_vec()).await?;
+        let mut manifest = Manifest::clone(&earlier.manifest);
+        manifest.jobs.forget_garbage_before(u64::MAX);
+        Ok(PartitionImage { key: earlier.key, manifest: manifest.into(), nonces })
+    }
+}
+
+impl Image {
+    /// `None` if the tree grew meanwhile.
+    pub async fn take(tree: &Tree) -> Outcome<Option<Image>> {
+        let (storage, trace) = (&tree.storage, &Trace::default());
+        let (unix_ms, banks) = (storage.runtime.unix_ms(), tree.bank_count());
+        // The snapshot holds all of these, whereas its own manifests may have merged slots that it leaves out.
+        let whole = async |number| tree.partition(number).prove_for_absence(trace).await;
+        let earlier = try_join_all((0..tree.partition_count()).map(whole).collect_vec()).await?;
+        let Snapshot { cut, nodes, views } = tree.snapshot(trace).await?;
+        let descriptor: Descriptor = storage.store.load(&names::descriptor(&tree.name), trace).await?;
+        if !tree.is_still_live().await? {
+            return Err(unknown_tree(&tree.name).into());
+        }
+        let history = tree.history(cut.ends(), trace).await?;
+        let Some(history) = history.filter(|_| tree.bank_count() == banks) else { return Ok(None) };
+        let partitions = izip!(&earlier, &views)
+            .map(|(earlier, later)| PartitionImage::up_to(tree, earlier, later, cut.end(earlier.key.number)));
+        let partitions = try_join_all(partitions.collect_vec()).await?;
+        Ok(Some(Image { unix_ms, nodes, descriptor, history, partitions }))
+    }
+
+    /// The committed one, and the version of its record, which is 0 if there is none.
+    pub async fn load(backup: &Storage) -> Result<(u64, Option<Image>)> {
+        let record: BackupRecord = backup.store.load(&names::BACKUP_RECORD.into(), &Trace::default()).await?;
+        if record.version == 0 {
+            return Ok((0, None));
+        }
+        let image = Image::decode(&record).ok_or_else(|| Fault::Damaged(names::BACKUP_RECORD.into()))?;
+        Ok((record.version, Some(image)))
+    }
+
+    pub fn record(&self, version: u64) -> BackupRecord {
+        let encode = |partition: &PartitionImage| (partition.manifest.encode(), partition.nonces.clone());
+        BackupRecord {
+            version,
+            unix_ms: self.unix_ms,
+            nodes: self.nodes,
+            descriptor: self.descriptor.encode(),
+            partitions: self.partitions.iter().map(encode).collect(),
+            history: self.history.0,
+        }
+    }
+
+    fn decode(record: &BackupRecord) -> Option<Image> {
+        let (descriptor, mut partitions) = (Descriptor::decode(&record.descriptor)?, Vec::new());
+        for (number, (manifest, nonces)) in (0..).zip(&record.partitions) {
+            let (key, manifest) =
+                (PartitionKey { tree: descriptor.salt, number }, Manifest::decode(manifest)?);
+            partitions.push(PartitionImage { key, manifest: manifest.into(), nonces: nonces.clone() });
+        }
+        let BackupRecord { unix_ms, nodes, history, .. } = *record;
+        Some(Image { unix_ms, nodes, descriptor, history: History(history), partitions })
+    }
+}

@@ -1,0 +1,100 @@
+//! Reads and writes single slots of a partition's log.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use object_store::{PutMode, UpdateVersion};
+use rootline_protocol::Result;
+
+use super::holes::MOST_STRAYS;
+use super::{Partition, Slot};
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::format::file::{Extent, File, Index, Prelude};
+use crate::store::Fetched;
+
+/// How much of a slot's start one read takes.
+const PREFIX_BYTES: std::ops::Range<u32> = (16 << 10)..(1 << 20);
+
+/// How much to read of the next slot: for its index, and for its heads too.
+pub(super) struct Prefixes([AtomicU32; 2]);
+
+impl Default for Prefixes {
+    fn default() -> Self {
+        Prefixes([1, 4].map(|times| AtomicU32::new(times * PREFIX_BYTES.start)))
+    }
+}
+
+/// What is stored under a slot's number. It need not be part of the log.
+pub struct StoredSlot {
+    pub slot: Arc<Slot>,
+    pub(super) start: Bytes,
+    version: UpdateVersion,
+}
+
+impl Partition {
+    /// Reads a slot's index.
+    pub async fn read_slot(&self, number: u64, trace: &Trace) -> Outcome<Option<StoredSlot>> {
+        let path = self.key.slot(number).path();
+        let follows_heads = self.follows_heads();
+        let prefix_bytes = &self.slot_prefixes.0[usize::from(follows_heads)];
+        let mut extent = Extent::first(prefix_bytes.load(SeqCst));
+        let (index, Fetched { bytes: start, meta }) = loop {
+            let decode = |read: Fetched| match Prelude::decode(&read.bytes)?.index_end {
+                end if end > extent.len => Some(Err(end)),
+                _ => Index::decode(&read.bytes)
+                    .filter(|index| index.slot.as_ref().is_some_and(|slot| slot.number == number))
+                    .map(|index| Ok((index, read))),
+            };
+            match self.storage.store.read(&path, extent, trace, decode).await {
+                Ok(Ok(found)) => break found,
+                Ok(Err(index_end)) => extent = Extent::first(index_end),
+                Err(Fault::Missing(_)) => return Ok(None),
+                Err(fault) => return Err(fault),
+            }
+        };
+        if let Some((first, last)) = index.blocks.first().zip(index.blocks.last()) {
+            let needed = if follows_heads { last.head.end() } else { first.head.start };
+            // Slots vary in size, so aim well above this one and come down slowly.
+            let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
+            prefix_bytes.store(prefix.clamp(PREFIX_BYTES.start, PREFIX_BYTES.end), SeqCst);
+        }
+        let version = UpdateVersion { e_tag: meta.e_tag, version: meta.version };
+        Ok(Slot::new(index, &start, meta.size).map(|slot| StoredSlot { slot: slot.into(), start, version }))
+    }
+
+    /// Offers a file to the slot that its header names, and says whether the slot took it. A stray gives way.
+    pub async fn write_slot(self: &Arc<Self>, mut file: File) -> Result<bool> {
+        let (header, trace) = (file.index.slot.take().expect("a slot has a header"), &Trace::default());
+        let (number, is_vouched_for) = (header.number, header.voucher.is_some());
+        // What a slot says of the log must hold of whichever store an attempt reaches.
+        let look_again = || {
+            let partition = self.clone();
+            async move { if is_vouched_for { partition.confirm_slots_before(number).await } else { Ok(()) } }
+        };
+        let (store, path, mut mode) = (&self.storage.store, self.key.slot(number).path(), PutMode::Create);
+        while !store.offer_slot(&path, &file, mode, look_again).await? {
+            let found = self.read_slot(number, trace).await?;
+            let Some(other) = found.filter(|found| found.slot.header.follows() != header.follows()) else {
+                return Ok(false);
+            };
+            // The two follow different histories, and the store says whose has lasted.
+            self.confirm_end(trace).await?;
+            let view = self.known();
+            if view.is_closed() || view.end() != number || view.epoch().id != header.follows() {
+                return Ok(false);
+            }
+            mode = PutMode::Update(other.version);
+        }
+        let (nonce, bytes) = (file.prelude.nonce, file.bytes.len() as u64);
+        self.install_slot(&Arc::new(Slot { header, nonce, index: Arc::new(file.index), bytes }));
+        Ok(true)
+    }
+
+    /// Succeeds if a slot of this number would follow the store's log. The one before may be a stray itself.
+    pub async fn confirm_slots_before(self: &Arc<Self>, number: u64) -> Result<()> {
+        self.confirm_slots(number.saturating_sub(MOST_STRAYS)..number, &Trace::default()).await
+    }
+}

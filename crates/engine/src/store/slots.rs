@@ -1,0 +1,64 @@
+//! Writes a log slot, and learns whose it is.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use object_store::PutMode;
+use object_store::path::Path;
+use rootline_protocol::Result;
+
+use super::traffic::Class;
+use super::{Fetched, Store};
+use crate::base::Trace;
+use crate::base::fault::Fault;
+use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
+
+impl Store {
+    /// Offers a file to a slot under the condition `mode`, and says whether the slot holds it or another
+    /// writer's. Each attempt but the first waits for `before_repeat`.
+    ///
+    /// Every attempt sends the same bytes. After an error the file may have landed, or may land later, so
+    /// the caller must never offer the slot anything else.
+    pub async fn offer_slot<F>(
+        &self,
+        path: &Path,
+        file: &File,
+        mode: PutMode,
+        before_repeat: impl Fn() -> F,
+    ) -> Result<bool>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        self.runtime().unless_stopped()?;
+        let has_begun = AtomicBool::new(false);
+        let attempt = || {
+            let (store, path, mode) = (self.clone(), path.clone(), mode.clone());
+            let (bytes, nonce) = (file.bytes.clone(), file.prelude.nonce);
+            let check = has_begun.swap(true, SeqCst).then(&before_repeat);
+            async move {
+                if let Some(check) = check {
+                    check.await?;
+                }
+                if store.clone().put(path.clone(), bytes, mode).await? {
+                    return Ok(true);
+                }
+                // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
+                let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
+                let prelude = found.and_then(|found| Prelude::decode(&found.bytes));
+                prelude
+                    .map(|prelude| prelude.nonce == nonce)
+                    .ok_or_else(|| "a clash left no readable slot".into())
+            }
+        };
+        self.write(Class::Commit, path, file.bytes.len(), attempt).await
+    }
+
+    /// The nonce of a log slot, if it is there.
+    pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
+        let decode = |read: Fetched| Prelude::decode(&read.bytes);
+        match self.read_in(Class::Record, path, Some(Extent::first(PRELUDE_BYTES)), trace, decode).await {
+            Err(Fault::Missing(_)) => Ok(None),
+            prelude => Ok(Some(prelude?.nonce)),
+        }
+    }
+}
