@@ -87,9 +87,14 @@ impl Target {
 
     /// The Prometheus text of each ingest node; empty for one that does not answer.
     pub async fn ingest_metrics(&self) -> Vec<String> {
+        self.metrics_of(&self.ingest_urls).await
+    }
+
+    /// The same of the nodes at these `urls`.
+    pub async fn metrics_of(&self, urls: &[String]) -> Vec<String> {
         let once = Options { deadline: Duration::ZERO, ..self.options.clone() };
         let read = async |url| Client::with_options(url, once.clone())?.metrics().await;
-        let texts = join_all(self.ingest_urls.iter().map(|url| read(url))).await;
+        let texts = join_all(urls.iter().map(|url| read(url))).await;
         texts.into_iter().map(Result::unwrap_or_default).collect()
     }
 

@@ -5,6 +5,7 @@ mod monitor;
 mod parents;
 mod queries;
 mod spread;
+mod stages;
 mod summary;
 
 use std::fmt;

@@ -33,6 +33,10 @@ impl Monitor<'_> {
     /// Runs a phase, and adds what was seen meanwhile to its report.
     pub async fn watch(self, phase: impl Future<Output = Result<PhaseReport>>) -> Result<PhaseReport> {
         let (start, before) = (Instant::now(), self.target.stores.stats().await?);
+        let members = self.target.watcher.cluster_status().await?.members.into_iter();
+        let writers = members.filter(|member| member.role != rootline_protocol::Role::Query);
+        let urls: Vec<_> = writers.map(|member| member.url).collect();
+        let counted = self.target.metrics_of(&urls).await;
         let (mut timeline, mut processes) = (vec![self.moment(start).await?], Processes::default());
         let dir = self.target.local.as_ref().map(|local| local.dir.as_path());
         let follow_tree = async {
@@ -64,6 +68,7 @@ impl Monitor<'_> {
         let added = end.nodes.saturating_sub(timeline[0].nodes);
         let appended = self.prices_nodes.then_some(added);
         report.store_use(&before, &self.target.stores.stats().await?, end.seconds, body_bytes, appended);
+        report.stages(&counted, &self.target.metrics_of(&urls).await, added);
         if added > 0 && dir.is_some() {
             let compact = processes.used.iter().filter(|(name, _)| name.starts_with(Role::Compact.name()));
             let cpu_s: f64 = compact.map(|(_, used)| used.cpu_s).sum();

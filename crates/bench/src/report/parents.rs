@@ -5,12 +5,7 @@ use super::PhaseReport;
 impl PhaseReport {
     /// Takes each ingest node's Prometheus text from before and after the phase.
     pub fn parents(&mut self, before: &[String], after: &[String]) {
-        let added = |name| {
-            let nodes = before.iter().zip(after);
-            nodes
-                .filter_map(|(before, after)| counter(after, name)?.checked_sub(counter(before, name)?))
-                .sum::<u64>() as f64
-        };
+        let added = |name| added(before, after, &format!("rootline_{name}_total"));
         let [cached, owners, store] =
             ["parents_cached", "parents_from_owners", "parents_from_store"].map(added);
         let all = cached + owners + store;
@@ -26,7 +21,13 @@ impl PhaseReport {
     }
 }
 
-fn counter(metrics: &str, name: &str) -> Option<u64> {
-    let start = format!("rootline_{name}_total ");
-    metrics.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok())
+/// What a series has gained on all the nodes that have not started again.
+pub(super) fn added(before: &[String], after: &[String], series: &str) -> f64 {
+    let value = |metrics: &str| -> u64 {
+        let found =
+            metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok());
+        found.unwrap_or(0)
+    };
+    before.iter().zip(after).map(|(before, after)| value(after).saturating_sub(value(before))).sum::<u64>()
+        as f64
 }

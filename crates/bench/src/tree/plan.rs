@@ -64,7 +64,7 @@ impl Tree {
 pub fn live_grid(shape: Shape, writers: u64, batch_nodes: f64) -> Grid {
     let width = match shape {
         Shape::Scatter => BLOCK_NODES,
-        Shape::Relay => batch_nodes.ceil() as u64,
+        Shape::Relay | Shape::Hops => batch_nodes.ceil() as u64,
         Shape::Backtracking => BACKTRACK_WIDTH,
         // Two batches or more, which is the least time that another writer's parent has to be acknowledged.
         _ => ((2.0 * batch_nodes).ceil() as u64).next_multiple_of(ROLLOUT_PAIR),
@@ -94,6 +94,13 @@ fn history_grid(spec: Spec) -> Grid {
         }
         Shape::Scatter | Shape::Relay => (spec.depth + 1, BLOCK_NODES, spec.writer_changes),
         Shape::Backtracking => (forks, BACKTRACK_WIDTH, spec.writer_changes.div_ceil(BACKTRACK_STAY)),
+        Shape::Chains | Shape::Hops => {
+            let width =
+                spec.depth.div_ceil(spec.writer_changes) * if spec.shape == Shape::Hops { 4 } else { 16 };
+            let generations = spec.depth / width + 2;
+            let lanes = spec.nodes.div_ceil(generations * width);
+            return Grid { lanes, width, turn: 1, generations, streams: 0 };
+        }
         Shape::OldForks | Shape::Wide => {
             let epochs = spec.writer_changes.min(spec.nodes.div_ceil(SHALLOW_TURN));
             (epochs, SHALLOW_TURN, epochs)

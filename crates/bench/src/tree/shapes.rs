@@ -41,6 +41,10 @@ pub enum Shape {
     Sleepers,
     /// As islands, but a live writer sends one node a batch.
     Trickle,
+    /// Each writer extends its own chain.
+    Chains,
+    /// Chains that go to another writer after every batch.
+    Hops,
 }
 
 impl Shape {
@@ -48,8 +52,13 @@ impl Shape {
         matches!(self, Shape::OldForks | Shape::Wide | Shape::Rerun)
     }
 
+    pub(super) fn is_chains(self) -> bool {
+        matches!(self, Shape::Chains | Shape::Hops)
+    }
+
     pub(super) fn has_rollouts(self) -> bool {
-        !matches!(self, Shape::Scatter | Shape::Relay | Shape::Wide | Shape::Rerun | Shape::Shuffle)
+        !self.is_chains()
+            && !matches!(self, Shape::Scatter | Shape::Relay | Shape::Wide | Shape::Rerun | Shape::Shuffle)
     }
 }
 
@@ -103,6 +112,7 @@ impl Tree {
             Shape::Wide => Some(self.hub(node)),
             Shape::Rerun => Some(self.rerun_parent(node, random)),
             Shape::Shuffle => self.shuffle_parent(node, random),
+            Shape::Chains | Shape::Hops => self.chain_tip(node, random),
             Shape::Sleepers => self.sleeper_tip(node, random),
         }
     }
@@ -209,6 +219,16 @@ impl Tree {
             self.random_rollout(cell, random)
         };
         Some(rollout.last)
+    }
+
+    /// Each cell is one chain.
+    fn chain_tip(&self, node: Node, random: u64) -> Option<Node> {
+        if node.place.offset > 0 {
+            return Some(node.at(node.place.offset - 1));
+        }
+        let next_lane = (node.place.lane + 1) % self.grid(node.segment).lanes;
+        let cell = self.earlier_cell(node, random, (self.spec.shape == Shape::Hops).then_some(next_lane))?;
+        Some(cell.at(self.grid(cell.segment).width - 1))
     }
 
     fn interleaved_tip(&self, node: Node, random: u64) -> Option<Node> {

@@ -67,12 +67,15 @@ pub struct Settings {
 
     /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
     pub anchor_spacing: u32,
+    /// Where eight blocks of a stream give a path this many nodes, its anchors are so far apart that one copy of
+    /// it is enough.
+    pub dense_trail: u32,
     /// The skiptree's levels that are stored, and then the one whose nodes group the rows of the highest.
     /// A query reads about 11, 16 and 25 of their spans on a path 400,000 deep.
     pub stored_levels: [u32; 4],
     /// How much of the logs makes a window. A longer one decompresses each block fewer times.
     pub window_interval: Duration,
-    /// A larger span is not copied: a query holds several in memory, and reads each with one request.
+    /// No copy is larger: a query holds several in memory, and reads each with one request.
     pub largest_span_bytes: u64,
 
     /// A manifest in use is reread this often.
@@ -180,6 +183,7 @@ impl Settings {
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
             anchor_spacing: 64,
+            dense_trail: 512,
             stored_levels: [8, 10, 14, 17],
             window_interval: Duration::from_millis(3500),
             largest_span_bytes: 16 * MIB,
@@ -229,6 +233,7 @@ impl Settings {
             full_run_files: 3,
             collection_grace: Duration::ZERO,
             anchor_spacing: 4,
+            dense_trail: 128,
             stored_levels: [2, 4, 6, 7],
             window_interval: Duration::from_millis(500),
             largest_span_bytes: 16 << 10,

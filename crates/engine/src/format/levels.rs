@@ -1,15 +1,15 @@
-//! A tree's stored levels: their manifest, their rows, and the lists of nodes that wait for a span.
+//! A tree's stored levels: their manifest, and the lists of nodes that wait for a span.
 
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::file::Extent;
 use super::jobs::Jobs;
 use super::record::{Record, Versioned};
-use super::table::{Merge, Row, Table};
-use crate::skiptree::{Link, STORED_LEVELS, SpanKey};
+use super::span_row::SpanRow;
+use super::table::{Merge, Table};
+use crate::skiptree::{Link, STORED_LEVELS};
 
 /// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -137,100 +137,6 @@ impl Work {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeList(pub Vec<Link>);
-
-/// The span that ends at `key.node`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SpanRow {
-    pub key: SpanKey,
-    /// Ancestors that have spans too, from the root's side down. The span starts below the last.
-    pub links: Vec<Link>,
-    /// `None` if it was too large to copy, or unreadable. The level below then has its nodes.
-    pub place: Option<Place>,
-    /// If there is one, `place` holds only the nodes below its fork.
-    pub shared: Option<Box<Shared>>,
-}
-
-/// The start of the spans of many branches, down to the node at which they part.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Shared {
-    pub fork: Link,
-    pub place: Place,
-}
-
-/// A span, or one of its two parts, as a file holds it.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct SpanCopy {
-    /// The parent of its first node.
-    pub top: Option<Link>,
-    pub end: Link,
-    pub place: Place,
-}
-
-impl SpanCopy {
-    pub fn depths(&self) -> Range<u32> {
-        self.top.map_or(0, |top| top.depth + 1)..self.end.depth + 1
-    }
-}
-
-impl SpanRow {
-    pub fn without_copy(key: SpanKey, links: Vec<Link>) -> Self {
-        SpanRow { key, links, place: None, shared: None }
-    }
-
-    /// From the root's side down. A hole has none.
-    pub fn copies(&self) -> impl DoubleEndedIterator<Item = SpanCopy> + use<> {
-        let top = self.links.last().copied();
-        let above =
-            self.shared.as_ref().map(|shared| SpanCopy { top, end: shared.fork, place: shared.place });
-        let top = above.map_or(top, |above| Some(above.end));
-        above.into_iter().chain(self.place.map(|place| SpanCopy { top, end: self.key.node, place }))
-    }
-
-    pub fn depths(&self) -> Range<u32> {
-        self.links.last().map_or(0, |top| top.depth + 1)..self.key.node.depth + 1
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    pub file: u64,
-    pub head: Extent,
-    pub body: Extent,
-    /// About the memory of its nodes.
-    pub weight: u32,
-}
-
-impl Row for SpanRow {
-    type Key = SpanKey;
-
-    fn key(&self) -> SpanKey {
-        self.key
-    }
-
-    fn hashes(&self) -> [Option<u64>; 2] {
-        [Some(self.key.node.id), None]
-    }
-
-    /// A span is built again if it was lost, so the later copy is the better one.
-    fn absorb(&mut self, other: &Self) {
-        if other.place.map(|place| place.file) > self.place.map(|place| place.file) {
-            self.clone_from(other);
-        }
-    }
-
-    /// The rows of a cell repeat most of their links, which compression finds.
-    fn encode(rows: &[Self], page: &mut Vec<u8>) {
-        *page = postcard::to_extend(rows, std::mem::take(page)).expect("rows are plain data");
-    }
-
-    fn decode(page: &[u8]) -> Option<Vec<Self>> {
-        postcard::from_bytes(page).ok()
-    }
-
-    fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.links[..])
-    }
-}
 
 impl Record for LevelsManifest {
     const MAGIC: [u8; 4] = *b"RLLM";

@@ -18,6 +18,7 @@ pub mod roster;
 pub mod rows;
 pub mod span;
 pub mod span_file;
+pub mod span_row;
 pub mod stamps;
 pub mod stream_name;
 pub mod table;

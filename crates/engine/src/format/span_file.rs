@@ -3,6 +3,8 @@
 //! ```text
 //! index (level, lengths) | heads | bodies
 //! ```
+//!
+//! A file that only brings heads together has empty bodies.
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -16,14 +18,15 @@ const MAGIC: [u8; 4] = *b"RLSP";
 const CHECKSUM_BYTES: usize = 4;
 
 /// The file for these heads and bodies, and where each is.
-pub fn encode(level: u32, spans: &[[Vec<u8>; 2]]) -> (Vec<[Extent; 2]>, Bytes) {
-    let lengths = spans.iter().map(|frames| frames.each_ref().map(|frame| frame.len() as u32)).collect_vec();
+pub fn encode(level: u32, spans: &[[impl AsRef<[u8]>; 2]]) -> (Vec<[Extent; 2]>, Bytes) {
+    let lengths =
+        spans.iter().map(|frames| frames.each_ref().map(|frame| frame.as_ref().len() as u32)).collect_vec();
     let header = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
     let mut file = frame(postcard::to_extend(&(level, &lengths), header).expect("numbers are plain data"));
     let extents = extents(file.len() as u32, &lengths);
     file.reserve(lengths.iter().flatten().sum::<u32>() as usize);
     for section in 0..2 {
-        spans.iter().for_each(|frames| file.extend_from_slice(&frames[section]));
+        spans.iter().for_each(|frames| file.extend_from_slice(frames[section].as_ref()));
     }
     (extents, file.into())
 }
@@ -45,7 +48,9 @@ pub fn describe(file: &Bytes) -> Option<String> {
     let index_end = file.len() - rest.len() + CHECKSUM_BYTES;
     unframe(file.get(..index_end)?)?;
     let describe_span = |[head, body]: [Extent; 2]| {
-        unframe(&body.within(file, 0)?)?;
+        if body.len > 0 {
+            unframe(&body.within(file, 0)?)?;
+        }
         let span = SpanHead::decode(&head.within(file, 0)?)?;
         let kinds = span.contents.kinds().map(|kind| format!("{:?} x{}", kind.name, kind.events)).join(", ");
         let (depths, last) = (span.depths(), span.id_at(span.depths().end - 1)?);

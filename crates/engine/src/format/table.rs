@@ -274,13 +274,13 @@ fn plain(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::levels::SpanRow;
+    use crate::format::span_row::SpanRow;
     use crate::skiptree::{Link, SpanKey};
 
     #[test]
     fn no_flipped_bit_gives_a_table_another_label() {
         let key = SpanKey { cell: 7, node: Link { depth: 3, id: 9 } };
-        let (segment, file) = encode_file(0, &[SpanRow::without_copy(key, Vec::new())], 4);
+        let (segment, file) = encode_file(0, &[SpanRow::hole(key, Vec::new())], 4);
         for object in [file, encode_list(1, &[segment]).1] {
             let sound = Label::read(&object);
             assert_eq!(sound, Some(Label::Table(plain(&key))));

@@ -14,7 +14,7 @@ use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::rows::{Term, mark};
-use crate::skiptree::{Ancestry, Topology};
+use crate::skiptree::{Ancestry, Spacing, Topology};
 
 /// About how much smaller a topology that is full of entries gets when it is stored thin.
 const THINNING: usize = 3;
@@ -34,6 +34,7 @@ pub fn memory_bytes(batch: &Batch) -> u64 {
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.
 pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestries) -> Result<Draft> {
     let (settings, levels) = (&tree.storage.settings, tree.levels());
+    let spacing = Spacing { least: settings.anchor_spacing, dense_trail: settings.dense_trail };
     let mut draft = Draft::default();
     let mut topology = Topology::starting_at(first_id);
     let mut depths: Vec<u32> = Vec::with_capacity(batch.len());
@@ -57,7 +58,7 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
                     .map(|known| Ancestry::clone(known))
                     .or_else(|| ancestry_in(&draft.blocks, parent, levels));
                 let mut ancestry = known.ok_or_else(|| unknown_parent(id, parent))?;
-                let marked = ancestry.cross(parent, levels, settings.anchor_spacing);
+                let marked = ancestry.cross(parent, levels, spacing);
                 draft.entry.rows.extend(marked.map(mark));
                 topology.push_entry(&ancestry);
                 ancestry.depth

@@ -2,7 +2,8 @@
 //! ranges instead of thousands.
 //!
 //! A node's **span** in a level is its path up to the next ancestor in that level. Each level is a table
-//! with a row for each span, which says where its copy is and links to the spans above it.
+//! with a row for each span, which lists the copies that hold it and links to the spans above it. A level makes
+//! a copy only where those below are short, so a path that stays long in its blocks is copied once.
 //!
 //! ```text
 //! level 14   [root ........................ c]
@@ -32,9 +33,9 @@ mod repair;
 mod schedule;
 mod span;
 
-pub use build::by_period;
+pub use build::{MOST_COPIES, by_period, parts_of};
 pub use builder::Builder;
 pub use progress::{behind_since_ms, cursor};
-pub use read::{Longest, Placed, Reach, Spans, files, read_ahead, rows};
+pub use read::{Reach, Spans, files, read_ahead, rows};
 pub use repair::Repairer;
 pub use span::{Span, SpanName, usable};

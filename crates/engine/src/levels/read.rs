@@ -1,48 +1,35 @@
-//! Finds the rows and the heads of spans. Both are cached by level and node, so no merge empties a cache.
+//! Finds the rows and the heads of spans. Both are cached by node, so no merge empties a cache.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use parking_lot::RwLock;
 use rootline_protocol::{NodeId, Result};
 
 use super::span::{Span, SpanName, usable};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
-use crate::format::levels::{Place, SpanCopy, SpanRow};
 use crate::format::names::Folder;
 use crate::format::span::SpanHead;
+use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::table::{Row, Table};
 use crate::lsm::table::Files;
 use crate::skiptree::SpanKey;
-use crate::store::{self, Cache, Cached, Fetched};
+use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
 
-/// Heads are small, and those of one cell lie together where one job wrote them.
-const GAP_BYTES: u32 = 32 << 10;
 /// Of the memory for spans, rows get one part in this many.
 const ROWS_SHARE: u64 = 8;
+const DAMAGED_FILES: usize = 256;
 
 pub struct Spans {
     rows: Cache<(u64, usize, NodeId)>,
     heads: Cache<SpanName>,
-}
-
-/// A span that is no hole.
-#[derive(Clone)]
-pub struct Longest {
-    level: usize,
-    pub row: Arc<SpanRow>,
-}
-
-/// One of its copies.
-#[derive(Clone, Copy)]
-pub struct Placed {
-    level: usize,
-    /// The node whose row names it.
-    row: NodeId,
-    pub copy: SpanCopy,
+    /// By tree, the files that were last found damaged. A repair replaces the rows that name them.
+    damaged: RwLock<VecDeque<(u64, u64)>>,
 }
 
 pub fn files(tree: &Tree) -> Files {
@@ -102,103 +89,111 @@ pub fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
 impl Spans {
     pub fn new(bytes: u64, runtime: &Runtime) -> Self {
         let rows = bytes / ROWS_SHARE;
-        Spans { rows: Cache::new(rows, runtime.clone()), heads: Cache::new(bytes - rows, runtime.clone()) }
+        Spans {
+            rows: Cache::new(rows, runtime.clone()),
+            heads: Cache::new(bytes - rows, runtime.clone()),
+            damaged: RwLock::default(),
+        }
     }
 
     /// The longest span that ends at a node, given the node's key in the highest level that holds it.
-    pub async fn longest(&self, tree: &Tree, key: SpanKey, trace: &Trace) -> Result<Option<Longest>> {
+    pub async fn longest(&self, tree: &Tree, key: SpanKey, trace: &Trace) -> Result<Option<Arc<SpanRow>>> {
         let highest = tree.stored_levels().highest(key.node.id);
         for level in (0..=highest).rev() {
             let name = (tree.id, level, key.node.id);
-            let row = match self.rows.get::<SpanRow>(&name) {
+            let row = match self.rows.get::<SpanRow>(&name).filter(|row| self.trusts(tree, row)) {
                 Some(row) => Some(row),
                 None => {
                     let key = if level == highest { key } else { SpanKey { cell: key.node.id, ..key } };
                     let row = rows(tree, level, &[key], Reach::All, trace).await?.pop().flatten();
                     // A repair may fill a hole.
-                    row.filter(|row| row.place.is_some()).map(|row| self.rows.insert(name, row))
+                    row.filter(|row| !row.is_hole()).map(|row| self.rows.insert(name, row))
                 }
             };
-            if let Some(row) = row {
-                return Ok(Some(Longest { level, row }));
+            if row.is_some() {
+                return Ok(row);
             }
         }
         Ok(None)
     }
 
-    /// The spans of rows that are in the order of a path. One that is damaged is `None`.
-    pub async fn open(&self, tree: &Tree, rows: &[Placed], trace: &Trace) -> Result<Vec<Option<Arc<Span>>>> {
-        let mut spans = rows.iter().map(|row| self.heads.get(&row.name(tree))).collect_vec();
-        let unread = rows.iter().enumerate().filter(|(at, _)| spans[*at].is_none()).collect_vec();
+    /// The spans in `copies`, which are in the order of a path. One that is damaged is `None`.
+    pub async fn open(
+        &self,
+        tree: &Tree,
+        copies: &[SpanCopy],
+        trace: &Trace,
+    ) -> Result<Vec<Option<Arc<Span>>>> {
+        let mut spans = copies.iter().map(|copy| self.heads.get(&SpanName::of(tree, copy))).collect_vec();
+        let unread = copies.iter().enumerate().filter(|(at, _)| spans[*at].is_none()).collect_vec();
         let requests =
-            store::neighbours(&unread, GAP_BYTES, |(_, row)| (row.copy.place.file, row.copy.place.head));
-        let reads = requests.map(|rows| self.read_heads(tree, rows, trace.fork())).collect_vec();
+            store::neighbours(&unread, JOB_GAP_BYTES, |(_, copy)| (copy.head.file, copy.head.extent));
+        let reads = requests.map(|copies| self.read_heads(tree, copies, trace.fork())).collect_vec();
         for ((at, _), span) in unread.iter().zip(try_join_all(reads).await?.into_iter().flatten()) {
             spans[*at] = span;
         }
         Ok(spans)
     }
 
-    /// For a span that is damaged, since a repair gives it another place.
-    pub fn forget(&self, span: SpanName) {
-        self.heads.remove(&span);
-        self.rows.remove(&(span.tree, span.level.into(), span.id));
+    /// For a span whose body is damaged, since a repair gives it another place.
+    pub fn forget(&self, span: &Span) {
+        self.heads.remove(&span.name);
+        self.distrust(span.name.tree, span.body.file);
+    }
+
+    fn distrust(&self, tree: u64, file: u64) {
+        let mut damaged = self.damaged.write();
+        if !damaged.contains(&(tree, file)) {
+            damaged.truncate(DAMAGED_FILES - 1);
+            damaged.push_front((tree, file));
+        }
+    }
+
+    fn trusts(&self, tree: &Tree, row: &SpanRow) -> bool {
+        let files = row.copies.iter().flat_map(|copy| [copy.head.file, copy.body.file]);
+        let damaged = self.damaged.read();
+        damaged.is_empty() || files.dedup().all(|file| !damaged.contains(&(tree.id, file)))
     }
 
     /// With one request, or none if other queries are reading them all.
     async fn read_heads(
         &self,
         tree: &Tree,
-        rows: &[(usize, &Placed)],
+        copies: &[(usize, &SpanCopy)],
         trace: Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
-        let placed = rows.iter().map(|(_, row)| (row.name(tree), row.copy.place)).collect_vec();
-        let file = Folder::Levels(tree.id).data(placed[0].1.file).path();
+        let places =
+            copies.iter().map(|(_, copy)| (SpanName::of(tree, copy), copy.head, copy.body)).collect_vec();
+        let (first, last) = (places[0].1, places[places.len() - 1].1);
+        let (file, whole) =
+            (Folder::Levels(tree.id).data(first.file).path(), first.extent.through(last.extent));
         let (store, strand) = (tree.storage.store.clone(), trace.shared());
         let read = async move {
-            let whole = placed[0].1.head.through(placed[placed.len() - 1].1.head);
             let decode = |read: Fetched| {
-                let open = |(name, place): &(SpanName, Place)| {
-                    let head = SpanHead::decode(&place.head.within(&read.bytes, whole.start)?)?;
-                    name.is_of(&head).then(|| Span {
-                        name: *name,
-                        head,
-                        file: file.clone(),
-                        body: place.body,
-                    })
+                let open = |&(name, head, body): &(SpanName, Place, Place)| {
+                    let head = SpanHead::decode(&head.extent.within(&read.bytes, whole.start)?)?;
+                    name.is_of(&head).then_some(Span { name, head, body })
                 };
-                placed.iter().map(open).collect::<Option<Vec<_>>>().map(Arc::new)
+                places.iter().map(open).collect::<Option<Vec<_>>>().map(Arc::new)
             };
             store.read(&file, whole, &strand, decode).await
         };
         let read = read.boxed().shared();
-        let open = async |(at, (_, row)): (usize, &(usize, &Placed))| {
+        let open = async |(at, (_, copy)): (usize, &(usize, &SpanCopy))| {
             let load = |trace: Trace| {
                 read.clone().map(move |spans| {
                     trace.add_rounds(1);
                     Outcome::Ok(spans?[at].clone())
                 })
             };
-            let span = usable(tree, self.heads.get_or_load(row.name(tree), &trace.fork(), load).await)?;
+            let span =
+                usable(tree, self.heads.get_or_load(SpanName::of(tree, copy), &trace.fork(), load).await)?;
             if span.is_none() {
-                self.rows.remove(&(tree.id, row.level, row.row));
+                self.distrust(tree.id, first.file);
             }
             Ok(span)
         };
-        try_join_all(rows.iter().enumerate().map(open).collect_vec()).await
-    }
-}
-
-impl Longest {
-    pub fn copies(&self) -> impl Iterator<Item = Placed> {
-        self.row.copies().map(|copy| Placed { level: self.level, row: self.row.key.node.id, copy })
-    }
-}
-
-impl Placed {
-    pub fn name(&self, tree: &Tree) -> SpanName {
-        let (id, depth) = (self.copy.end.id, self.copy.depths().start);
-        SpanName { tree: tree.id, level: self.level as u8, id, depth }
+        try_join_all(copies.iter().enumerate().map(open).collect_vec()).await
     }
 }
 
@@ -210,6 +205,6 @@ impl Cached for SpanRow {
 
 impl Cached for Span {
     fn weight(&self) -> usize {
-        size_of::<Span>() + self.head.memory_bytes() + self.file.as_ref().len()
+        size_of::<Span>() + self.head.memory_bytes()
     }
 }

@@ -44,7 +44,7 @@ pub async fn prepare(
             let part = SpanPart::new(&question, span, &step.depths);
             match part.cached() {
                 Some(encoded) => (encoded.bytes.len(), Some(Events::Encoded(encoded))),
-                None if part.needs_body() => (span.body.len as usize, None),
+                None if part.needs_body() => (span.body.extent.len as usize, None),
                 None => (0, Some(Events::Span(part, None))),
             }
         }

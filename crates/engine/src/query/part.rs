@@ -19,8 +19,8 @@ use crate::store::Cached;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum PartKey {
-    /// As it is stored.
-    Body(SpanName),
+    /// As it is stored, which one copy of the same nodes may be as Arrow and another not.
+    Body(SpanName, bool),
     Span {
         name: SpanName,
         format: Format,
@@ -34,6 +34,12 @@ pub enum PartKey {
         format: Format,
         filter: Arc<EventFilter>,
     },
+}
+
+impl PartKey {
+    pub fn body(span: &Span) -> Self {
+        PartKey::Body(span.name, span.head.is_arrow)
+    }
 }
 
 /// Events exist this many times while they are encoded: decoded, selected, and as they are sent.
@@ -137,7 +143,7 @@ impl SpanPart {
     pub fn cached(&self) -> Option<Encoded> {
         let parts = &self.question.queries.parts;
         match self.is_sent_as_stored() {
-            true => self.as_stored(&*parts.get::<Bytes>(&PartKey::Body(self.span.name))?),
+            true => self.as_stored(&*parts.get::<Bytes>(&PartKey::body(&self.span))?),
             false => parts.get(&self.key()?).as_deref().cloned(),
         }
     }
@@ -151,7 +157,7 @@ impl SpanPart {
     pub async fn read_body(&self, trace: &Trace) -> Outcome<Bytes> {
         let Question { queries, tree, .. } = &*self.question;
         let read = |trace| self.span.clone().read_body(tree.storage.store.clone(), trace);
-        Ok(Bytes::clone(&*queries.parts.get_or_load(PartKey::Body(self.span.name), trace, read).await?))
+        Ok(Bytes::clone(&*queries.parts.get_or_load(PartKey::body(&self.span), trace, read).await?))
     }
 
     fn encoding_bytes(&self) -> usize {

@@ -124,7 +124,7 @@ impl Pipeline {
         let (path, trace) = (self.question.path(&allowance), &self.question.trace);
         let pieces = match source {
             Source::Span(span) => {
-                self.question.queries.spans.forget(span.name);
+                self.question.queries.spans.forget(&span);
                 path.resolve_without_spans(depths, trace.clone()).await?
             }
             _ => Box::pin(path.resolve(depths, trace)).await?,

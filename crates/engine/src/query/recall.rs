@@ -11,7 +11,8 @@ use rootline_protocol::{NodeId, Result};
 use crate::base::{Budget, Reservation, Trace};
 use crate::catalog::Tree;
 use crate::format::block::Head;
-use crate::levels::{Longest, Placed, Span, SpanName, Spans};
+use crate::format::span_row::{SpanCopy, SpanRow};
+use crate::levels::{Span, SpanName, Spans};
 use crate::lsm::HeadCache;
 use crate::skiptree::SpanKey;
 use crate::store::{Cache, Cached};
@@ -67,8 +68,8 @@ impl Recall {
         tree: &Tree,
         key: SpanKey,
         trace: &Trace,
-    ) -> Result<Option<Longest>> {
-        let row = match self.rows.get::<Option<Longest>>(&key.node.id) {
+    ) -> Result<Option<Arc<SpanRow>>> {
+        let row = match self.rows.get::<Option<Arc<SpanRow>>>(&key.node.id) {
             Some(row) => row,
             None => self.rows.insert(key.node.id, spans.longest(tree, key, trace).await?),
         };
@@ -80,13 +81,14 @@ impl Recall {
         &self,
         spans: &Spans,
         tree: &Tree,
-        rows: &[Placed],
+        rows: &[SpanCopy],
         trace: &Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
-        let kept = |row: &Placed| self.spans.get::<Arc<Span>>(&row.name(tree)).map(Arc::unwrap_or_clone);
+        let kept =
+            |row: &SpanCopy| self.spans.get::<Arc<Span>>(&SpanName::of(tree, row)).map(Arc::unwrap_or_clone);
         let mut all = rows.iter().map(kept).collect_vec();
         let (positions, unread): (Vec<_>, Vec<_>) =
-            rows.iter().copied().enumerate().filter(|(at, _)| all[*at].is_none()).unzip();
+            rows.iter().cloned().enumerate().filter(|(at, _)| all[*at].is_none()).unzip();
         for (at, span) in positions.into_iter().zip(spans.open(tree, &unread, trace).await?) {
             all[at] = span.inspect(|span| drop(self.spans.insert(span.name, span.clone())));
         }
@@ -94,9 +96,9 @@ impl Recall {
     }
 }
 
-impl Cached for Option<Longest> {
+impl Cached for Option<Arc<SpanRow>> {
     fn weight(&self) -> usize {
-        self.as_ref().map_or(0, |longest| longest.row.weight())
+        self.as_ref().map_or(0, |row| SpanRow::weight(row))
     }
 }
 

@@ -19,7 +19,7 @@ use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
-use crate::levels::{Longest, Placed};
+use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::skiptree::{Coverage, Descent, Link, Lookup};
 
 /// A node that is known to exist.
@@ -67,7 +67,7 @@ impl<'a> Path<'a> {
 
 enum Answer {
     Block(Found),
-    Span(Link, Option<Longest>),
+    Span(Link, Option<Arc<SpanRow>>),
 }
 
 struct Resolver<'a> {
@@ -80,7 +80,7 @@ struct Resolver<'a> {
     /// The anchors that blocks have named without their cells.
     anchors: BTreeSet<Link>,
     stays: Vec<Piece>,
-    spans: Vec<Placed>,
+    spans: Vec<SpanCopy>,
 }
 
 impl<'a> Resolver<'a> {
@@ -139,11 +139,11 @@ impl<'a> Resolver<'a> {
         Ok(())
     }
 
-    fn take_span(&mut self, node: Link, span: Option<Longest>) {
-        self.descent.answer_span(node, span.as_ref().map(|span| span.row.depths()));
+    fn take_span(&mut self, node: Link, span: Option<Arc<SpanRow>>) {
+        self.descent.answer_span(node, span.as_ref().map(|span| span.depths()));
         if let Some(span) = span {
-            self.descent.learn_spans(self.path.tree.stored_levels().keys(&span.row.links));
-            self.spans.extend(span.copies());
+            self.descent.learn_spans(self.path.tree.stored_levels().keys(&span.links));
+            self.spans.extend(span.copies.iter().cloned());
         }
     }
 
@@ -151,19 +151,21 @@ impl<'a> Resolver<'a> {
     async fn finish(mut self) -> Result<Vec<Piece>> {
         let (Path { queries, tree, leaf, recall, .. }, mut coverage) =
             (self.path, Coverage::new(self.depths.clone()));
-        self.spans.sort_unstable_by_key(|span| Reverse(span.copy.depths().len()));
-        let parts = self
-            .spans
-            .iter()
-            .flat_map(|span| coverage.add(span.copy.depths()).into_iter().map(move |depths| (depths, *span)));
-        let (parts, rows): (Vec<_>, Vec<_>) =
-            parts.sorted_unstable_by_key(|(depths, _)| depths.start).unzip();
+        self.spans.sort_by_key(|span| Reverse(span.held.len()));
+        let parts = self.spans.iter().flat_map(|span| {
+            coverage
+                .add(span.used.clone())
+                .into_iter()
+                .map(|depths| SpanCopy { used: depths, ..span.clone() })
+        });
+        let mut rows = parts.sorted_unstable_by_key(|span| span.used.start).collect_vec();
+        rows.dedup_by(|next, span| span.absorb(next));
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
         let spans = match recall {
             Some(recall) => Box::pin(recall.open(&queries.spans, tree, &rows, &self.trace)).await?,
             None => queries.spans.open(tree, &rows, &self.trace).await?,
         };
-        for (depths, span) in parts.into_iter().zip(spans) {
+        for (depths, span) in rows.into_iter().map(|row| row.used).zip(spans) {
             match span {
                 Some(span) => pieces.push(Piece { depths, nodes: Nodes::Span(span) }),
                 None => damaged.push(depths),

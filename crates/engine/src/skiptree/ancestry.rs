@@ -11,6 +11,17 @@ use crate::base::wire::{Reader, Writer};
 
 /// A trail starts again at this length, which keeps its average cost at half of it.
 const TRAIL_LINKS: usize = 8;
+/// On a dense path, anchors are at most this many times [`Spacing::dense_trail`] apart.
+const DENSE_TRAILS: u32 = 32;
+
+/// How far apart a path's anchors are, in nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Spacing {
+    pub least: u32,
+    /// A path is **dense**, and so cheap to read from its blocks, where a trail has this many nodes in one
+    /// stream, whose blocks a merge will join, or twice as many in several.
+    pub dense_trail: u32,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Link {
@@ -55,13 +66,22 @@ impl Ancestry {
     /// Turns the whole ancestry of `node` into that of a child in another block.
     ///
     /// A full trail starts again at `node`. That marks the nearest anchor, which is returned unless it was
-    /// marked before, and `node` becomes the next anchor if it is at least `spacing` nodes further.
-    pub fn cross(&mut self, node: NodeId, levels: Levels, spacing: u32) -> Option<Link> {
+    /// marked before, and `node` becomes the next anchor if it is far enough from that one.
+    pub fn cross(&mut self, node: NodeId, levels: Levels, spacing: Spacing) -> Option<Link> {
         let (exit, mut marked) = (Link { depth: self.depth, id: node }, None);
         if self.trail.len() >= TRAIL_LINKS {
             let nearest = self.anchors.last().copied();
             marked = nearest.filter(|_| nearest != self.marked_anchor());
-            let is_anchor = exit.depth - nearest.map_or(0, |anchor| anchor.depth) >= spacing;
+            let distance = exit.depth - nearest.map_or(0, |anchor| anchor.depth);
+            let (nodes, ids) = (exit.depth - self.trail[0].depth, node.wrapping_sub(self.trail[0].id));
+            // So an anchor comes after 72 or 40 blocks at the latest.
+            let most_starts = match nodes / spacing.dense_trail {
+                1.. if ids <= 2 * u64::from(nodes) => TRAIL_LINKS - 1,
+                2.. => TRAIL_LINKS / 2 - 1,
+                _ => 0,
+            };
+            let can_wait = self.starts.len() < most_starts && distance / DENSE_TRAILS < spacing.dense_trail;
+            let is_anchor = distance >= spacing.least && !can_wait;
             self.anchors = nearest.into_iter().chain(if is_anchor { Some(exit) } else { nearest }).collect();
             self.push_start(self.trail.first().copied());
             self.trail.clear();
@@ -233,6 +253,8 @@ fn decode_links<const N: usize>(
 mod tests {
     use super::*;
 
+    const SPACING: Spacing = Spacing { least: 64, dense_trail: 512 };
+
     #[test]
     fn a_tower_holds_the_nearest_ancestor_of_every_level() {
         let levels = Levels { salt: 7 };
@@ -250,7 +272,7 @@ mod tests {
             assert_eq!(Ancestry::decode(node, &bytes).as_ref(), Some(&ancestry));
 
             if depth % 30 == 29 {
-                ancestry.cross(node, levels, 64);
+                ancestry.cross(node, levels, SPACING);
             } else {
                 ancestry.descend(node, levels);
             }
@@ -264,7 +286,7 @@ mod tests {
             let node = id::new((id::mix(depth) % 5) as u16, 9, 0) + 7 * depth;
             path.push((node, ancestry.clone()));
             if id::mix(!depth).is_multiple_of(mean_stay) {
-                marks.extend(ancestry.cross(node, levels, 64));
+                marks.extend(ancestry.cross(node, levels, SPACING));
             } else {
                 ancestry.descend(node, levels);
             }
@@ -293,6 +315,25 @@ mod tests {
                 }
                 assert_eq!(&thin, whole);
             }
+        }
+    }
+
+    #[test]
+    fn anchors_are_further_apart_where_a_path_stays_long_in_its_blocks() {
+        let own = [(50, 400), (100, 7200), (1024, 16_384)].map(|case| (0, case));
+        let hopping = [(100, 800), (375, 15_000)].map(|case| (1 << 32, case));
+        for (hop, (stay, distance)) in own.into_iter().chain(hopping) {
+            let (levels, mut ancestry, mut marks) = (Levels { salt: 7 }, Ancestry::default(), Vec::new());
+            for depth in 0..100_000 {
+                let node = depth + depth / stay * hop;
+                if depth % stay == stay - 1 {
+                    marks.extend(ancestry.cross(node, levels, SPACING));
+                } else {
+                    ancestry.descend(node, levels);
+                }
+            }
+            let distances = marks.iter().tuple_windows().map(|(a, b)| b.depth - a.depth);
+            assert_eq!(distances.dedup().collect_vec(), [distance]);
         }
     }
 

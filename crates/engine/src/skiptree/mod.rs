@@ -41,7 +41,7 @@ mod descent;
 mod stored;
 mod topology;
 
-pub use ancestry::{Ancestry, Link};
+pub use ancestry::{Ancestry, Link, Spacing};
 pub use coverage::Coverage;
 pub use descent::{Descent, Lookup};
 use rootline_protocol::NodeId;

@@ -4,8 +4,9 @@ use crate::format::file::Extent;
 
 /// For scans. Reading over a gap of this size costs about as much CPU as another request.
 pub const BULK_GAP_BYTES: u32 = 128 << 10;
-/// For jobs that nobody waits for. That takes a little more CPU, which costs a hundredth of the request that it saves.
-pub const JOB_GAP_BYTES: u32 = 1 << 20;
+/// For jobs and for the heads of spans. Larger gaps save requests, and fill a small machine's link with bytes
+/// that nobody wants: see journal/write-path.md.
+pub const JOB_GAP_BYTES: u32 = 32 << 10;
 /// One request moves this much in about as long as it waits for its first byte.
 const REQUEST_BYTES: u32 = 2 << 20;
 

@@ -98,6 +98,7 @@ pub fn random_settings(dice: &Dice) -> Settings {
         ]),
         lookups_in_flight: dice.pick(&[2, 256, 256]),
         store_deadline: ms(&[1000, 7000]),
+        dense_trail: dice.pick(&[8, 16, 128]),
         ..Settings::tiny()
     }
 }

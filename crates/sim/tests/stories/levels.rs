@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_engine::{Settings, TableSettings};
-use rootline_protocol::NodeId;
+use rootline_protocol::{Format, NodeId, PathQuery};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
 use rootline_sim::world::{Mishap, Request, World};
@@ -292,7 +292,7 @@ fn thin_branches_do_not_each_copy_the_trunk_above_their_forks() {
         fall_silent(&cluster).await;
 
         let (spans, runs) = (stored_bytes(&world, Object::Spans), stored_bytes(&world, Object::Data));
-        assert!(spans > runs / 4 && spans < 2 * runs, "{spans} bytes of spans for {runs} of runs");
+        assert!(spans > runs / 8 && spans < 2 * runs, "{spans} bytes of spans for {runs} of runs");
         assert_intact(&tree).await;
     });
 }
@@ -326,6 +326,74 @@ fn lineages_from_one_hot_snapshot_share_its_trunk() {
         for leaf in leaves.into_iter().step_by(7) {
             assert_served_by_levels(&tree, leaf).await;
         }
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_path_that_stays_long_in_its_blocks_is_copied_once_and_its_branches_use_that_copy() {
+    stories(0..2, |world| async move {
+        let (stored_levels, largest_span_bytes) = ([3, 5, 9, 12], 1 << 20);
+        let table = Settings::for_memory(0).table;
+        let settings =
+            Settings { dense_trail: 16, table, stored_levels, largest_span_bytes, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let (mut pen, body) =
+            (Pen::open(&tree, "query-0").await, || world.dice.roll(0..u128::MAX).to_le_bytes());
+        for _ in 0..30 {
+            pen.write_alike(200, None, &body()).await;
+        }
+        fall_silent(&cluster).await;
+        let copied = |key: &String| world.inspect(key).lines().filter_map(copied_nodes).sum::<usize>();
+        let copied = || world.stored(Object::Spans).iter().map(copied).sum::<usize>();
+        let trunk = copied();
+        assert!((5000..=6000).contains(&trunk), "{trunk} nodes were copied");
+        // A head and a body for each of 12 anchors and as many nodes of the highest level.
+        assert!(reads_of(&cold_path(&tree, pen.leaf()).await, Object::Spans) <= 64);
+
+        let (tip, mut branch) = (pen.leaf(), Pen::open(&tree, "query-0").await);
+        for fork in [1000, 2345, 4321] {
+            branch.tip = Some(tip - fork);
+            for _ in 0..40 {
+                branch.write(1).await;
+            }
+            fall_silent(&cluster).await;
+            assert_served_by_levels(&tree, branch.leaf()).await;
+        }
+        assert!(copied() < trunk + 300, "{} nodes were copied", copied());
+        assert_intact(&tree).await;
+    });
+}
+
+/// Of a line that describes a span, such as `depths 8..40 to node 7`.
+fn copied_nodes(line: &str) -> Option<usize> {
+    let (start, end) = line.strip_prefix("depths ")?.split(' ').next()?.split_once("..")?;
+    Some(end.parse::<usize>().ok()? - start.parse::<usize>().ok()?)
+}
+
+#[test]
+fn large_events_cost_a_query_for_rare_kinds_no_reads() {
+    stories(0..2, |world| async move {
+        let settings = Settings { stored_levels: [3, 5, 8, 12], ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let (mut pen, mut reads) = (Pen::open(&tree, "query-0").await, Vec::new());
+        for bytes in [4, 5000] {
+            pen.tip = None;
+            for _ in 0..20 {
+                pen.write_alike(50, None, &vec![7; bytes]).await;
+            }
+            fall_silent(&cluster).await;
+            cluster.restart("query-0").await;
+            let mut query = PathQuery::default();
+            query.filter.kinds = Some(["fault".to_owned()].into());
+            let ask = async {
+                drop(tree.narrowed_path("query-0", pen.leaf(), &query, Format::Arrow).await.unwrap())
+            };
+            let requests = world.store.requests_during(ask).await;
+            reads.push(reads_of(&requests, Object::Spans) + reads_of(&requests, Object::Data));
+        }
+        // A copy holds three of the large nodes, so a read for each would make 333.
+        assert!(reads[1] < 100, "{reads:?} reads");
         assert_intact(&tree).await;
     });
 }

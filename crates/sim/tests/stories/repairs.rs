@@ -1,6 +1,9 @@
 //! The levels are derived data: missing or damaged, they cost time and never an answer, and can be repaired.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_engine::{Settings, TableSettings};
 use rootline_protocol::NodeId;
@@ -200,7 +203,7 @@ fn rows_that_a_merge_has_dropped_with_their_file_are_found_missing() {
 }
 
 #[test]
-fn a_hole_that_damage_below_has_left_is_filled() {
+fn files_that_were_lost_while_the_levels_above_were_built_serve_again_once_they_are_back() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let lists = hold(&world, "compact-0", |request| request.reads(Object::Rows));
@@ -215,45 +218,68 @@ fn a_hole_that_damage_below_has_left_is_filled() {
             let bytes = sound.get(&key).unwrap().1;
             world.store.bucket.lock().put(&key.as_str().into(), bytes, &Default::default(), 0).unwrap();
         }
-        cold_path(&tree, leaf).await;
-        assert_found_and_repaired(&tree, "copies are missing").await;
+        assert_served_by_levels(&tree, leaf).await;
         assert_intact(&tree).await;
     });
+}
+
+/// A path whose first block could not be read while the levels were built.
+async fn built_past_damage(world: &Arc<World>, stored_levels: [u32; 4]) -> (Arc<Tree>, NodeId) {
+    let settings = Settings { merge_fan_in: 1000, full_run_files: usize::MAX, ..Settings::tiny() };
+    let without_excerpts = Settings { rare_kinds_share: usize::MAX, stored_levels, ..settings };
+    let (cluster, tree) = scene_with(world, [1, 1, 1], without_excerpts).await;
+    let begin = hold(world, "compact-0", |request| request.writes(Object::LevelsManifest));
+    let leaf = Pen::start(&tree, 600).await.leaf();
+    begin.sprung().await;
+
+    let has_only_blocks = |key: &String| !world.inspect(key).contains("page ");
+    let key = world
+        .stored(Object::Data)
+        .into_iter()
+        .filter(has_only_blocks)
+        .min_by_key(|key| key[key.len() - 16..].to_owned())
+        .unwrap();
+    let listing = world.inspect(&key);
+    let numbers_after = |words| {
+        listing.split(words).skip(1).map(|rest| rest.split(' ').next().unwrap().parse::<usize>().unwrap())
+    };
+    let first_body: usize = numbers_after("index_end: ").chain(numbers_after(": head ")).sum();
+    let flip = || world.store.bucket.lock().damage(&key, |bytes| bytes[first_body] ^= 1);
+    flip();
+    begin.release();
+    fall_silent(&cluster).await;
+    flip();
+
+    (tree, leaf)
 }
 
 #[test]
 fn spans_whose_blocks_were_unreadable_are_built_once_those_are_put_back() {
     story(|world| async move {
-        let settings = Settings { merge_fan_in: 1000, full_run_files: usize::MAX, ..Settings::tiny() };
-        let without_excerpts = Settings { rare_kinds_share: usize::MAX, ..settings };
-        let (cluster, tree) = scene_with(&world, [1, 1, 1], without_excerpts).await;
-        let begin = hold(&world, "compact-0", |request| request.writes(Object::LevelsManifest));
-        let leaf = Pen::start(&tree, 600).await.leaf();
-        begin.sprung().await;
-
-        let has_only_blocks = |key: &String| !world.inspect(key).contains("page ");
-        let key = world
-            .stored(Object::Data)
-            .into_iter()
-            .filter(has_only_blocks)
-            .min_by_key(|key| key[key.len() - 16..].to_owned())
-            .unwrap();
-        let listing = world.inspect(&key);
-        let numbers_after = |words| {
-            listing.split(words).skip(1).map(|rest| rest.split(' ').next().unwrap().parse::<usize>().unwrap())
-        };
-        let first_body: usize = numbers_after("index_end: ").chain(numbers_after(": head ")).sum();
-        let flip = || world.store.bucket.lock().damage(&key, |bytes| bytes[first_body] ^= 1);
-        flip();
-        begin.release();
-        fall_silent(&cluster).await;
-        flip();
-
+        let (tree, leaf) = built_past_damage(&world, Settings::tiny().stored_levels).await;
         assert_found_and_repaired(&tree, "rows are missing").await;
-        fall_silent(&cluster).await;
+        fall_silent(&tree.cluster).await;
         assert_served_by_levels(&tree, leaf).await;
         assert_intact(&tree).await;
     });
+}
+
+/// The spans above are longer than a stretch, so some of them have only their first part damaged.
+#[test]
+fn a_hole_that_damage_below_has_left_is_filled() {
+    let holes = AtomicUsize::new(0);
+    stories(0..8, |world| async {
+        let world = world;
+        let (tree, leaf) = built_past_damage(&world, [2, 6, 7, 8]).await;
+        cold_path(&tree, leaf).await;
+        let found = tree.cluster.verify("main").await.unwrap().level_problems.concat();
+        let has_hole = found.contains("copies are missing");
+        holes.fetch_add(has_hole.into(), Relaxed);
+        assert_found_and_repaired(&tree, if has_hole { "copies are missing" } else { "rows are missing" })
+            .await;
+        assert_intact(&tree).await;
+    });
+    assert!(holes.into_inner() >= 4);
 }
 
 #[test]

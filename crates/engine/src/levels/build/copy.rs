@@ -1,83 +1,131 @@
-//! Encodes spans and writes them to files.
+//! Encodes ranges of paths, and writes them to files.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads, Result, Rows};
+use rustc_hash::FxHashMap;
 
-use super::forks::Part;
 use super::{Job, even_parts};
-use crate::format::levels::{Place, SpanRow};
+use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::{span, span_file};
 use crate::skiptree::STORED_LEVELS;
 
-/// A span that has no place yet.
+/// A range of a path that is to be copied.
+#[derive(Clone)]
 pub struct Draft<S> {
-    pub part: Part,
-    pub row: SpanRow,
+    pub number: usize,
+    /// Drafts of one cell are written side by side.
+    pub cell: Option<NodeId>,
+    pub depths: Range<u32>,
     /// About the memory of its nodes.
     pub weight: u64,
     pub source: S,
 }
 
+pub struct Nodes {
+    pub parent: Option<NodeId>,
+    pub ids: Vec<NodeId>,
+    pub payloads: Payloads,
+}
+
+/// By a draft's number. One that could not be read is left out, and so is a node too large for any copy.
+pub type Copies = FxHashMap<usize, Vec<SpanCopy>>;
+
 impl Job {
-    /// A span that is too large after all becomes a hole. So does one that `nodes` cannot give, except in the
-    /// lowest level: there it gets no row, by which `verify` tells it from a large one.
     pub(super) async fn copy<S: Send + 'static>(
         &self,
         level: usize,
         mut drafts: Vec<Draft<S>>,
-        nodes: impl Fn(&S) -> Option<(Vec<NodeId>, Payloads)> + Send + Sync + 'static,
-    ) -> Result<Vec<(Part, SpanRow)>> {
+        nodes: impl Fn(&S) -> Option<Nodes> + Send + Sync + 'static,
+    ) -> Result<Copies> {
         let (settings, stored, nodes) = (&self.tree.storage.settings, self.stored, Arc::new(nodes));
         let largest = settings.largest_span_bytes as usize;
-        // Side by side with the others that make up a span of the next level.
-        let cell = |row: &SpanRow| stored.nearest(level + 1, &row.links).map(|root| root.id);
-        drafts.sort_by_cached_key(|draft| (cell(&draft.row), draft.row.key.node));
+        drafts.sort_by_key(|draft| (draft.cell, draft.depths.end));
 
-        let write = async |drafts: Vec<Draft<S>>| {
+        let write = |drafts: Vec<Draft<S>>| {
             let (nodes, work) = (nodes.clone(), drafts.iter().map(|draft| draft.weight as usize).sum());
-            let encode_span = move |row: &SpanRow, (ids, payloads): (Vec<NodeId>, Payloads)| {
-                let weight = Some(payloads.byte_len() + Rows::ROW_BYTES * ids.len())
-                    .filter(|&weight| weight <= largest)?;
-                let rows = Rows { depths: row.depths().collect(), ids, payloads, ..Rows::default() };
-                Some((
-                    span::encode(row.links.last().map(|top| top.id), &rows, level + 1 == STORED_LEVELS),
-                    weight as u32,
-                ))
-            };
-            let encode_file = move |file| {
-                let (mut rows, mut frames, mut placed) = (Vec::new(), Vec::new(), Vec::new());
-                for draft in drafts {
-                    let nodes = nodes(&draft.source).filter(|(ids, _)| ids.len() == draft.row.depths().len());
-                    if level == 0 && nodes.is_none() {
+            self.write_spans(level, work, move |file| {
+                let (mut copies, mut frames, mut written) = (Copies::default(), Vec::new(), Vec::new());
+                for Draft { number, depths, source, .. } in drafts {
+                    let Some(nodes) = nodes(&source).filter(|nodes| nodes.ids.len() == depths.len()) else {
                         continue;
-                    } else if let Some((span, weight)) =
-                        nodes.and_then(|nodes| encode_span(&draft.row, nodes))
-                    {
-                        frames.push(span);
-                        placed.push((rows.len(), weight));
+                    };
+                    copies.insert(number, Vec::new());
+                    for (parent, rows) in nodes.cut(depths.start, largest) {
+                        let (count, last) = (rows.len(), rows.len() - 1);
+                        let is_arrow = level + 1 == STORED_LEVELS || stored.is_long(STORED_LEVELS - 1, count);
+                        frames.push(span::encode(parent, &rows, is_arrow));
+                        let weight = rows.payloads.byte_len() + Rows::ROW_BYTES * count;
+                        written.push((
+                            number,
+                            rows.depths[0]..rows.depths[last] + 1,
+                            rows.ids[last],
+                            weight as u32,
+                        ));
                     }
-                    rows.push((draft.part, draft.row));
                 }
                 let (extents, bytes) = span_file::encode(stored.numbers[level], &frames);
-                for ((at, weight), [head, body]) in placed.into_iter().zip(extents) {
-                    rows[at].1.place = Some(Place { file, head, body, weight });
+                for ((number, held, last_id, weight), extents) in written.into_iter().zip(extents) {
+                    let [head, body] = extents.map(|extent| Place { file, extent });
+                    let copy = SpanCopy { used: held.clone(), held, last_id, head, body, weight };
+                    copies.entry(number).or_default().push(copy);
                 }
-                ((rows, bytes.len() as u64), bytes)
-            };
-            let (rows, bytes) = self.writer.value_file(work, encode_file).await?;
-            self.tree.storage.metrics.packed_bytes.inc_by(bytes);
-            let added = &mut self.built.lock()[level];
-            (added.span_files, added.span_bytes) = (added.span_files + 1, added.span_bytes + bytes);
-            Result::<_>::Ok(rows)
+                (copies, bytes)
+            })
         };
         let files = even_parts(drafts, settings.file_bytes as u64, |draft| draft.weight);
         Ok(try_join_all(files.into_iter().map(write).collect_vec()).await?.into_iter().flatten().collect())
     }
 
-    pub(super) fn keep_rows(&self, level: usize, rows: impl Iterator<Item = SpanRow>) {
-        self.rows[level].lock().extend(rows.map(|row| (row.key.node.id, row)));
+    /// Writes the file that `encode` makes for a name, and counts it.
+    pub(super) async fn write_spans<T: Send + 'static>(
+        &self,
+        level: usize,
+        work: usize,
+        encode: impl FnOnce(u64) -> (T, Bytes) + Send + 'static,
+    ) -> Result<T> {
+        let measured = move |file| {
+            let (value, bytes) = encode(file);
+            ((value, bytes.len() as u64), bytes)
+        };
+        let (value, bytes) = self.writer.value_file(work, measured).await?;
+        self.tree.storage.metrics.packed_bytes.inc_by(bytes);
+        let added = &mut self.built.lock()[level];
+        (added.span_files, added.span_bytes) = (added.span_files + 1, added.span_bytes + bytes);
+        Ok(value)
+    }
+
+    pub(super) fn keep_rows(&self, level: usize, rows: impl IntoIterator<Item = SpanRow>) {
+        let with_job = |row: SpanRow| (row.key.node.id, SpanRow { job: self.writer.job, ..row });
+        self.rows[level].lock().extend(rows.into_iter().map(with_job));
+    }
+}
+
+impl Nodes {
+    /// Into parts of at most `largest` bytes, each with its parent. A node that is larger alone is in none.
+    fn cut(self, depth: u32, largest: usize) -> Vec<(Option<NodeId>, Rows)> {
+        let Nodes { parent, ids, payloads } = self;
+        let weight = |nodes: Range<usize>| Rows::ROW_BYTES * nodes.len() + payloads.bytes_of(nodes).len();
+        let depths = |nodes: Range<usize>| (depth + nodes.start as u32..depth + nodes.end as u32).collect();
+        if weight(0..ids.len()) <= largest {
+            return vec![(parent, Rows { depths: depths(0..ids.len()), ids, payloads, ..Rows::default() })];
+        }
+        let (mut parts, mut start) = (Vec::new(), 0);
+        while start < ids.len() {
+            let count = (start..ids.len()).take_while(|last| weight(start..last + 1) <= largest).count();
+            if count > 0 {
+                let nodes = start..start + count;
+                let (depths, own) = (depths(nodes.clone()), ids[nodes.clone()].to_vec());
+                let mut rows = Rows { depths, ids: own, ..Rows::default() };
+                rows.payloads.extend_from(&payloads, nodes);
+                parts.push((start.checked_sub(1).map_or(parent, |above| Some(ids[above])), rows));
+            }
+            start += count.max(1);
+        }
+        parts
     }
 }

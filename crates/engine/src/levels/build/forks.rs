@@ -1,28 +1,59 @@
 //! Lets the spans of many branches share one copy of the trunk above their fork.
 
+use std::hash::Hash;
+use std::ops::Range;
+
 use itertools::Itertools;
-use rootline_protocol::NodeId;
 use rustc_hash::FxHashMap;
 
-use super::Job;
-use crate::format::levels::{Place, Shared, SpanRow};
-use crate::skiptree::Link;
+use super::copy::Copies;
+use crate::format::span_row::SpanCopy;
+use crate::skiptree::StoredLevels;
 
 /// Sharing costs each of their queries another read, so a few siblings rather copy.
 const SHARERS: usize = 8;
 /// Nor is it worth less than one part in this many of a usual span.
-const LEAST_SHARE: u32 = 8;
+const LEAST_SHARE: usize = 8;
 
-/// What a copy holds of its span. Until [`Job::keep_copies`], each part has a row as if it were a span.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Part {
-    Whole,
-    AboveFork,
-    BelowFork,
+/// Paths, cut at their forks into parts that are each copied once.
+pub struct Forks {
+    /// A path and some of its steps. Both rise.
+    pub parts: Vec<(usize, Range<usize>)>,
+    /// For each path, the part above its fork if it has one, and its own.
+    of_paths: Vec<(Option<usize>, usize)>,
+}
+
+impl Forks {
+    /// `nodes` says how many nodes a path's first so many steps have.
+    pub fn of<S: Copy + Ord + Hash>(
+        paths: &[&[S]],
+        (stored, level): (StoredLevels, usize),
+        nodes: impl Fn(usize, usize) -> usize,
+    ) -> Self {
+        let (mut parts, mut of_paths, mut trunks) = (Vec::new(), Vec::new(), FxHashMap::default());
+        let mut add = |path, steps| {
+            parts.push((path, steps));
+            parts.len() - 1
+        };
+        for (at, (path, shared)) in paths.iter().zip(shared_steps(paths)).enumerate() {
+            let is_far = shared > 0 && LEAST_SHARE * nodes(at, shared) >= 1 << stored.numbers[level];
+            let fork = if is_far { shared } else { 0 };
+            let trunk =
+                is_far.then(|| *trunks.entry((path[0], path[fork - 1])).or_insert_with(|| add(at, 0..fork)));
+            of_paths.push((trunk, add(at, fork..path.len())));
+        }
+        Forks { parts, of_paths }
+    }
+
+    /// A path's copies, given those of the parts, unless a part could not be read.
+    pub fn copies<'a>(&self, path: usize, copies: &'a Copies) -> Option<Vec<&'a SpanCopy>> {
+        let (trunk, own) = self.of_paths[path];
+        trunk.iter().chain([&own]).map(|part| copies.get(part).ok_or(())).flatten_ok().try_collect().ok()
+    }
 }
 
 /// For each path, how many of its first steps it shares with enough others. It keeps at least its last.
-pub fn shared_steps(paths: &[&[NodeId]]) -> Vec<usize> {
+fn shared_steps<S: Ord>(paths: &[&[S]]) -> Vec<usize> {
     let mut shared = vec![0; paths.len()];
     let by_start = (0..paths.len()).sorted_unstable_by_key(|&at| paths[at].first()).collect_vec();
     for group in by_start.chunk_by(|&a, &b| paths[a].first() == paths[b].first()) {
@@ -36,43 +67,6 @@ pub fn shared_steps(paths: &[&[NodeId]]) -> Vec<usize> {
         }
     }
     shared
-}
-
-impl Job {
-    pub(super) fn is_worth_sharing(&self, level: usize, nodes: u32) -> bool {
-        nodes > 0 && nodes >= (1 << self.stored.numbers[level]) / LEAST_SHARE
-    }
-
-    /// Puts the parts of each span back into one row. A span that lacks its upper part gets none.
-    pub(super) fn keep_copies(&self, level: usize, copies: Vec<(Part, SpanRow)>) {
-        let (above, rows): (Vec<_>, Vec<_>) =
-            copies.into_iter().partition(|(part, _)| *part == Part::AboveFork);
-        let above: FxHashMap<_, _> =
-            above.iter().map(|(_, row)| ((row.key.node, row.links.last().copied()), row.place)).collect();
-        let largest = self.tree.storage.settings.largest_span_bytes;
-        let join = |(part, mut row): (Part, SpanRow)| {
-            if part == Part::BelowFork {
-                let fork = row.links.pop()?;
-                let place = *above.get(&(fork, row.links.last().copied()))?;
-                // Both parts count, or a job that does not share would find the same span too large.
-                let fits = |above: &Place| {
-                    row.place.is_some_and(|own| u64::from(own.weight + above.weight) <= largest)
-                };
-                row.shared = place.filter(fits).map(|place| Box::new(Shared { fork, place }));
-                row.place = row.place.filter(|_| row.shared.is_some());
-            }
-            Some(row)
-        };
-        self.keep_rows(level, rows.into_iter().filter_map(join));
-    }
-}
-
-/// The rows of a span's parts above and below `fork`.
-pub fn split(mut row: SpanRow, fork: Link) -> [SpanRow; 2] {
-    let mut above = row.clone();
-    above.key.node = fork;
-    row.links.push(fork);
-    [above, row]
 }
 
 #[cfg(test)]

@@ -9,13 +9,13 @@ use rootline_protocol::{Code, NodeId, Result, Rows};
 use rustc_hash::FxHashSet;
 
 use super::climb::{Climbed, UNKNOWN};
-use super::copy::Draft;
-use super::forks::{Part, shared_steps, split};
+use super::copy::{Copies, Draft, Nodes};
+use super::forks::Forks;
 use super::gather::{Chunk, Order};
 use super::stretches::{Above, Stretch};
 use super::{Job, even_parts};
-use crate::format::levels::SpanRow;
-use crate::skiptree::Link;
+use crate::format::span_row::SpanRow;
+use crate::skiptree::{Link, STORED_LEVELS};
 
 /// What a stretch takes for its plan and its rows, and a node for its id and its index.
 const STRETCH_BYTES: u64 = 400;
@@ -23,15 +23,17 @@ const NODE_BYTES: u64 = 12;
 /// One is encoded while the next is opened.
 const BUCKETS_IN_FLIGHT: usize = 2;
 
-/// A span, with where its ids are among those of all the stretches.
-#[derive(Clone)]
-struct Cut {
-    part: Part,
-    row: SpanRow,
+/// Spans that follow one another in a stretch, and so can share a copy.
+struct Path {
+    rows: Vec<SpanRow>,
+    /// Where its ids are among those of all the stretches.
     ids: Range<u32>,
-    guessed_bytes: u64,
+    stretch: usize,
     is_old: bool,
 }
+
+/// The parent of a draft's first node, and where its ids are.
+type Source = (Option<NodeId>, Range<u32>);
 
 impl Job {
     pub(super) async fn build_lowest(&self, nodes: Vec<Link>) -> Result<()> {
@@ -41,7 +43,7 @@ impl Job {
         pending.reverse();
         while let Some(mut stretches) = pending.pop() {
             // Neighbours in a file must be in one bucket.
-            stretches.sort_unstable_by_key(|stretch| (stretch.cell, stretch.end));
+            stretches.sort_unstable_by_key(|stretch| (stretch.top_cell, stretch.end));
             let stretches = Arc::new(stretches);
             match self.copy_stretches(&stretches, room).await {
                 // Payloads were larger than those of the stretches' last blocks.
@@ -58,7 +60,7 @@ impl Job {
     fn bytes(&self, stretch: &Stretch, is_compressed: bool) -> u64 {
         let nodes = stretch.depths().len() as u64;
         let each = if is_compressed { stretch.sizes.compressed } else { stretch.sizes.plain };
-        let payloads = self.tree.storage.settings.largest_span_bytes.min(nodes * u64::from(each));
+        let payloads = nodes * u64::from(each);
         STRETCH_BYTES + nodes * NODE_BYTES + payloads + payloads / 8
     }
 
@@ -67,122 +69,148 @@ impl Job {
             |is_compressed| stretches.iter().map(|stretch| self.bytes(stretch, is_compressed)).sum::<u64>();
         let (plain, largest) = (total(false), self.tree.storage.settings.largest_span_bytes);
         let is_compressed = plain > room;
-        let guess = if is_compressed { total(true) } else { plain };
+        let guess = if is_compressed { total(true).min(room) } else { plain };
         let _memory = self.memory.reserve(guess + plain.min(self.memory.bytes() - room)).await;
 
-        let (ids, cuts) = self.cut(stretches).await?;
-        let cuts = self.unbuilt(0, cuts, |cut| (cut.row.key, cut.is_old)).await?;
-        let alone = (stretches.len() == 1).then(|| cuts.clone());
-        let parts = self.share_trunks(&ids, cuts).await;
-        let cuts = match (self.copy_cuts(&ids, parts, is_compressed, guess + 2 * largest).await, alone) {
-            (Err(error), Some(cuts)) if error.code == Code::TooLarge => cuts,
-            (copied, _) => return copied,
+        let (ids, spans) = self.cut(stretches).await?;
+        let spans = self.unbuilt(0, spans, |span| (span.rows[0].key, span.is_old)).await?;
+        let (paths, forks, drafts) = self.draft(&ids, stretches, spans).await;
+        let alone = (stretches.len() == 1).then(|| drafts.clone());
+        let copies = match (self.copy_drafts(&ids, drafts, is_compressed, guess + 2 * largest).await, alone) {
+            (Err(error), Some(drafts)) if error.code == Code::TooLarge => {
+                self.copy_by_halves(&ids, drafts).await?
+            }
+            (copies, _) => copies?,
         };
-        // Only a span's own size makes it a hole, so that every job that builds it agrees.
-        for cut in cuts {
-            let hole = cut.row.clone();
-            match self.copy_cuts(&ids, vec![cut], false, 2 * largest).await {
-                Err(error) if error.code == Code::TooLarge => self.keep_rows(0, [hole].into_iter()),
-                copied => copied?,
+        // What could not be read gets no row, by which `verify` tells it from a hole.
+        for (at, Path { mut rows, .. }) in paths.into_iter().enumerate() {
+            if let Some(copies) = forks.copies(at, &copies) {
+                rows.iter_mut().for_each(|row| row.use_copies(copies.iter().copied()));
+                self.keep_rows(0, rows);
             }
         }
         Ok(())
     }
 
-    async fn copy_cuts(
-        &self,
-        ids: &Arc<Vec<NodeId>>,
-        cuts: Vec<Cut>,
-        is_compressed: bool,
-        room: u64,
-    ) -> Result<()> {
-        let weight = |cut: &Cut| cut.guessed_bytes + 2 * NODE_BYTES * cut.ids.len() as u64;
-        let buckets = even_parts(cuts, self.bucket_bytes(), weight);
-        let indexes = buckets.iter().map(|cuts| cuts.iter().map(|cut| cut.ids.clone()).collect()).collect();
-        let chunks = self.gather(Order { ids: ids.clone(), buckets: indexes, is_compressed, room }).await?;
-        let copies =
-            buckets.into_iter().zip(chunks).map(|(cuts, chunks)| self.copy_bucket(ids, cuts, chunks));
-        let copies =
-            stream::iter(copies.collect_vec()).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await?;
-        self.keep_copies(0, copies);
-        Ok(())
-    }
-
-    async fn share_trunks(&self, ids: &Arc<Vec<NodeId>>, cuts: Vec<Cut>) -> Vec<Cut> {
-        let (all, ranges) = (ids.clone(), cuts.iter().map(|cut| cut.ids.clone()).collect_vec());
-        let compare = move || {
-            shared_steps(&ranges.iter().map(|at| &all[at.start as usize..at.end as usize]).collect_vec())
-        };
-        let shared = self.runtime().compute(size_of_val(&cuts[..]), compare).await;
-        let (mut parts, mut seen) = (Vec::with_capacity(cuts.len()), FxHashSet::default());
-        for (cut, nodes) in cuts.into_iter().zip(shared.into_iter().map(|nodes| nodes as u32)) {
-            if !self.is_worth_sharing(0, nodes) {
-                parts.push(cut);
-                continue;
-            }
-            let (at, first) = (cut.ids.start + nodes, cut.row.depths().start);
-            let fork = Link { depth: first + nodes - 1, id: ids[at as usize - 1] };
-            let [above, below] = split(cut.row, fork);
-            let part = |part, row, ids: Range<u32>| {
-                let guessed_bytes = cut.guessed_bytes * ids.len() as u64 / cut.ids.len() as u64;
-                Cut { part, row, ids, guessed_bytes, is_old: cut.is_old }
-            };
-            parts.extend(
-                seen.insert((fork.id, first)).then(|| part(Part::AboveFork, above, cut.ids.start..at)),
-            );
-            parts.push(part(Part::BelowFork, below, at..cut.ids.end));
-        }
-        parts
-    }
-
-    /// The ids of the stretches, and their spans, each once.
-    async fn cut(&self, stretches: &Arc<Vec<Stretch>>) -> Result<(Arc<Vec<NodeId>>, Vec<Cut>)> {
+    /// The ids of the stretches, and their spans, each once and as a path of its own.
+    async fn cut(&self, stretches: &Arc<Vec<Stretch>>) -> Result<(Arc<Vec<NodeId>>, Vec<Path>)> {
         let (Climbed { ids, tops }, stretches, stored) =
             (self.climb(stretches).await?, stretches.clone(), self.stored);
-        let (work, largest) = (size_of_val(&ids[..]), self.tree.storage.settings.largest_span_bytes);
+        let work = size_of_val(&ids[..]);
         let cut = move || {
-            let (mut cuts, mut seen, mut end, root) = (Vec::new(), FxHashSet::default(), 0, Above::default());
-            for stretch in stretches.iter() {
-                let (start, depths) = (end, stretch.depths());
-                end += depths.len();
+            let (mut spans, mut seen, root) = (Vec::new(), FxHashSet::default(), Above::default());
+            let mut start = ids.len();
+            // Of stretches that overlap, the deepest comes first, so that its spans stay together.
+            for (number, stretch) in stretches.iter().enumerate().rev() {
+                let (end, depths) = (start, stretch.depths());
+                start -= depths.len();
                 let above = stretch.top.map_or(Some(&root), |top| tops.get(&top.id));
                 let Some(above) = above.filter(|_| !ids[start..end].contains(&UNKNOWN)) else { continue };
                 for row in stretch.cut(&ids[start..end], above, stored) {
-                    let (first, nodes) =
-                        (start as u32 + row.depths().start - depths.start, row.depths().len() as u32);
-                    let guessed_bytes = largest.min(u64::from(nodes) * u64::from(stretch.sizes.plain));
+                    let index = |depth| start as u32 + depth - depths.start;
+                    let ids = index(row.depths().start)..index(row.depths().end);
                     let is_old = above.is_old && row.key.node != stretch.end;
                     if seen.insert(row.key.node.id) {
-                        cuts.push(Cut {
-                            part: Part::Whole,
-                            row,
-                            ids: first..first + nodes,
-                            guessed_bytes,
-                            is_old,
-                        });
+                        spans.push(Path { rows: vec![row], ids, stretch: number, is_old });
                     }
                 }
             }
-            (Arc::new(ids), cuts)
+            spans.sort_unstable_by_key(|span| span.ids.start);
+            (Arc::new(ids), spans)
         };
         Ok(self.runtime().compute(work, cut).await)
     }
 
-    async fn copy_bucket(
+    /// Joins the spans into paths, and cuts those at their forks. A path ends with a span of the highest
+    /// level, so that this can use its copy whole.
+    async fn draft(
         &self,
         ids: &Arc<Vec<NodeId>>,
-        cuts: Vec<Cut>,
-        chunks: Vec<Chunk>,
-    ) -> Result<Vec<(Part, SpanRow)>> {
-        let (ids, bucket) =
-            (ids.clone(), self.open_bucket(chunks, cuts[0].ids.start..cuts[cuts.len() - 1].ids.end).await);
-        let draft = |cut: Cut| {
-            let weight = cut.guessed_bytes + (cut.ids.len() * Rows::ROW_BYTES) as u64;
-            Draft { part: cut.part, row: cut.row, weight, source: cut.ids }
+        stretches: &Arc<Vec<Stretch>>,
+        spans: Vec<Path>,
+    ) -> (Vec<Path>, Forks, Vec<Draft<Source>>) {
+        let (ids, stretches, stored, work) =
+            (ids.clone(), stretches.clone(), self.stored, size_of_val(&spans[..]));
+        let draft = move || {
+            let join = |mut path: Path, next: Path| {
+                let is_open = !stored.reaches(STORED_LEVELS - 1, ids[path.ids.end as usize - 1]);
+                if is_open && (path.stretch, path.ids.end) == (next.stretch, next.ids.start) {
+                    path.rows.extend(next.rows);
+                    return Ok(Path { ids: path.ids.start..next.ids.end, ..path });
+                }
+                Err((path, next))
+            };
+            let paths = spans.into_iter().coalesce(join).collect_vec();
+            let steps = paths.iter().map(|path| &ids[path.ids.start as usize..path.ids.end as usize]);
+            let forks = Forks::of(&steps.collect_vec(), (stored, 0), |_, steps| steps);
+            let draft = |(number, (path, steps)): (usize, &(usize, Range<usize>))| {
+                let Path { rows, ids: at, stretch, .. } = &paths[*path];
+                let (links, node_bytes) = (&rows[0].links, stretches[*stretch].sizes.plain as usize);
+                let whole = Draft {
+                    number,
+                    cell: stored.nearest(1, links).map(|root| root.id),
+                    depths: rows[0].depths().start..rows[rows.len() - 1].depths().end,
+                    weight: (at.len() * (node_bytes + Rows::ROW_BYTES)) as u64,
+                    source: (links.last().map(|top| top.id), at.clone()),
+                };
+                part_of(&whole, steps.clone(), &ids)
+            };
+            let drafts = forks.parts.iter().enumerate().map(draft).collect();
+            (paths, forks, drafts)
         };
-        let nodes = move |at: &Range<u32>| {
-            Some((ids[at.start as usize..at.end as usize].to_vec(), bucket.payloads(at)?))
-        };
-        self.copy(0, cuts.into_iter().map(draft).collect(), nodes).await
+        self.runtime().compute(work, draft).await
     }
+
+    /// For a stretch whose payloads do not fit in memory together.
+    async fn copy_by_halves(&self, ids: &Arc<Vec<NodeId>>, mut drafts: Vec<Draft<Source>>) -> Result<Copies> {
+        let room = 2 * self.tree.storage.settings.largest_span_bytes;
+        let mut copies: Copies = drafts.iter().map(|draft| (draft.number, Vec::new())).collect();
+        while let Some(draft) = drafts.pop() {
+            let nodes = draft.depths.len();
+            match self.copy_drafts(ids, vec![draft.clone()], false, room).await {
+                Err(error) if error.code == Code::TooLarge => {
+                    let halves = [nodes / 2..nodes, 0..nodes / 2].into_iter().filter(|_| nodes > 1);
+                    drafts.extend(halves.map(|half| part_of(&draft, half, ids)));
+                }
+                copied => match copied?.remove(&draft.number) {
+                    Some(more) => drop(copies.entry(draft.number).and_modify(|all| all.extend(more))),
+                    None => drop(copies.remove(&draft.number)),
+                },
+            }
+        }
+        Ok(copies)
+    }
+
+    async fn copy_drafts(
+        &self,
+        ids: &Arc<Vec<NodeId>>,
+        drafts: Vec<Draft<Source>>,
+        is_compressed: bool,
+        room: u64,
+    ) -> Result<Copies> {
+        let weight = |draft: &Draft<_>| draft.weight + NODE_BYTES * draft.depths.len() as u64;
+        let buckets = even_parts(drafts, self.bucket_bytes(), weight);
+        let indexes =
+            buckets.iter().map(|drafts| drafts.iter().map(|draft| draft.source.1.clone()).collect());
+        let order = Order { ids: ids.clone(), buckets: indexes.collect(), is_compressed, room };
+        let copy = async |(drafts, chunks): (Vec<Draft<Source>>, Vec<Chunk>)| {
+            let indexes = drafts[0].source.1.start..drafts[drafts.len() - 1].source.1.end;
+            let (ids, bucket) = (ids.clone(), self.open_bucket(chunks, indexes).await);
+            let nodes = move |(parent, at): &Source| {
+                let ids = ids[at.start as usize..at.end as usize].to_vec();
+                Some(Nodes { parent: *parent, ids, payloads: bucket.payloads(at)? })
+            };
+            self.copy(0, drafts, nodes).await
+        };
+        let copies = buckets.into_iter().zip(self.gather(order).await?).map(copy).collect_vec();
+        stream::iter(copies).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await
+    }
+}
+
+fn part_of(whole: &Draft<Source>, nodes: Range<usize>, ids: &[NodeId]) -> Draft<Source> {
+    let from = |start: u32| start + nodes.start as u32..start + nodes.end as u32;
+    let at = from(whole.source.1.start);
+    let parent = if nodes.start == 0 { whole.source.0 } else { Some(ids[at.start as usize - 1]) };
+    let weight = whole.weight * nodes.len() as u64 / whole.depths.len() as u64;
+    Draft { depths: from(whole.depths.start), weight, source: (parent, at), ..*whole }
 }

@@ -27,14 +27,16 @@ use super::usable;
 use crate::base::{Budget, Runtime, Trace};
 use crate::catalog::Tree;
 use crate::format::file::{BlockEntry, Extent};
-use crate::format::levels::{NodeList, SpanRow, Waiting};
+use crate::format::levels::{NodeList, Waiting};
 use crate::format::record::Record;
+use crate::format::span_row::SpanRow;
 use crate::format::table::Segment;
 use crate::lsm::table::Writer;
 use crate::lsm::{Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
 pub use marks::by_period;
+pub use upper::{MOST_COPIES, parts_of};
 
 const BUCKETS_IN_MEMORY: u64 = 16;
 

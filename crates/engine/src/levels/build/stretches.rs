@@ -10,12 +10,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Job;
 use crate::format::block::Head;
-use crate::format::levels::SpanRow;
+use crate::format::span_row::SpanRow;
 use crate::lsm::Visit;
 use crate::skiptree::{Ancestry, Link, StoredLevels};
 
-/// A stretch that is longer than this many spans ends early if it can. Thin branches of a thick trunk then
-/// share the rest.
+/// A stretch that is longer than this many spans ends early if others have its upper part too. Thin branches of a
+/// thick trunk then share that.
 const LONG_SPANS: u32 = 2;
 
 /// A block whose file is older than this many jobs of its partition may have rows deep in the tables.
@@ -45,8 +45,8 @@ pub struct Sizes {
 pub struct Stretch {
     pub end: Link,
     pub top: Option<Link>,
-    /// The end's nearest ancestor in the next level.
-    pub cell: Option<NodeId>,
+    /// The nearest node of the next level at or above the top, as far as the end's tower shows it.
+    pub top_cell: Option<NodeId>,
     /// Some of the nodes between.
     pub known: Box<[Link]>,
     pub sizes: Sizes,
@@ -71,7 +71,7 @@ impl Stretch {
         for node in self.depths().zip(ids).map(|(depth, &id)| Link { depth, id }) {
             if stored.reaches(0, node.id) || node == self.end {
                 let (key, links) = (stored.key(0, node, &tower), stored.links(0, &tower, &anchors));
-                rows.push(SpanRow::without_copy(key, links));
+                rows.push(SpanRow::hole(key, links));
                 pass(&mut tower, node);
             }
         }
@@ -89,14 +89,34 @@ impl Job {
             let above = self.above(ends.iter().map(|end| end.id).collect()).await?;
             let known = ends.drain(..).filter_map(|end| Some((end, above.get(&end.id)?))).collect();
             let key = |(end, above): &(Link, &Above)| (stored.key(0, *end, &above.tower), above.is_old);
-            for (end, above) in self.unbuilt(0, known, key).await? {
+            let unbuilt = self.unbuilt(0, known, key).await?;
+            let early_top = |end: Link, above: &Above| {
+                let is_far = |link: &Link| end.depth - link.depth > LONG_SPANS << stored.numbers[0];
+                let at = above
+                    .tower
+                    .iter()
+                    .rposition(is_far)
+                    .filter(|&at| above.tower.get(at) > above.anchors.last());
+                at.map(|at| stored.key(0, above.tower[at], &above.tower[..at]))
+            };
+            let mut sharers = FxHashMap::<_, usize>::default();
+            unbuilt.iter().for_each(|(_, above)| *sharers.entry(above.anchors.last()).or_default() += 1);
+            // A repair asks for every span of a stretch, and those are no branches.
+            let alone = unbuilt
+                .iter()
+                .filter(|(_, above)| sharers[&above.anchors.last()] == 1 || !self.damaged.is_empty());
+            let alone = alone.filter_map(|&(end, above)| Some((early_top(end, above)?, above.is_old)));
+            let whole = self.unbuilt(0, alone.collect(), |&key| key).await?;
+            let whole: FxHashSet<_> = whole.iter().map(|(key, _)| key.node).collect();
+            for &(end, above) in &unbuilt {
                 let anchor = above.anchors.last().copied();
-                let is_far = |link: &&Link| end.depth - link.depth > LONG_SPANS << stored.numbers[0];
-                let early = above.tower.iter().rfind(is_far).copied().filter(|&link| Some(link) > anchor);
+                let early = early_top(end, above).map(|key| key.node).filter(|top| !whole.contains(top));
                 ends.extend(early.filter(|link| seen.insert(link.id)));
-                let (top, cell) = (early.or(anchor), stored.nearest(1, &above.tower).map(|root| root.id));
+                let top = early.or(anchor);
+                let higher = &above.tower[..above.tower.partition_point(|&link| Some(link) <= top)];
+                let top_cell = stored.nearest(1, higher).map(|root| root.id);
                 let known = above.trail.iter().copied().filter(|&link| Some(link) > top).collect();
-                stretches.push(Stretch { end, top, cell, known, sizes: above.sizes });
+                stretches.push(Stretch { end, top, top_cell, known, sizes: above.sizes });
             }
         }
         Ok(stretches)

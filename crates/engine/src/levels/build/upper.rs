@@ -1,6 +1,9 @@
 //! Builds a level from the one below: each span joins the spans of one path through one cell.
+//!
+//! A row lists the copies of the spans that it joins. Only if those are many and short are they copied into
+//! one. If that would be too large, their heads alone are, so that a query for rare kinds still makes one read.
 
-use std::sync::Arc;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,13 +11,13 @@ use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::copy::Draft;
-use super::forks::{Part, shared_steps, split};
+use super::copy::{Copies, Draft, Nodes};
+use super::forks::Forks;
 use super::{Job, even_parts};
 use crate::base::wire::unframe;
-use crate::format::file::Extent;
-use crate::format::levels::{Place, SpanCopy, SpanRow};
 use crate::format::span::SpanHead;
+use crate::format::span_file;
+use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::levels::usable;
 use crate::skiptree::{Link, SpanKey};
 use crate::store::{self, JOB_GAP_BYTES};
@@ -23,10 +26,11 @@ use crate::store::{self, JOB_GAP_BYTES};
 const PARTS_IN_FLIGHT: usize = 2;
 /// For cutting parts before their weight is known.
 const USUAL_NODE_BYTES: u64 = 100;
-const READS_IN_FLIGHT: usize = 64;
+const READS_IN_FLIGHT: usize = 128;
+/// A row that would list more is a hole.
+pub const MOST_COPIES: usize = 1024;
 
-/// Heads or bodies, by file and offset.
-type Frames = FxHashMap<(u64, u32), Bytes>;
+type Frames = FxHashMap<Place, Bytes>;
 
 impl Job {
     pub(super) async fn build_upper(&self, level: usize, nodes: Vec<Link>) -> Result<()> {
@@ -35,7 +39,7 @@ impl Job {
         let lift = |end: SpanRow| {
             let (key, links) =
                 (stored.key(level, end.key.node, &end.links), stored.links(level, &end.links, &[]));
-            (SpanRow::without_copy(key, links), end)
+            (SpanRow::hole(key, links), end)
         };
         let ends = self.find_or_build(level - 1, &keys.collect_vec()).await?.into_iter().map(lift).collect();
         let mut spans = self.unbuilt(level, ends, |(row, _)| (row.key, false)).await?;
@@ -49,59 +53,77 @@ impl Job {
 
     /// Each span comes with the last of those that it joins.
     async fn join(&self, level: usize, spans: Vec<(SpanRow, SpanRow)>, room: u64) -> Result<()> {
-        let (rows, ends): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
+        let (mut rows, ends): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
         let below = self.rows_up_to_cells(level - 1, ends).await?;
-        let (mut joined, mut holes) = (Vec::new(), Vec::new());
-        for row in rows {
-            let is_small =
-                |copies: &Vec<SpanCopy>| weight(copies) <= self.tree.storage.settings.largest_span_bytes;
-            match copies_in(&row, &below).filter(is_small) {
-                Some(copies) => joined.push((row, copies)),
-                None => holes.push(row),
+        for row in &mut rows {
+            row.use_copies(parts_of(row, &below).into_iter().flatten().flat_map(|part| &part.copies));
+            if row.copies.len() > MOST_COPIES {
+                row.copies.clear();
             }
         }
         drop(below);
-        self.keep_rows(level, holes.into_iter());
-        let (drafts, mut copies) = (self.drafts(level, joined), Vec::new());
-        for drafts in even_parts(drafts, 2 * room, |draft| draft.weight) {
-            let _memory = self.memory.reserve(drafts.iter().map(|draft| draft.weight).sum()).await;
-            let places = drafts.iter().flat_map(|draft| draft.source.iter().copied());
-            let places =
-                places.sorted_unstable_by_key(|place| (place.file, place.head.start)).dedup().collect_vec();
-            let (heads, bodies) = tokio::try_join!(
-                self.read(&places, |place| place.head),
-                self.read(&places, |place| place.body)
-            )?;
-            let frames = Arc::new([heads, bodies]);
-            copies.extend(self.copy(level, drafts, move |places| concatenate(places, &frames)).await?);
-        }
-        self.keep_copies(level, copies);
+        let is_scattered = |row: &&mut SpanRow| {
+            row.copies.len() > 2 && !self.stored.is_long(level, row.depths().len() / (row.copies.len() - 1))
+        };
+        let is_small =
+            |row: &&mut SpanRow| weight(&row.copies) <= self.tree.storage.settings.largest_span_bytes;
+        let (small, large) = rows.iter_mut().filter(is_scattered).partition(is_small);
+        self.copy_together(level, small, room).await?;
+        self.copy_heads_together(level, large).await?;
+        self.keep_rows(level, rows);
         Ok(())
     }
 
-    fn drafts(&self, level: usize, spans: Vec<(SpanRow, Vec<SpanCopy>)>) -> Vec<Draft<Vec<Place>>> {
-        let steps =
-            spans.iter().map(|(_, copies)| copies.iter().map(|copy| copy.end.id).collect_vec()).collect_vec();
-        let shared = shared_steps(&steps.iter().map(Vec::as_slice).collect_vec());
-        let draft = |part, row, copies: &[SpanCopy]| Draft {
-            part,
-            row,
-            weight: weight(copies),
-            source: copies.iter().map(|copy| copy.place).collect(),
+    /// A row whose parts cannot be read goes on listing them.
+    async fn copy_together(&self, level: usize, mut rows: Vec<&mut SpanRow>, room: u64) -> Result<()> {
+        let step = |copy: &SpanCopy| (copy.last_id, copy.used.start, copy.used.end);
+        let steps = rows.iter().map(|row| row.copies.iter().map(step).collect_vec()).collect_vec();
+        let nodes = |path: usize, steps| rows[path].copies[..steps].iter().map(|copy| copy.used.len()).sum();
+        let forks = Forks::of(&steps.iter().map(Vec::as_slice).collect_vec(), (self.stored, level), nodes);
+        let draft = |(number, (path, steps)): (usize, &(usize, Range<usize>))| {
+            let source = rows[*path].copies[steps.clone()].to_vec();
+            let cell = self.stored.nearest(level + 1, &rows[*path].links).map(|root| root.id);
+            let depths = source[0].used.start..source[source.len() - 1].used.end;
+            Draft { number, cell, depths, weight: weight(&source), source }
         };
-        let (mut drafts, mut seen) = (Vec::new(), FxHashSet::default());
-        for ((row, copies), steps) in spans.into_iter().zip(shared) {
-            let (upper, lower) = copies.split_at(steps);
-            let is_far = |fork: &Link| self.is_worth_sharing(level, fork.depth + 1 - row.depths().start);
-            let Some(fork) = upper.last().map(|copy| copy.end).filter(is_far) else {
-                drafts.push(draft(Part::Whole, row, &copies));
-                continue;
-            };
-            let [above, below] = split(row, fork);
-            drafts.extend(seen.insert(fork.id).then(|| draft(Part::AboveFork, above, upper)));
-            drafts.push(draft(Part::BelowFork, below, lower));
+        let held =
+            |draft: &Draft<Vec<SpanCopy>>| draft.source.iter().map(|copy| u64::from(copy.weight)).sum();
+        let mut copies = Copies::default();
+        for drafts in even_parts(forks.parts.iter().enumerate().map(draft).collect(), 2 * room, held) {
+            let _memory = self.memory.reserve(drafts.iter().map(held).sum()).await;
+            let places =
+                drafts.iter().flat_map(|draft| &draft.source).flat_map(|copy| [copy.head, copy.body]);
+            let frames = self.read(places.collect()).await?;
+            copies.extend(self.copy(level, drafts, move |parts| concatenate(parts, &frames)).await?);
         }
-        drafts
+        for (at, row) in rows.iter_mut().enumerate() {
+            forks.copies(at, &copies).into_iter().for_each(|copies| row.use_copies(copies));
+        }
+        Ok(())
+    }
+
+    async fn copy_heads_together(&self, level: usize, mut rows: Vec<&mut SpanRow>) -> Result<()> {
+        let (bytes, number) = (|head: &Place| u64::from(head.extent.len), self.stored.numbers[level]);
+        let heads = rows.iter().flat_map(|row| &row.copies).map(|copy| copy.head);
+        let (mut seen, mut moved) = (FxHashSet::default(), FxHashMap::default());
+        let heads = heads.filter(|&head| seen.insert(head)).collect();
+        for heads in even_parts(heads, self.tree.storage.settings.file_bytes as u64, bytes) {
+            let _memory = self.memory.reserve(2 * heads.iter().map(bytes).sum::<u64>()).await;
+            let mut read = self.read(heads.clone()).await?;
+            let encode = move |file| {
+                let found =
+                    heads.into_iter().filter_map(|head| Some((head, [read.remove(&head)?, Bytes::new()])));
+                let (heads, frames): (Vec<_>, Vec<_>) = found.unzip();
+                let (extents, bytes) = span_file::encode(number, &frames);
+                let places = extents.into_iter().map(|[extent, _]| Place { file, extent });
+                (heads.into_iter().zip(places).collect_vec(), bytes)
+            };
+            moved.extend(self.write_spans(level, 0, encode).await?);
+        }
+        for copy in rows.iter_mut().flat_map(|row| &mut row.copies) {
+            copy.head = moved.get(&copy.head).copied().unwrap_or(copy.head);
+        }
+        Ok(())
     }
 
     /// These rows, and all that are above them in their cells.
@@ -124,10 +146,12 @@ impl Job {
         Ok(known)
     }
 
-    /// `places` are in order. Damaged frames are left out.
-    async fn read(&self, places: &[Place], section: fn(&Place) -> Extent) -> Result<Frames> {
+    /// Damaged frames are left out.
+    async fn read(&self, mut places: Vec<Place>) -> Result<Frames> {
+        places.sort_unstable();
+        places.dedup();
         let read = async |places: &[Place]| {
-            let (file, extents) = (places[0].file, places.iter().map(section).collect_vec());
+            let (file, extents) = (places[0].file, places.iter().map(|place| place.extent).collect_vec());
             let _buffer =
                 self.buffers.reserve(extents[0].through(extents[extents.len() - 1]).len.into()).await;
             // Copied, so that the gaps between them are freed.
@@ -135,37 +159,41 @@ impl Job {
             let read =
                 self.tree.storage.store.read_frames(self.writer.files.folder.data(file), extents, verify);
             let frames = usable(&self.tree, read.await)?.unwrap_or_default();
-            Ok(places.iter().map(|place| (file, section(place).start)).zip(frames).collect::<Frames>())
+            Ok(places.iter().copied().zip(frames).collect::<Frames>())
         };
-        let requests = store::neighbours(places, JOB_GAP_BYTES, |place| (place.file, section(place)));
+        let requests = store::neighbours(&places, JOB_GAP_BYTES, |place| (place.file, place.extent));
         stream::iter(requests.map(read).collect_vec()).buffer_unordered(READS_IN_FLIGHT).try_concat().await
     }
 }
 
-/// What `row` joins, in order, unless it meets a hole.
-fn copies_in(row: &SpanRow, below: &FxHashMap<NodeId, SpanRow>) -> Option<Vec<SpanCopy>> {
-    let (mut copies, mut next) = (Vec::new(), Some(&row.key.node));
-    while next > row.links.last() {
-        let part = below.get(&next?.id).filter(|part| part.place.is_some())?;
-        copies.extend(part.copies().rev());
-        next = part.links.last();
+/// The rows `below` that make up `span`, in order, if they are all there.
+pub fn parts_of<'a>(span: &SpanRow, below: &'a FxHashMap<NodeId, SpanRow>) -> Option<Vec<&'a SpanRow>> {
+    let (mut parts, mut next) = (Vec::new(), Some(span.key.node));
+    while next > span.links.last().copied() {
+        let part = below.get(&next?.id).filter(|part| part.links.last().copied() < next)?;
+        next = part.links.last().copied();
+        parts.push(part);
     }
-    copies.reverse();
-    Some(copies)
+    parts.reverse();
+    Some(parts)
 }
 
 fn weight(copies: &[SpanCopy]) -> u64 {
-    copies.iter().map(|copy| u64::from(copy.place.weight)).sum()
+    copies.iter().map(SpanCopy::used_weight).sum()
 }
 
-fn concatenate(places: &[Place], [heads, bodies]: &[Frames; 2]) -> Option<(Vec<NodeId>, Payloads)> {
-    let bytes = places.iter().map(|place| place.weight as usize).sum();
-    let (mut ids, mut payloads) = (Vec::new(), Payloads::with_capacity(0, bytes));
-    for place in places {
-        let head = SpanHead::decode(heads.get(&(place.file, place.head.start))?)?;
-        let rows = head.rows(Some(bodies.get(&(place.file, place.body.start))?))?;
-        ids.extend_from_slice(&rows.ids);
-        payloads.extend_from(&rows.payloads, 0..rows.len());
+fn concatenate(parts: &[SpanCopy], frames: &Frames) -> Option<Nodes> {
+    let payloads = Payloads::with_capacity(0, weight(parts) as usize);
+    let mut nodes = Nodes { parent: None, ids: Vec::new(), payloads };
+    for SpanCopy { used, held, head, body, .. } in parts {
+        let head = SpanHead::decode(frames.get(head)?).filter(|head| head.depths() == *held)?;
+        let rows = head.rows(Some(frames.get(body)?))?;
+        let used = (used.start - held.start) as usize..(used.end - held.start) as usize;
+        if nodes.ids.is_empty() {
+            nodes.parent = used.start.checked_sub(1).map_or(head.parent, |above| Some(rows.ids[above]));
+        }
+        nodes.ids.extend_from_slice(&rows.ids[used.clone()]);
+        nodes.payloads.extend_from(&rows.payloads, used);
     }
-    Some((ids, payloads))
+    Some(nodes)
 }

@@ -21,7 +21,7 @@ const LONG_RUN_SEGMENTS: usize = 4 * plan::RIPE_FILES;
 /// Numbers a job's files from zero and leaves few gaps, so that those of a revoked job can be found.
 pub struct Writer {
     pub files: Files,
-    job: u64,
+    pub job: u64,
     numbered: AtomicUsize,
     values_numbered: AtomicUsize,
     turns: Semaphore,

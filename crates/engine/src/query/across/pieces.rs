@@ -91,9 +91,7 @@ impl Survey {
         };
         let read = |trace| span.clone().read_body(self.tree.storage.store.clone(), trace);
         let body: Option<Arc<Bytes>> = match needs_body {
-            true => {
-                Some(self.queries.parts.get_or_load(PartKey::Body(span.name), &Trace::default(), read).await?)
-            }
+            true => Some(self.queries.parts.get_or_load(PartKey::body(span), &Trace::default(), read).await?),
             false => None,
         };
         let (span, for_job) = (span.clone(), selector.clone());

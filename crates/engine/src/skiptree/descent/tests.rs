@@ -38,7 +38,14 @@ impl Path {
             let (parent, mut ancestry) = (path.ids[depth - 1], path.ancestries[depth - 1].clone());
             let crosses = dice.random_ratio(1, mean_stay);
             if crosses {
-                path.anchors.extend(ancestry.cross(parent, stored.levels, 1 << numbers[0].saturating_sub(2)));
+                path.anchors.extend(ancestry.cross(
+                    parent,
+                    stored.levels,
+                    crate::skiptree::Spacing {
+                        least: 1 << numbers[0].saturating_sub(2),
+                        dense_trail: u32::MAX,
+                    },
+                ));
             } else {
                 ancestry.descend(parent, stored.levels);
             }

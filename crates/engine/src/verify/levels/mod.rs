@@ -22,6 +22,7 @@ use self::rows::{Flaw, Flaws, SpanId};
 use super::Verification;
 use crate::base::Trace;
 use crate::catalog::Tree;
+use crate::format::span_row::Place;
 use crate::levels::Repairer;
 
 /// Flaws are dealt with once this many have gathered, which bounds their memory.
@@ -41,8 +42,8 @@ pub async fn verify(
             let checked = rows::check(tree, anchors.into_iter().map(|anchor| (0, anchor))).await?;
             found.spans += checked.spans;
             flaws.extend(checked.flaws);
-            report.holes.extend(checked.holes);
-            if flaws.len() + report.holes.len() >= MOST_FLAWS {
+            report.joined.extend(checked.joined);
+            if flaws.len() + report.joined.len() >= MOST_FLAWS {
                 report.settle(tree, repairer.as_mut(), std::mem::take(&mut flaws)).await?;
             }
         }
@@ -65,7 +66,8 @@ struct Report {
     left: Counts,
     repaired: Counts,
     lost_files: BTreeSet<u64>,
-    holes: Vec<SpanId>,
+    lost_frames: BTreeSet<Place>,
+    joined: Vec<SpanId>,
 }
 
 impl Report {
@@ -89,7 +91,7 @@ impl Report {
             }
             tree.levels_manifest.reload(&Trace::default()).await?;
             let checked = rows::check(tree, suspects.iter().copied()).await?;
-            self.holes.extend(checked.holes);
+            self.joined.extend(checked.joined);
             flaws = checked.flaws;
             flaws.retain(|span, _| !left.contains_key(span));
 
@@ -116,10 +118,10 @@ impl Report {
                 && repairer.is_some()
                 && std::mem::replace(&mut known, tried.len()) < tried.len()
             {
-                flaws = rows::check(tree, self.holes.drain(..)).await?.flaws;
+                flaws = rows::check(tree, self.joined.iter().copied()).await?.flaws;
             }
         }
-        self.holes.clear();
+        self.joined.clear();
         for (span, (flaw, _)) in tried {
             let counts = if left.contains_key(&span) { &mut self.left } else { &mut self.repaired };
             *counts.entry((span.0, flaw.describe(tree))).or_default() += 1;
@@ -129,11 +131,9 @@ impl Report {
 
     /// The files and the bytes that the manifest must count no more.
     fn count_lost<'a>(&mut self, flaws: impl Iterator<Item = &'a Flaw>) -> [u64; 2] {
-        flaws.fold([0, 0], |[files, bytes], flaw| match *flaw {
-            Flaw::Lost { file, bytes: more } => {
-                [files + u64::from(self.lost_files.insert(file)), bytes + more]
-            }
-            _ => [files, bytes],
+        let lost = flaws.flat_map(|flaw| if let Flaw::Lost(places) = flaw { &places[..] } else { &[] });
+        lost.filter(|&&place| self.lost_frames.insert(place)).fold([0, 0], |[files, bytes], place| {
+            [files + u64::from(self.lost_files.insert(place.file)), bytes + u64::from(place.extent.len)]
         })
     }
 }

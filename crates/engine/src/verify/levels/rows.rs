@@ -13,10 +13,10 @@ use super::sums::{self, Read};
 use crate::base::fault::Fault;
 use crate::base::{Trace, chunks};
 use crate::catalog::Tree;
-use crate::format::levels::{Place, SpanRow};
 use crate::format::names::Folder;
+use crate::format::span_row::{Place, SpanRow};
 use crate::format::tally::Sum;
-use crate::levels::{self, Reach};
+use crate::levels::{self, MOST_COPIES, Reach};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey};
 use crate::verify::links::{are_on_path, whole_ancestry};
 
@@ -32,12 +32,10 @@ pub type Flaws = BTreeMap<SpanId, Flaw>;
 pub enum Flaw {
     NoRow,
     FalseLinks,
-    /// It has no copy, although it is small enough.
+    /// It has no copy, although its parts have.
     Hole,
-    Lost {
-        file: u64,
-        bytes: u64,
-    },
+    /// The frames whose files are gone, of which there is at least one.
+    Lost(Vec<Place>),
     /// A checksum fails, or it holds other nodes than the blocks.
     Damaged {
         file: u64,
@@ -46,8 +44,9 @@ pub enum Flaw {
 
 impl Flaw {
     pub fn file(&self) -> Option<u64> {
-        match *self {
-            Flaw::Lost { file, .. } | Flaw::Damaged { file } => Some(file),
+        match self {
+            Flaw::Lost(places) => Some(places[0].file),
+            Flaw::Damaged { file } => Some(*file),
             _ => None,
         }
     }
@@ -58,7 +57,7 @@ impl Flaw {
             Flaw::NoRow => "rows are missing".to_owned(),
             Flaw::FalseLinks => "rows have false links".to_owned(),
             Flaw::Hole => "copies are missing".to_owned(),
-            Flaw::Lost { file, .. } => Fault::Missing(path(file)).to_string(),
+            Flaw::Lost(ref places) => Fault::Missing(path(places[0].file)).to_string(),
             Flaw::Damaged { file } => Fault::Damaged(path(file)).to_string(),
         }
     }
@@ -68,8 +67,8 @@ impl Flaw {
 pub struct Checked {
     pub spans: u64,
     pub flaws: Flaws,
-    /// Of the highest level. One is right while a part is a hole too, which a repair may change.
-    pub holes: Vec<SpanId>,
+    /// Of the levels above the lowest. They are judged by their parts, which a repair may change.
+    pub joined: Vec<SpanId>,
 }
 
 pub async fn check(tree: &Arc<Tree>, spans: impl Iterator<Item = SpanId>) -> Result<Checked> {
@@ -91,9 +90,8 @@ pub async fn check(tree: &Arc<Tree>, spans: impl Iterator<Item = SpanId>) -> Res
             }
         }
         checked.spans += rows.len() as u64;
-        let holes = rows.iter().filter(|row| row.place.is_none() && level + 1 == STORED_LEVELS);
-        checked.holes.extend(holes.map(|row| (level, row.key.node)));
-        rows.sort_unstable_by_key(|row| row.place.map(|place| (place.file, place.head.start)));
+        checked.joined.extend(rows.iter().filter(|_| level > 0).map(|row| (level, row.key.node)));
+        rows.sort_unstable_by_key(|row| row.copies.first().map(|copy| copy.body));
         for rows in chunks::by_weight(&rows, COMPARED_NODES, |row| row.depths().len()) {
             let flaws = if level == 0 {
                 compare_with_blocks(tree, rows).await?
@@ -157,15 +155,11 @@ async fn compare_with_parts(tree: &Arc<Tree>, level: usize, rows: &[SpanRow]) ->
     let (read, read_below) =
         tokio::try_join!(sums::read(tree, rows.iter()), sums::read(tree, below.values()))?;
     let compare = |row: &SpanRow| {
-        let parts = parts(row, &below);
-        if row.place.is_none() {
-            let weight = |part: &&SpanRow| {
-                part.place.map(|_| part.copies().map(|copy| u64::from(copy.place.weight)).sum::<u64>())
-            };
-            let weight = parts.map_or(Some(0), |parts| parts.iter().map(weight).sum::<Option<u64>>());
-            return weight
-                .filter(|&weight| weight <= tree.storage.settings.largest_span_bytes)
-                .map(|_| Flaw::Hole);
+        let parts = levels::parts_of(row, &below);
+        if row.is_hole() {
+            let (mut filled, is_whole) = (row.clone(), parts.is_some());
+            filled.use_copies(parts.into_iter().flatten().flat_map(|part| &part.copies));
+            return (!is_whole || (1..=MOST_COPIES).contains(&filled.copies.len())).then_some(Flaw::Hole);
         }
         let sum = |part: &&SpanRow| Some(read_below.get(&part.key.node.id)?.as_ref().ok()?.sum);
         judge(row, &read, parts.and_then(|parts| parts.iter().map(sum).sum()))
@@ -174,15 +168,17 @@ async fn compare_with_parts(tree: &Arc<Tree>, level: usize, rows: &[SpanRow]) ->
 }
 
 fn judge(row: &SpanRow, read: &Read, expected: Option<Sum>) -> Option<Flaw> {
-    let own = row.place?;
+    let file = row.copies.last()?.body.file;
     match &read[&row.key.node.id] {
-        Ok(span) => expected.is_some_and(|sum| sum != span.sum).then_some(Flaw::Damaged { file: own.file }),
-        Err((Place { file, head, body, .. }, Fault::Missing(_))) => {
-            // Many rows name a shared copy, so its bytes are not counted off.
-            let bytes = if *head == own.head { u64::from(head.len) + u64::from(body.len) } else { 0 };
-            Some(Flaw::Lost { file: *file, bytes })
+        Ok(span) => {
+            let is_elsewhere = span.ids.iter().last() != Some(row.key.node.id);
+            (is_elsewhere || expected.is_some_and(|sum| sum != span.sum)).then_some(Flaw::Damaged { file })
         }
-        Err((place, _)) => Some(Flaw::Damaged { file: place.file }),
+        Err(faults) => {
+            let lost = faults.iter().filter(|(_, fault)| matches!(fault, Fault::Missing(_)));
+            let lost = lost.map(|(place, _)| *place).collect_vec();
+            Some(if lost.is_empty() { Flaw::Damaged { file: faults[0].0.file } } else { Flaw::Lost(lost) })
+        }
     }
 }
 
@@ -203,14 +199,4 @@ async fn rows_in_cells(tree: &Tree, level: usize, spans: &[SpanRow]) -> Result<F
         }
     }
     Ok(known)
-}
-
-fn parts<'a>(span: &SpanRow, below: &'a FxHashMap<NodeId, SpanRow>) -> Option<Vec<&'a SpanRow>> {
-    let (mut parts, mut next) = (Vec::new(), Some(span.key.node));
-    while next > span.links.last().copied() {
-        let part = below.get(&next?.id).filter(|part| part.links.last().copied() < next)?;
-        next = part.links.last().copied();
-        parts.push(part);
-    }
-    Some(parts)
 }

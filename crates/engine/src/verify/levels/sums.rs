@@ -20,9 +20,9 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::contents::decode_body;
 use crate::format::file::{BlockEntry, Extent};
-use crate::format::levels::{Place, SpanCopy, SpanRow};
 use crate::format::names::Folder;
 use crate::format::span::SpanHead;
+use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::tally::Sum;
 use crate::lsm::{Visit, Visitor};
 use crate::skiptree::IdRuns;
@@ -36,73 +36,100 @@ pub struct Summary {
     pub sum: Sum,
 }
 
-/// By the span's last node. A fault comes with the copy that has it.
-pub type Read = FxHashMap<NodeId, Result<Summary, (Place, Fault)>>;
+/// By the span's last node. Each fault comes with the frame that has it.
+pub type Read = FxHashMap<NodeId, Result<Summary, Vec<(Place, Fault)>>>;
+
+/// A whole copy's ids, and for each position the sum of the nodes before it.
+type Checked = (IdRuns, Vec<Sum>);
 
 /// Reads the spans of those rows that are no holes. A copy that disagrees with itself or its row is damaged.
 pub async fn read(tree: &Arc<Tree>, rows: impl Iterator<Item = &SpanRow>) -> Result<Read> {
-    let (rows, at) = (rows.filter(|row| row.place.is_some()).collect_vec(), |copy: &SpanCopy| {
-        (copy.place.file, copy.place.body.start)
-    });
-    let copies = rows.iter().flat_map(|row| row.copies()).sorted_unstable_by_key(at).dedup().collect_vec();
-    let read = async |copies: &[SpanCopy]| {
-        let (mut read, mut pending) = (FxHashMap::default(), vec![copies]);
-        while let Some(copies) = pending.pop() {
-            match damage(read_together(tree, copies.to_vec()).await)? {
-                Ok(summaries) => read.extend(copies.iter().map(at).zip(summaries)),
-                Err(Fault::Damaged(_)) if copies.len() > 1 => {
-                    pending.extend(copies.chunks(copies.len().div_ceil(4)))
+    let (rows, at) =
+        (rows.filter(|row| !row.is_hole()).collect_vec(), |copy: &SpanCopy| (copy.body, copy.head));
+    let mut copies =
+        rows.iter().flat_map(|row| &row.copies).sorted_unstable_by_key(|copy| at(copy)).collect_vec();
+    copies.dedup_by_key(|copy| at(copy));
+    let check = async |copies: &[&SpanCopy]| {
+        let places = copies.iter().flat_map(|copy| [copy.head, copy.body]).sorted_unstable().dedup();
+        let (frames, folder) = (read_frames(tree, &places.collect_vec()).await?, Folder::Levels(tree.id));
+        let check = move |copy: SpanCopy| {
+            let checked = match [copy.head, copy.body].map(|place| &frames[&place]) {
+                [Ok(head), Ok(body)] => check(&copy, head, body).ok_or_else(|| {
+                    vec![(copy.body, Fault::Damaged(folder.data(copy.body.file).path().into()))]
+                }),
+                read => {
+                    let faults = [copy.head, copy.body].into_iter().zip(read);
+                    Err(faults.filter_map(|(place, read)| Some((place, read.clone().err()?))).collect())
                 }
-                Err(fault) => read.extend(copies.iter().map(|copy| (at(copy), Err(fault.clone())))),
+            };
+            (at(&copy), checked)
+        };
+        let (work, copies) = (
+            copies.iter().map(|copy| copy.weight as usize).sum(),
+            copies.iter().copied().cloned().collect_vec(),
+        );
+        let checks = move || copies.into_iter().map(check).collect::<FxHashMap<_, _>>();
+        Result::<_>::Ok(tree.storage.runtime.compute(work, checks).await)
+    };
+    let requests = store::neighbours(&copies, BULK_GAP_BYTES, |copy| (copy.body.file, copy.body.extent));
+    let checked = stream::iter(requests.map(check).collect_vec())
+        .buffer_unordered(READS_IN_FLIGHT)
+        .try_concat()
+        .await?;
+    let join = |row: &SpanRow| {
+        let (mut whole, mut faults) = (Summary { ids: IdRuns::default(), sum: Sum::default() }, Vec::new());
+        for copy in &row.copies {
+            let used = copy.used.start - copy.held.start..copy.used.end - copy.held.start;
+            match &checked[&at(copy)] {
+                Ok((ids, sums)) => {
+                    whole.sum += Sum(sums[used.end as usize].0.wrapping_sub(sums[used.start as usize].0));
+                    whole.ids.0.extend(ids.slice(used).0);
+                }
+                Err(more) => faults.extend_from_slice(more),
             }
         }
-        Result::<_>::Ok(read)
-    };
-    let requests = store::neighbours(&copies, BULK_GAP_BYTES, |copy| (copy.place.file, copy.place.body));
-    let read =
-        stream::iter(requests.map(read).collect_vec()).buffer_unordered(READS_IN_FLIGHT).try_concat().await?;
-    let join = |row: &SpanRow| {
-        row.copies().try_fold(Summary { ids: IdRuns::default(), sum: Sum::default() }, |mut whole, copy| {
-            let part = read[&at(&copy)].as_ref().map_err(|fault| (copy.place, fault.clone()))?;
-            whole.ids.0.extend(part.ids.0.iter().cloned());
-            whole.sum += part.sum;
-            Ok(whole)
-        })
+        if faults.is_empty() { Ok(whole) } else { Err(faults) }
     };
     Ok(rows.into_iter().map(|row| (row.key.node.id, join(row))).collect())
 }
 
-async fn read_together(tree: &Tree, spans: Vec<SpanCopy>) -> Outcome<Vec<Outcome<Summary>>> {
-    let file = Folder::Levels(tree.id).data(spans[0].place.file);
-    let read = |section: fn(&Place) -> Extent| {
-        let extents = spans.iter().map(|copy| section(&copy.place)).collect();
-        tree.storage.store.read_frames(file, extents, |frame| unframe(&frame).is_some().then_some(frame))
-    };
-    let (heads, bodies) = tokio::try_join!(read(|place| place.head), read(|place| place.body))?;
-    let work = spans.iter().map(|copy| copy.place.weight as usize).sum();
-    let summarise = move || {
-        let summaries =
-            spans.iter().zip(heads).zip(bodies).map(|((copy, head), body)| summary(copy, &head, &body));
-        summaries.map(|summary| summary.ok_or_else(|| Fault::Damaged(file.path().into()))).collect()
-    };
-    Ok(tree.storage.runtime.compute(work, summarise).await)
+/// `places` are in order. Where a read meets damage, its frames are read apart to find it.
+async fn read_frames(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place, Outcome<Bytes>>> {
+    let mut pending =
+        store::neighbours(places, BULK_GAP_BYTES, |place| (place.file, place.extent)).collect_vec();
+    let mut frames = FxHashMap::default();
+    while let Some(places) = pending.pop() {
+        let (file, extents) =
+            (Folder::Levels(tree.id).data(places[0].file), places.iter().map(|place| place.extent));
+        let verify = |frame: Bytes| unframe(&frame).is_some().then_some(frame);
+        match damage(tree.storage.store.read_frames(file, extents.collect(), verify).await)? {
+            Ok(read) => frames.extend(places.iter().copied().zip(read.into_iter().map(Ok))),
+            Err(Fault::Damaged(_)) if places.len() > 1 => {
+                pending.extend(places.chunks(places.len().div_ceil(4)))
+            }
+            Err(fault) => frames.extend(places.iter().map(|&place| (place, Err(fault.clone())))),
+        }
+    }
+    Ok(frames)
 }
 
-fn summary(copy: &SpanCopy, head: &[u8], body: &Bytes) -> Option<Summary> {
+fn check(copy: &SpanCopy, head: &[u8], body: &Bytes) -> Option<Checked> {
     let head = SpanHead::decode(head)?;
     let (ids, nodes) = (head.ids()?, head.rows(Some(body))?);
-    let is_right = nodes.depths.iter().copied().eq(copy.depths())
-        && head.depths() == copy.depths()
-        && head.parent == copy.top.map(|top| top.id)
-        && [head.id_at(copy.end.depth), nodes.ids.last().copied()] == [Some(copy.end.id); 2]
+    let is_right = nodes.depths.iter().copied().eq(copy.held.clone())
+        && head.depths() == copy.held
+        && [head.id_at(copy.held.end - 1), nodes.ids.last().copied()] == [Some(copy.last_id); 2]
         && ids.iter().eq(nodes.ids.iter().copied())
         && head_describes(&head, &nodes.payloads);
-    let parents = [head.parent].into_iter().chain(ids.iter().map(Some));
-    let sums = ids.iter().zip(parents).zip(nodes.payloads.iter());
-    let sum = sums
-        .flat_map(|((id, parent), payload)| [of_parent(id, parent), of_payload(id, payload.as_bytes())])
-        .sum();
-    is_right.then_some(Summary { ids, sum })
+    let (parents, mut sums) = ([head.parent].into_iter().chain(ids.iter().map(Some)), vec![Sum::default()]);
+    for ((id, parent), payload) in ids.iter().zip(parents).zip(nodes.payloads.iter()) {
+        sums.push(
+            [sums[sums.len() - 1], of_parent(id, parent), of_payload(id, payload.as_bytes())]
+                .into_iter()
+                .sum(),
+        );
+    }
+    is_right.then_some((ids, sums))
 }
 
 /// Whether the head has the body's kinds and their counts, and the digest all events of the kinds that it claims.
