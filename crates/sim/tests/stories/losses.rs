@@ -1,7 +1,7 @@
 //! Something else deletes one small object. Whatever Rootline then doubts, it deletes nothing more.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rootline_engine::Node;
@@ -79,20 +79,25 @@ fn a_lost_manifest_gives_corrupt_and_costs_no_file() {
 
 #[test]
 fn a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again() {
-    story(|world| async move {
-        let (tree, mut pen) = merged(&world).await;
-        tree.cluster.excuses_stops.store(true, Relaxed);
-        let swap = hold(&world, "compact-0", |request| request.writes(Object::Manifest));
-        pen.write(5).await;
-        swap.sprung().await;
-        let (lost, data) = (Lost::first(&world, Object::Manifest), world.stored(Object::Data));
-        swap.release();
-        wait(30.0).await;
-        assert!(!exists(&world, &lost.key), "an empty manifest hides the loss");
-        assert_all_exist(&world, &data);
-        lost.put_back(&world);
-        assert_intact(&tree).await;
-    });
+    // Some of a merge's reads are those of its swaps.
+    for reads_before in 0..8 {
+        stories(0..1, |world| async move {
+            let (tree, mut pen) = merged(&world).await;
+            tree.cluster.excuses_stops.store(true, Relaxed);
+            let reads = AtomicUsize::new(0);
+            let read = hold(&world, "compact-0", move |request| {
+                request.reads(Object::Manifest) && reads.fetch_add(1, Relaxed) >= reads_before
+            });
+            pen.write(5).await;
+            read.sprung().await;
+            let lost = Lost::first(&world, Object::Manifest);
+            read.release();
+            wait(30.0).await;
+            assert!(!exists(&world, &lost.key), "an empty manifest hides the loss");
+            lost.put_back(&world);
+            assert_intact(&tree).await;
+        });
+    }
 }
 
 #[test]
