@@ -39,7 +39,7 @@ const ENTRY_BYTES: usize = 160;
 )]
 pub async fn search(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    Ok(render_page(call.admit(node.search(tree, SearchQuery::parse(call.query())?)).await?).await?)
+    Ok(render_page(call.admit(node.search(tree, call.parse(SearchQuery::parse).await?)).await?).await?)
 }
 
 /// A node's children, in id order
@@ -52,7 +52,7 @@ pub async fn search(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn children(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, parent) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    Ok(render_page(call.admit(node.children(tree, parent, ChildrenQuery::parse(call.query())?)).await?)
+    Ok(render_page(call.admit(node.children(tree, parent, call.parse(ChildrenQuery::parse).await?)).await?)
         .await?)
 }
 
@@ -68,7 +68,7 @@ pub async fn children(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn counts(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    let (counts, permit) = call.admit(node.counts(tree, CountsQuery::parse(call.query())?)).await?;
+    let (counts, permit) = call.admit(node.counts(tree, call.parse(CountsQuery::parse).await?)).await?;
     let bytes = |group: &Group| group.body.as_ref().or(group.body_base64.as_ref()).map_or(0, String::len);
     let bytes = counts.groups.iter().map(|group| ENTRY_BYTES + bytes(group)).sum();
     Ok(render_json(permit, bytes, counts).await?)
@@ -89,7 +89,7 @@ pub async fn counts(call: Call) -> Reply<impl IntoResponse> {
 pub async fn outcomes(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
     let (outcomes, permit) =
-        call.admit(node.outcomes(tree, leaf, OutcomesQuery::parse(call.query())?)).await?;
+        call.admit(node.outcomes(tree, leaf, call.parse(OutcomesQuery::parse).await?)).await?;
     Ok(render_json(permit, ENTRY_BYTES * outcomes.forks.len(), outcomes).await?)
 }
 
@@ -107,7 +107,7 @@ pub async fn outcomes(call: Call) -> Reply<impl IntoResponse> {
 pub async fn paths(call: Call, body: Body) -> Reply<impl IntoResponse> {
     let (node, tree, format) = (call.node(Right::Read)?, call.tree()?, forest_format(&call)?);
     let (body, _permit) = call.app.bodies.receive_question(call.caller(), body).await?;
-    let query = PathsQuery::parse(call.query(), &body)?;
+    let query = call.parse(move |query| PathsQuery::parse(query, &body)).await?;
     Ok(stream(call.admit(node.paths(tree, query, format)).await?, format))
 }
 

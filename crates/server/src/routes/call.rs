@@ -11,9 +11,13 @@ use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, parse_id, 
 
 use super::Refusal;
 use crate::admission::{Caller, Permit};
+use crate::panics::run_contained;
 use crate::server::App;
 use crate::tokens::{Right, Trees};
 use crate::transport::connections::ClientAddress;
+
+/// A longer query is read off the I/O threads.
+const INLINE_QUERY_BYTES: usize = 128;
 
 pub struct Call {
     pub app: Arc<App>,
@@ -88,6 +92,19 @@ impl Call {
 
     pub fn query(&self) -> &str {
         self.uri.query().unwrap_or_default()
+    }
+
+    /// For a query that may hold a regular expression. A long one can take seconds to compile.
+    pub async fn parse<T: Send + 'static>(
+        &self,
+        parse: impl FnOnce(&str) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if self.query().len() <= INLINE_QUERY_BYTES {
+            return parse(self.query());
+        }
+        let query = self.query().to_owned();
+        let parsed = tokio::task::spawn_blocking(move || run_contained(|| parse(&query))).await;
+        parsed.map_err(|_| Error::unavailable("reading the query failed inside the node"))?
     }
 
     pub fn tree(&self) -> Result<&str> {

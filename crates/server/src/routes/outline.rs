@@ -41,7 +41,7 @@ pub struct Outline {
 )]
 pub async fn outline(call: Call) -> Reply<Json<Outline>> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let query = PathQuery::parse(call.query())?;
+    let query = call.parse(PathQuery::parse).await?;
     if query.to_depth.is_some() || query.last.is_some() {
         return Err(Code::BadRequest.error("an outline takes a filter and from_depth").into());
     }

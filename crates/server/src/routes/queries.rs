@@ -46,7 +46,7 @@ const ID_BYTES: usize = 32;
 )]
 pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let (query, format) = (PathQuery::parse(call.query())?, call.streamed_format()?);
+    let (query, format) = (call.parse(PathQuery::parse).await?, call.streamed_format()?);
     let (reply, permit) = call.admit(node.path(tree, leaf, query, format)).await?;
     Ok(stream(reply, format, permit))
 }

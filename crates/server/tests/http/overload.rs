@@ -150,3 +150,20 @@ async fn a_client_that_writes_before_it_reads_sees_the_429_and_keeps_its_connect
     let mut asking = rig.raw(&format!("{head}\r\nExpect: 100-continue\r\n\r\n")).await;
     assert_eq!(read_head(&mut asking).await.0, 429, "it is not told to go on");
 }
+
+/// The test has one I/O thread. Each of these classes takes milliseconds to fold.
+#[tokio::test]
+async fn compiling_a_regular_expression_holds_up_no_other_request() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let (began, mut longest) = (tokio::time::Instant::now(), std::time::Duration::ZERO);
+    let costly = json(rig.get(&format!("/v1/trees/t/counts?regex=(?i){}", "%5Cp%7BAny%7D".repeat(570))));
+    let others = async {
+        loop {
+            let asked = tokio::time::Instant::now();
+            json(rig.get("/v1/status")).await;
+            longest = longest.max(asked.elapsed());
+        }
+    };
+    tokio::select! { biased; _ = others => {}, _ = costly => {} }
+    assert!(longest < began.elapsed() / 2 && !longest.is_zero(), "{longest:?} of {:?}", began.elapsed());
+}
