@@ -24,7 +24,7 @@ use crate::format::names::{self, FileKey, Folder};
 use crate::lsm::Storage;
 use crate::lsm::table::Files;
 
-const CHECKS_IN_FLIGHT: usize = 32;
+const CHECKS_IN_FLIGHT: usize = 128;
 /// A listing is stalled once it has failed this often while the root could be read.
 const ATTEMPTS: usize = 3;
 
@@ -108,7 +108,7 @@ pub async fn orphans_among<T: Root>(files: &Files, listed: &[ObjectMeta], root: 
         }
     };
     let checks = listed.filter(|(file, _)| !root.jobs().accounts_for(file.name)).map(check).collect_vec();
-    let orphans: Vec<_> = stream::iter(checks).buffered(CHECKS_IN_FLIGHT).try_collect().await?;
+    let orphans: Vec<_> = stream::iter(checks).buffer_unordered(CHECKS_IN_FLIGHT).try_collect().await?;
     Ok(orphans.into_iter().flatten().collect())
 }
 
