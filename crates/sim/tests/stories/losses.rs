@@ -80,7 +80,7 @@ fn a_lost_manifest_gives_corrupt_and_costs_no_file() {
 #[test]
 fn a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again() {
     // Some of a merge's reads are those of its swaps.
-    for reads_before in 0..8 {
+    for reads_before in 0..14 {
         stories(0..1, |world| async move {
             let (tree, mut pen) = merged(&world).await;
             tree.cluster.excuses_stops.store(true, Relaxed);
