@@ -39,6 +39,7 @@ one did in 42. A move stops appends, so the rule that can only move less was cho
 Three bounds counted files where memory is what matters. A merge rewrote two files at once, and moved four down however overfull a level was.
 Only a backlog of ripe files made it larger, and never for large rows. Each is now in rows or bytes, and files of the usual size get about
 what they had. The last search for orphans then took 14 s of the 90, reading labels 32 at a time and in order; it now reads 128 in any order.
+Seed 6001014 then found that `verify` read a table's files one at a time.
 
 ### Small trees
 

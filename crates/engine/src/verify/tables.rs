@@ -1,9 +1,10 @@
 //! Checks a partition's tables.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use rootline_protocol::Result;
 
 use crate::base::Trace;
@@ -13,7 +14,9 @@ use crate::format::manifest::Manifest;
 use crate::format::rows::sum_row;
 use crate::format::tally::Sum;
 use crate::lsm::Partition;
-use crate::lsm::table::{Files, Row, Table};
+use crate::lsm::table::{Files, Row, Segment, Table};
+
+const FILES_IN_FLIGHT: usize = 16;
 
 /// The sum of each file that has been read, so that a retry reads only what merges have written since.
 type Sums = tokio::sync::Mutex<BTreeMap<u64, Sum>>;
@@ -37,13 +40,16 @@ async fn sum_table<R: Row>(
     sum_of: fn(&R) -> Sum,
     sums: &Sums,
 ) -> Outcome<Sum> {
-    let (mut sums, mut total) = (sums.lock().await, Sum::default());
+    let (mut sums, mut segments) = (sums.lock().await, table.all_segments(files).await?);
+    segments.retain(|segment| !segment.is_list());
+    let read = async |file: &Segment<R::Key>| {
+        Outcome::Ok((file.name, files.all_rows::<R>(file).await?.iter().map(sum_of).sum()))
+    };
     // From the deepest level up, since the young files are the first to be replaced.
-    for file in table.all_segments(files).await?.iter().rev().filter(|segment| !segment.is_list()) {
-        total += match sums.entry(file.name) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(new) => *new.insert(files.all_rows::<R>(file).await?.iter().map(sum_of).sum()),
-        };
+    let unread = segments.iter().rev().filter(|file| !sums.contains_key(&file.name));
+    let mut reads = stream::iter(unread.map(read).collect_vec()).buffer_unordered(FILES_IN_FLIGHT);
+    while let Some((name, sum)) = reads.try_next().await? {
+        sums.insert(name, sum);
     }
-    Ok(total)
+    Ok(segments.iter().map(|file| sums[&file.name]).sum())
 }
