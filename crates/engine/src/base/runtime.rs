@@ -33,6 +33,10 @@ pub struct Environment {
 pub trait Peers: Send + Sync {
     /// Delivers `request` to [`crate::Node::answer_peer`] at `url`. A transport failure is `unavailable`.
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes>;
+    /// The same for the small calls that show who is alive, which must not wait behind the others.
+    async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        self.call(url, request).await
+    }
 }
 
 pub trait Host: Send + Sync {

@@ -11,12 +11,14 @@ use rootline_protocol::Role;
 use tokio::time::Instant;
 
 use super::balance::Balancer;
+use super::health::{Health, Signs};
 use super::messages::Report;
 use super::pulse::Pulse;
-use super::timing::{
-    FORGIVEN_AFTER, FORGOTTEN_AFTER, LATE_AFTER, MINORITY_PATIENCE, SILENT_AFTER, probation,
-};
+use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, LATE_AFTER, MINORITY_PATIENCE, PROMPT, probation};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
+
+/// Of a role's members that answer, at most one in this many is kept from work.
+const ONE_SUSPENDED_IN: usize = 3;
 
 pub struct Coordinator {
     /// Every member with a seat, and those that ask for one.
@@ -27,14 +29,27 @@ pub struct Coordinator {
 struct Watch {
     member: Member,
     pulse: Pulse,
-    report: Report,
-    well_since: Instant,
+    report: Option<Report>,
+    /// As last judged.
+    health: Health,
+    /// `None` until it has been watched for long enough.
+    well_since: Option<Instant>,
+}
+
+impl Watch {
+    fn is_leaving(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.is_leaving)
+    }
+
+    fn has_been_well_for(&self, time: Duration) -> bool {
+        self.well_since.is_some_and(|since| since.elapsed() >= time)
+    }
 }
 
 impl Coordinator {
     pub fn new(roster: &StoredRoster) -> Self {
         let mut coordinator = Coordinator { watches: BTreeMap::new(), balancer: Balancer::new() };
-        coordinator.update_watches(roster);
+        coordinator.judge(roster);
         coordinator
     }
 
@@ -43,9 +58,7 @@ impl Coordinator {
     }
 
     pub fn note_report(&mut self, member: &Member, report: Report) {
-        let watch = self.watch(member);
-        watch.pulse.reaches_store = report.reaches_store;
-        watch.report = report;
+        self.watch(member).report = Some(report);
     }
 
     pub fn excuse(&mut self, stall: Duration) {
@@ -54,20 +67,54 @@ impl Coordinator {
 
     /// Whether a suspension may be coming.
     pub fn is_anyone_late(&self, roster: &StoredRoster) -> bool {
-        let mut watches = roster.serving().filter_map(|member| self.watches.get(&member.id));
-        watches.any(|watch| watch.pulse.silence() > LATE_AFTER)
+        self.serving(roster).any(|watch| watch.pulse.silence() > LATE_AFTER)
     }
 
-    /// The roster as it should be. Slowness counts only if `is_sound`: this node has not been slow itself.
-    pub fn revise(&mut self, stored: &StoredRoster, is_sound: bool) -> StoredRoster {
+    /// Whether a member waits for the store, so that this one should test it too.
+    pub fn wants_store_check(&self, roster: &StoredRoster, role: Role) -> bool {
+        self.serving(roster).any(|watch| {
+            (watch.member.role == role || roster.coordinator == Some(watch.member.id))
+                && watch.report.as_ref().is_some_and(|report| report.store.wait > PROMPT)
+        })
+    }
+
+    /// Judges every member anew, and returns the serving ones that are to be suspended for silence.
+    pub fn judge(&mut self, roster: &StoredRoster) -> Vec<MemberId> {
+        self.watches
+            .retain(|&id, watch| roster.seat(id).is_some() || watch.pulse.silence() < FORGOTTEN_AFTER);
+        roster.seats.iter().for_each(|seat| _ = self.watch(&seat.member));
+        let health = |watch: &Watch| {
+            let peers = peers(roster, &watch.member).map(|seat| self.signs(&seat.member, seat.is_serving));
+            self.signs(&watch.member, false).beside(&peers.collect_vec())
+        };
+        let healths = self.watches.values().map(health).collect_vec();
+        for (watch, health) in self.watches.values_mut().zip(healths) {
+            let is_well = health == Health::Well && watch.pulse.is_known();
+            (watch.health, watch.well_since) =
+                (health, is_well.then(|| watch.well_since.unwrap_or_else(Instant::now)));
+        }
+
+        let heard = self.watches.values().filter(|watch| watch.pulse.is_prompt());
+        let heard: BTreeSet<_> = heard.map(|watch| &watch.member.url).collect();
+        let is_minority =
+            heard.len() < roster.serving().filter(|member| !heard.contains(&member.url)).count();
+        let is_silent = |watch: &&Watch| {
+            watch.health == Health::Silent && (!is_minority || watch.pulse.silence() > MINORITY_PATIENCE)
+        };
+        self.serving(roster).filter(is_silent).map(|watch| watch.member.id).collect()
+    }
+
+    /// The roster as it should be, once the `silent` are suspended. Slowness counts only if `is_sound`: this node
+    /// has not been slow itself.
+    pub fn revise(&mut self, stored: &StoredRoster, silent: &[MemberId], is_sound: bool) -> StoredRoster {
         let mut roster = stored.clone();
-        self.update_watches(&roster);
-        roster.seats.retain(|seat| !self.of(&seat.member).report.is_leaving);
-        self.suspend_silent(&mut roster);
+        roster.seats.retain(|seat| !self.of(&seat.member).is_leaving());
+        silent.iter().for_each(|&id| suspend(&mut roster, id));
         if is_sound {
             self.suspend_slow(&mut roster);
         }
-        self.admit(&mut roster);
+        self.seat_newcomers(&mut roster);
+        self.reinstate(&mut roster);
         self.forget(&mut roster);
         if roster.coordinator().is_none() {
             let successor = roster.serving().min_by_key(|member| self.of(member).pulse.silence());
@@ -75,8 +122,12 @@ impl Coordinator {
         }
         roster.epoch += u64::from(!roster.serving().eq(stored.serving()));
         let ingest = roster.serving().filter(|member| member.role == Role::Ingest);
-        let loads = ingest.map(|member| (member.id, &self.watches[&member.id].report.load)).collect_vec();
-        self.balancer.revise(&mut roster, &loads);
+        let loads =
+            ingest.filter_map(|member| Some((member.id, &self.watches[&member.id].report.as_ref()?.load)));
+        let loads = loads.collect_vec();
+        if loads.len() == roster.serving().filter(|member| member.role == Role::Ingest).count() {
+            self.balancer.revise(&mut roster, &loads);
+        }
         roster
     }
 
@@ -84,8 +135,9 @@ impl Coordinator {
         self.watches.entry(member.id).or_insert_with(|| Watch {
             member: member.clone(),
             pulse: Pulse::new(),
-            report: Report::default(),
-            well_since: Instant::now(),
+            report: None,
+            health: Health::Well,
+            well_since: None,
         })
     }
 
@@ -93,72 +145,69 @@ impl Coordinator {
         &self.watches[&member.id]
     }
 
-    fn update_watches(&mut self, roster: &StoredRoster) {
-        self.watches
-            .retain(|&id, watch| roster.seat(id).is_some() || watch.pulse.silence() < FORGOTTEN_AFTER);
-        for seat in &roster.seats {
-            let watch = self.watch(&seat.member);
-            if !(watch.pulse.is_known() && watch.pulse.is_well()) {
-                watch.well_since = Instant::now();
-            }
-        }
+    fn signs(&self, member: &Member, is_serving: bool) -> Signs<'_> {
+        let Watch { pulse, report, .. } = self.of(member);
+        Signs { pulse, report: report.as_ref(), is_serving }
     }
 
-    fn suspend_silent(&self, roster: &mut StoredRoster) {
-        let is_heard = |watch: &&Watch| watch.pulse.is_prompt();
-        let heard: BTreeSet<_> =
-            self.watches.values().filter(is_heard).map(|watch| &watch.member.url).collect();
-        let unheard = roster.serving().filter(|member| !heard.contains(&member.url)).count();
-        let patience = if heard.len() < unheard { MINORITY_PATIENCE } else { SILENT_AFTER };
-        let silent = roster.serving().filter(|member| self.of(member).pulse.silence() > patience);
-        silent.map(|member| member.id).collect_vec().into_iter().for_each(|id| suspend(roster, id));
+    fn serving<'a>(&'a self, roster: &'a StoredRoster) -> impl Iterator<Item = &'a Watch> {
+        roster.serving().filter_map(|member| self.watches.get(&member.id))
     }
 
-    /// Only while at least half of its role is well. Otherwise the cause is shared, such as an overload or the
-    /// store, and fewer nodes would make it worse.
+    fn answers(&self, member: &Member) -> bool {
+        self.of(member).health != Health::Silent
+    }
+
+    /// Whether the peers that serve are enough without this member.
+    fn can_spare(&self, roster: &StoredRoster, member: &Member) -> bool {
+        let peers = peers(roster, member).filter(|seat| self.answers(&seat.member)).collect_vec();
+        let suspended = peers.iter().filter(|seat| !seat.is_serving).count();
+        !peers.is_empty() && suspended < (peers.len() + 1).div_ceil(ONE_SUSPENDED_IN)
+    }
+
     fn suspend_slow(&self, roster: &mut StoredRoster) {
-        let is_among_well = |role| {
-            let peers = roster.seats.iter().filter(|seat| seat.member.role == role);
-            let (mut well, mut others) = (0, 0);
-            for (seat, pulse) in peers.map(|seat| (seat, &self.of(&seat.member).pulse)) {
-                let is_well = seat.is_serving && pulse.is_prompt() && pulse.is_well();
-                well += usize::from(is_well);
-                others += usize::from(!pulse.is_silent() && !is_well);
-            }
-            well >= others.max(1)
-        };
         // It only misses the probes that reach another node at its address, and that one is about to stop.
         let has_twin = |member: &Member| {
             self.watches
                 .values()
-                .any(|at| at.member.url == member.url && at.member != *member && !at.pulse.is_silent())
+                .any(|at| at.member.url == member.url && at.member != *member && self.answers(&at.member))
         };
-        let slow = roster.serving().filter(|member| {
-            let pulse = &self.of(member).pulse;
-            pulse.is_slow() && !pulse.is_silent() && !has_twin(member) && is_among_well(member.role)
+        let slow = roster.serving().find(|&member| {
+            self.of(member).health == Health::Slow && !has_twin(member) && self.can_spare(roster, member)
         });
-        slow.map(|member| member.id).collect_vec().into_iter().for_each(|id| suspend(roster, id));
+        // The room that the others had for its work is not there for a second.
+        if let Some(id) = slow.map(|member| member.id) {
+            suspend(roster, id);
+        }
     }
 
-    fn admit(&self, roster: &mut StoredRoster) {
-        for Watch { member, pulse, report, well_since } in self.watches.values() {
-            let seat = roster.seat(member.id);
-            if !pulse.has_answered
-                || pulse.is_silent()
-                || report.is_leaving
-                || seat.is_some_and(|seat| seat.is_serving)
-            {
-                continue;
-            }
-            let strikes = seat.map_or(0, |seat| seat.strikes);
-            let is_needed = roster.serving().all(|other| other.role != member.role);
-            let is_proven = strikes == 0 || well_since.elapsed() > probation(strikes);
-            let is_address_taken =
-                roster.serving().any(|other| other.url == member.url && !self.of(other).pulse.is_silent());
-            if (is_needed || is_proven) && !is_address_taken {
+    /// A new life takes over the strikes of its address, and serves at once unless it has restarted before.
+    fn seat_newcomers(&self, roster: &mut StoredRoster) {
+        for watch @ Watch { member, pulse, .. } in self.watches.values() {
+            let earlier = roster.seats.iter().find(|seat| seat.member.url == member.url);
+            let is_taken = earlier.is_some_and(|seat| seat.member == *member || self.answers(&seat.member));
+            if pulse.has_answered && self.answers(member) && !watch.is_leaving() && !is_taken {
+                let strikes = earlier.map_or(0, |seat| seat.strikes.saturating_add(seat.is_serving.into()));
+                let is_serving = strikes.saturating_sub(usual_strikes(roster, member)) <= 1;
                 roster.seats.retain(|seat| seat.member.url != member.url);
-                roster.seats.push(Seat { member: member.clone(), is_serving: true, strikes });
+                roster.seats.push(Seat { member: member.clone(), is_serving, strikes });
             }
+        }
+    }
+
+    /// Ends the suspension of those that have proven themselves, or are needed.
+    fn reinstate(&self, roster: &mut StoredRoster) {
+        for index in (0..roster.seats.len()).sorted_by_key(|&index| roster.seats[index].strikes) {
+            let Seat { member, strikes, .. } = &roster.seats[index];
+            let watch = self.of(member);
+            let probation = match self.can_spare(roster, member) {
+                true => probation(strikes.saturating_sub(usual_strikes(roster, member))),
+                false => Duration::ZERO,
+            };
+            let is_last = roster.serving().all(|other| other.role != member.role);
+            // Slow peers excuse a silence, but do not end one.
+            let is_heard = watch.pulse.has_answered && !watch.pulse.is_silent();
+            roster.seats[index].is_serving |= is_heard && (is_last || watch.has_been_well_for(probation));
         }
     }
 
@@ -171,7 +220,7 @@ impl Coordinator {
             .collect_vec();
         roster.seats.retain_mut(|seat| {
             let watch = self.of(&seat.member);
-            if watch.well_since.elapsed() > FORGIVEN_AFTER {
+            if watch.has_been_well_for(FORGIVEN_AFTER) {
                 seat.strikes = 0;
             }
             watch.pulse.silence() < FORGOTTEN_AFTER || last_resorts.contains(&seat.member.id)
@@ -179,8 +228,18 @@ impl Coordinator {
     }
 }
 
-fn suspend(roster: &mut StoredRoster, id: MemberId) {
-    let seats = roster.seats.extract_if(.., |seat| seat.member.id == id).collect_vec();
+fn peers<'a>(roster: &'a StoredRoster, member: &'a Member) -> impl Iterator<Item = &'a Seat> {
+    roster.seats.iter().filter(|seat| seat.member.role == member.role && seat.member.url != member.url)
+}
+
+/// Those that all its peers have too, as after a restart of the whole cluster, do not count against a member.
+fn usual_strikes(roster: &StoredRoster, member: &Member) -> u8 {
+    peers(roster, member).map(|seat| seat.strikes).min().unwrap_or(u8::MAX)
+}
+
+/// Does nothing to a member that does not serve.
+pub fn suspend(roster: &mut StoredRoster, id: MemberId) {
+    let seats = roster.seats.extract_if(.., |seat| seat.member.id == id && seat.is_serving).collect_vec();
     let suspended = |seat: Seat| Seat { is_serving: false, strikes: seat.strikes.saturating_add(1), ..seat };
     roster.seats.extend(seats.into_iter().map(suspended));
 }

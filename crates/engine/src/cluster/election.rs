@@ -9,9 +9,10 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::coordinator::Coordinator;
+use super::messages::Report;
 use super::pulse::Pulse;
-use super::timing::HEARTBEAT;
-use crate::format::roster::{Member, Seat, StoredRoster};
+use super::timing::{HEARTBEAT, STORE_CHECK};
+use crate::format::roster::{Member, StoredRoster};
 
 /// Members ask in turn, so that a hundred do not each ask a hundred. All but the first few share the last turn.
 const TURNS: usize = 5;
@@ -47,27 +48,37 @@ impl Candidate {
         ours > theirs || (ours == theirs && wins_a_tie)
     }
 
-    /// The winner's first roster, which already judges the last coordinator by its `pulse`.
-    pub fn first_roster(&self, stored: &StoredRoster, pulse: Pulse, is_sound: bool) -> StoredRoster {
+    /// The winner's first roster, which already judges the last coordinator by its `pulse` and its `report`.
+    pub fn first_roster(
+        &self,
+        stored: &StoredRoster,
+        (pulse, report): (Pulse, Option<Report>),
+        is_sound: bool,
+    ) -> StoredRoster {
         let (mut roster, mut coordinator) = (stored.clone(), Coordinator::new(stored));
+        // Its supporters have been asked to test the store, and have found it well.
+        let has_lost_store =
+            is_sound && report.as_ref().is_some_and(|report| report.store.wait > STORE_CHECK);
         if let Some(last) = stored.coordinator() {
-            *coordinator.pulse(last) = pulse;
+            *coordinator.pulse(last) = if has_lost_store { Pulse::gone() } else { pulse };
+            report.into_iter().for_each(|report| coordinator.note_report(last, report));
         }
-        for gone in stored.serving().filter(|member| self.gone.contains(&member.url)) {
+        for gone in stored.serving().filter(|member| is_sound && self.gone.contains(&member.url)) {
             *coordinator.pulse(gone) = Pulse::gone();
         }
         for member in self.side() {
-            for replaced in stored.serving().filter(|other| other.url == member.url) {
-                *coordinator.pulse(replaced) = Pulse::gone();
+            for replaced in stored.seats.iter().filter(|seat| seat.member.url == member.url) {
+                *coordinator.pulse(&replaced.member) = Pulse::gone();
             }
             *coordinator.pulse(member) = Pulse::new();
             coordinator.pulse(member).note_answer(Duration::ZERO);
         }
-        if roster.seat(self.me.id).is_none() {
-            roster.seats.push(Seat { member: self.me.clone(), is_serving: false, strikes: 0 });
-        }
         roster.coordinator = Some(self.me.id);
-        StoredRoster { coordinator_has_clients: self.has_clients, ..coordinator.revise(&roster, is_sound) }
+        let silent = coordinator.judge(&roster);
+        StoredRoster {
+            coordinator_has_clients: self.has_clients,
+            ..coordinator.revise(&roster, &silent, is_sound)
+        }
     }
 
     fn side(&self) -> impl Iterator<Item = &Member> {

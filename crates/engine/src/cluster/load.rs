@@ -32,6 +32,25 @@ impl Load {
     }
 }
 
+/// The share of its cores that a process has used in the last second or so.
+pub struct Busy {
+    share: f64,
+    read: (Instant, Duration),
+}
+
+impl Busy {
+    pub fn new(busy_time: Duration) -> Self {
+        Busy { share: 0.0, read: (Instant::now(), busy_time) }
+    }
+
+    pub fn read(&mut self, busy_time: Duration) -> f64 {
+        let (then, before) = std::mem::replace(&mut self.read, (Instant::now(), busy_time));
+        let (used, elapsed) = (busy_time.saturating_sub(before).as_secs_f64(), then.elapsed().as_secs_f64());
+        self.share = (self.share + used) / (1.0 + elapsed);
+        self.share
+    }
+}
+
 pub struct Meter {
     began: Instant,
     busy_before: Duration,

@@ -1,6 +1,7 @@
 //! What nodes ask of each other.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rootline_protocol::{Batch, Error, NodeId};
@@ -79,14 +80,29 @@ pub enum Liveness {
     Probe,
     /// Have you lost this coordinator too?
     Poll { coordinator: MemberId },
+    /// These members are about to be suspended, so their work can move now. The sender knows this `version`.
+    Silent { members: Vec<MemberId>, version: u64 },
+    /// The first roster of a new coordinator, which would take for silent those that have not heard of it.
+    Elected(StoredRoster),
 }
 
 /// What a member says of itself.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Report {
-    pub reaches_store: bool,
+    pub store: StoreCheck,
     pub is_leaving: bool,
+    /// The share of its cores that it has used in the last second or so.
+    pub busy: f64,
     pub load: Load,
+}
+
+/// A member's test of its way to the store.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct StoreCheck {
+    /// The longer of the last test and the one that is running; zero if there has been none lately.
+    pub wait: Duration,
+    /// One has just ended, and none is running.
+    pub is_final: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,8 +121,9 @@ pub enum Reply {
     /// To a heartbeat.
     Roster {
         newer: Option<StoredRoster>,
-        is_coordinator: bool,
-        reaches_store: bool,
+        /// Its own, if it is the coordinator.
+        report: Option<Report>,
+        wants_store_check: bool,
     },
     /// To a probe, and as "yes" to a poll.
     Member(Member),

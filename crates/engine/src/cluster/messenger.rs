@@ -1,4 +1,7 @@
 //! Calls between nodes. Where the link between two members is cut while both are well, a third relays.
+//!
+//! A change of way ends the calls in flight, and their senders repeat them. So a node that is only slow must
+//! never look cut off: any reply proves its link, and probes do not queue behind other calls.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,6 +39,8 @@ struct Inner {
     roster: Arc<Mutex<Arc<Roster>>>,
     /// By address. Only those of which there has been some doubt.
     links: Mutex<BTreeMap<String, Link>>,
+    /// When each address last replied directly.
+    heard: Mutex<BTreeMap<String, Instant>>,
 }
 
 struct Link {
@@ -51,6 +56,11 @@ enum Way {
     None,
 }
 
+enum Urgency {
+    Usual,
+    Liveness,
+}
+
 impl Messenger {
     pub(super) fn new(
         peers: Arc<dyn Peers>,
@@ -58,7 +68,14 @@ impl Messenger {
         url: String,
         roster: Arc<Mutex<Arc<Roster>>>,
     ) -> Self {
-        Messenger(Arc::new(Inner { peers, runtime, url, roster, links: Mutex::default() }))
+        Messenger(Arc::new(Inner {
+            peers,
+            runtime,
+            url,
+            roster,
+            links: Mutex::default(),
+            heard: Mutex::default(),
+        }))
     }
 
     /// One attempt. It ends early if it turns out to have gone the wrong way.
@@ -81,7 +98,7 @@ impl Messenger {
         };
         let reply = tokio::select! {
             biased;
-            reply = self.send(&way, url, request.encode(), patience) => reply,
+            reply = self.send(&way, url, request.encode(), Urgency::Usual, patience) => reply,
             () = wrong_way => Err(Error::unavailable(format!("{url} cannot be reached"))),
         };
         decode(url, &reply.inspect_err(|_| self.survey_after(SURVEY_TIME, url))?)
@@ -94,7 +111,8 @@ impl Messenger {
         message: Liveness,
         patience: Duration,
     ) -> Result<Reply> {
-        decode(url, &self.send(&Way::Direct, url, Request::Liveness(message).encode(), patience).await?)
+        let request = Request::Liveness(message).encode();
+        decode(url, &self.send(&Way::Direct, url, request, Urgency::Liveness, patience).await?)
     }
 
     /// Answers [`Request::Relay`]. Only members are called, since the call carries this node's token.
@@ -102,17 +120,29 @@ impl Messenger {
         if !self.0.roster.lock().serving().iter().any(|member| member.url == url) {
             return Err(Error::unavailable(format!("{url} is not a serving member")));
         }
-        decode(url, &self.send(&Way::Direct, url, request, RELAY_PATIENCE).await?)
+        decode(url, &self.send(&Way::Direct, url, request, Urgency::Usual, RELAY_PATIENCE).await?)
     }
 
-    async fn send(&self, way: &Way, url: &str, request: Bytes, patience: Duration) -> Result<Bytes> {
-        let call = match way {
-            Way::Through(relay) => {
-                self.0.peers.call(relay, Request::Relay { url: url.to_owned(), request }.encode())
-            }
-            Way::Direct | Way::None => self.0.peers.call(url, request),
+    async fn send(
+        &self,
+        way: &Way,
+        url: &str,
+        request: Bytes,
+        urgency: Urgency,
+        patience: Duration,
+    ) -> Result<Bytes> {
+        let (first_stop, request) = match way {
+            Way::Through(relay) => (&relay[..], Request::Relay { url: url.to_owned(), request }.encode()),
+            Way::Direct | Way::None => (url, request),
         };
-        timeout(patience, call).await.map_err(|_| Error::unavailable(format!("{url} does not answer")))?
+        let call = match urgency {
+            Urgency::Usual => self.0.peers.call(first_stop, request),
+            Urgency::Liveness => self.0.peers.call_urgently(first_stop, request),
+        };
+        let reply = timeout(patience, call).await;
+        let reply = reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??;
+        self.0.heard.lock().insert(first_stop.to_owned(), Instant::now());
+        Ok(reply)
     }
 
     fn way_to(&self, url: &str) -> Way {
@@ -126,6 +156,7 @@ impl Messenger {
             return;
         }
         links.retain(|_, link| link.surveyed.elapsed() < 6 * DETOUR_TIME);
+        self.0.heard.lock().retain(|_, heard| heard.elapsed() < DETOUR_TIME);
         let surveyed = Instant::now();
         links.entry(url.to_owned()).or_insert(Link { way: Way::Direct, surveyed }).surveyed = surveyed;
         let (messenger, url) = (self.clone(), url.to_owned());
@@ -153,12 +184,15 @@ impl Messenger {
             let request = Request::Liveness(Liveness::Probe).encode();
             async move {
                 sleep(handicap).await;
-                decode(url, &self.send(&way, url, request, SURVEY_TIME - handicap).await?).map(|_| way)
+                decode(url, &self.send(&way, url, request, Urgency::Liveness, SURVEY_TIME - handicap).await?)
+                    .map(|_| way)
             }
             .boxed()
         };
         let ways = [Way::Direct].into_iter().chain(relays.into_iter().take(RELAYS_TRIED));
-        select_ok(ways.map(probe)).await.map_or(Way::None, |(way, _)| way)
+        let began = Instant::now();
+        let found = select_ok(ways.map(probe)).await.map_or(Way::None, |(way, _)| way);
+        if self.0.heard.lock().get(url).is_some_and(|&heard| heard > began) { Way::Direct } else { found }
     }
 }
 

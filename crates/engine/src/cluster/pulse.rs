@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT, SILENT_AFTER, SLOW_WINDOW};
+use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT, SILENT_AFTER, SLOW_WINDOW, STEADY_AFTER};
 
 #[derive(Clone)]
 pub struct Pulse {
@@ -13,10 +13,17 @@ pub struct Pulse {
     /// `None` for a node that is known to be gone.
     heard: Option<Instant>,
     pub has_answered: bool,
-    /// The prompt answers of the last `SLOW_WINDOW`.
-    prompt: VecDeque<Instant>,
-    /// By its own account.
-    pub reaches_store: bool,
+    answers: VecDeque<Answer>,
+    was_late: Option<Instant>,
+    called: Option<Instant>,
+}
+
+#[derive(Clone)]
+struct Answer {
+    at: Instant,
+    is_prompt: bool,
+    /// The silence that it ended.
+    gap: Duration,
 }
 
 impl Pulse {
@@ -27,8 +34,9 @@ impl Pulse {
             began: now,
             heard: Some(now),
             has_answered: false,
-            prompt: VecDeque::new(),
-            reaches_store: true,
+            answers: VecDeque::new(),
+            was_late: None,
+            called: None,
         }
     }
 
@@ -37,25 +45,44 @@ impl Pulse {
     }
 
     pub fn note_answer(&mut self, took: Duration) {
-        let now = Instant::now();
-        (self.heard, self.has_answered) = (Some(now), true);
-        self.prompt.retain(|at| at.elapsed() < SLOW_WINDOW);
-        if took < PROMPT {
-            self.prompt.push_back(now);
+        let at = Instant::now();
+        let gap = at - self.heard.replace(at).unwrap_or(at);
+        if std::mem::replace(&mut self.has_answered, true) && gap > LATE_AFTER {
+            self.was_late = Some(at);
         }
+        self.answers.retain(|answer| answer.at.elapsed() < SLOW_WINDOW);
+        self.answers.push_back(Answer { at, is_prompt: took < PROMPT, gap });
+    }
+
+    /// A call of its own is no answer, but shows that it is neither dead nor frozen.
+    pub fn note_call(&mut self) {
+        self.called = Some(Instant::now());
     }
 
     /// Time in which the observer itself stood still is not the other's silence.
     pub fn excuse(&mut self, stall: Duration) {
         self.heard = self.heard.map(|heard| Instant::now().min(heard + stall));
+        self.was_late = Some(Instant::now());
     }
 
     pub fn silence(&self) -> Duration {
         self.heard.map_or(Duration::MAX, |heard| heard.elapsed())
     }
 
+    /// The silence that is too long for this node, by its own record.
+    pub fn patience(&self) -> Duration {
+        let is_steady = self.is_known() && self.was_late.is_none_or(|late| late.elapsed() > STEADY_AFTER);
+        let is_mute = self.called.is_none_or(|called| called.elapsed() > SILENT_AFTER);
+        if is_steady && is_mute { SILENT_AFTER } else { 2 * SILENT_AFTER }
+    }
+
     pub fn is_silent(&self) -> bool {
-        self.silence() > SILENT_AFTER
+        self.silence() > self.patience()
+    }
+
+    /// The longest silence that it has lately come back from.
+    pub fn longest_gap(&self) -> Duration {
+        self.recent().map(|answer| answer.gap).max().unwrap_or_default()
     }
 
     /// Whether it has been watched for long enough to be called slow.
@@ -63,17 +90,20 @@ impl Pulse {
         self.began.elapsed() > SLOW_WINDOW
     }
 
-    pub fn is_slow(&self) -> bool {
-        let prompt = self.prompt.iter().filter(|at| at.elapsed() < SLOW_WINDOW).count() as u32;
-        !self.reaches_store || (self.is_known() && 5 * prompt * HEARTBEAT < 3 * SLOW_WINDOW)
+    /// The share of recent heartbeats, in percent, that were answered promptly.
+    pub fn promptness(&self) -> u32 {
+        let prompt = self.recent().filter(|answer| answer.is_prompt).count() as u32;
+        let share = 100 * prompt / SLOW_WINDOW.div_duration_f64(HEARTBEAT).round() as u32;
+        if self.is_known() { share.min(100) } else { 100 }
     }
 
     /// Whether it has just answered promptly. If not, it may be on its way to being slow or silent.
     pub fn is_prompt(&self) -> bool {
-        !self.is_silent() && self.prompt.back().unwrap_or(&self.began).elapsed() < LATE_AFTER
+        let last = self.answers.iter().rfind(|answer| answer.is_prompt);
+        !self.is_silent() && last.map_or(self.began, |answer| answer.at).elapsed() < LATE_AFTER
     }
 
-    pub fn is_well(&self) -> bool {
-        !self.is_silent() && !self.is_slow()
+    fn recent(&self) -> impl Iterator<Item = &Answer> {
+        self.answers.iter().filter(|answer| answer.at.elapsed() < SLOW_WINDOW)
     }
 }

@@ -1,18 +1,20 @@
-//! The periods of liveness, which depend on each other. A dead owner's appends resume after about
-//! `SILENT_AFTER`, two heartbeats, one write of the roster and one takeover.
+//! The periods of liveness, which depend on each other. A dead owner's appends resume after its silence, one beat of
+//! the coordinator and one takeover.
 
 use std::time::Duration;
 
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
-/// An answer that takes longer counts towards "very slow".
+/// An answer that takes longer counts towards "slow".
 pub const PROMPT: Duration = Duration::from_millis(500);
 /// After this much silence the others get ready to act.
 pub const LATE_AFTER: Duration = Duration::from_millis(500);
-pub const SILENT_AFTER: Duration = Duration::from_millis(1400);
-/// A node is very slow if under 60% of the heartbeats in this time were prompt. One pause that is too short
-/// to be silence does not do that.
+/// This long with no sign of life is too long for a node that has not been late for `STEADY_AFTER`. Any other
+/// silence may last twice as long.
+pub const SILENT_AFTER: Duration = Duration::from_millis(700);
+pub const STEADY_AFTER: Duration = Duration::from_secs(60);
+/// Nodes are compared by their answers in this time. One pause that is too short to be silence makes none slow.
 pub const SLOW_WINDOW: Duration = Duration::from_secs(4);
-/// A node is also very slow if one small write and one read of the store take it longer than this.
+/// A node may also be slow if a small write and read take it longer than this, whatever the key.
 pub const STORE_CHECK: Duration = Duration::from_millis(1250);
 
 /// Some stores refuse to rewrite a name more often.

@@ -12,7 +12,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Role};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Network, Verb, World};
+use rootline_sim::world::{Network, SlowKeys, Verb, World};
 use rootline_sim::{Cluster, Tree};
 use tokio::time::{Instant, timeout};
 
@@ -119,21 +119,33 @@ async fn serving(cluster: &Cluster, via: &str) -> Vec<String> {
     status.members.into_iter().map(|member| member.url).collect()
 }
 
+/// In the view of any node, during so many seconds.
+async fn fewest_serving(cluster: &Cluster, seconds: u32) -> usize {
+    let mut fewest = usize::MAX;
+    for _ in 0..5 * seconds {
+        wait(0.2).await;
+        let views =
+            cluster.named(|_| true).into_iter().flat_map(|node| cluster.world.network.listener(&node));
+        fewest = views.map(|(_, node)| node.cluster_status().members.len()).fold(fewest, usize::min);
+    }
+    fewest
+}
+
 #[test]
-fn appends_resume_within_three_seconds_of_a_kill() {
+fn appends_resume_within_a_second_and_a_half_of_a_kill() {
     for_each_victim(|_, mut writers, victim| async move {
         writers.cluster.kill(victim);
-        writers.assert_taken_from(victim, 3.0).await;
+        writers.assert_taken_from(victim, 1.5).await;
         writers.cluster.restart(victim).await;
         writers.assert_given_back_to(victim).await;
     });
 }
 
 #[test]
-fn appends_resume_within_three_seconds_of_a_freeze() {
+fn appends_resume_within_a_second_and_a_half_of_a_freeze() {
     for_each_victim(|_, mut writers, victim| async move {
         writers.cluster.pause(victim);
-        writers.assert_taken_from(victim, 3.0).await;
+        writers.assert_taken_from(victim, 1.5).await;
         writers.cluster.resume(victim);
         writers.assert_given_back_to(victim).await;
     });
@@ -260,6 +272,141 @@ fn when_every_node_is_slow_none_is_suspended() {
         let slow = ["ingest-1", "ingest-2"].map(|node| (node.to_owned(), Duration::from_millis(300)));
         world.network.delays.lock().extend(slow);
         assert_eq!(writers.write_for(30.0).await.moves, 0);
+    });
+}
+
+#[test]
+fn slow_keys_in_the_store_suspend_nobody() {
+    for (one_in, seconds) in [(8, 2), (3, 2)] {
+        story(|world| async move {
+            let mut writers = Writers::start(&world, [6, 1, 1]).await;
+            let (salt, delay) = (world.dice.roll(0..=u64::MAX), Duration::from_secs(seconds));
+            world.store.faults.lock().slow_keys = Some(SlowKeys { one_in, salt, delay });
+            let cluster = writers.cluster.clone();
+            let (seen, fewest) = tokio::join!(biased; writers.write_for(60.0), fewest_serving(&cluster, 60));
+            assert_eq!((seen.moves, fewest), (0, 8));
+        });
+    }
+}
+
+#[test]
+fn a_slow_key_for_the_roster_neither_unseats_its_coordinator_nor_delays_a_takeover() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        let keys = (0..).map(|salt| SlowKeys { one_in: 100_000, salt, delay: Duration::from_secs(2) });
+        let roster = world.stored(Object::Roster).remove(0);
+        world.store.faults.lock().slow_keys = keys.into_iter().find(|keys| keys.include(&roster));
+        let requests = world.store.requests_during(async { drop(writers.write_for(30.0).await) }).await;
+        let swaps = requests.iter().filter(|request| request.writes(Object::Roster));
+        assert!(swaps.map(|request| &request.caller).all(|caller| &**caller == "ingest-0"));
+        writers.cluster.kill("ingest-1");
+        assert!(writers.write_for(8.0).await.wait < 3.0);
+    });
+}
+
+#[test]
+fn a_node_in_a_restart_loop_gets_no_partitions() {
+    for life in [1.0, 5.0] {
+        for_each_victim(|_, mut writers, victim| async move {
+            let cluster = writers.cluster.clone();
+            let restart = async {
+                loop {
+                    cluster.restart(victim).await;
+                    wait(life).await;
+                }
+            };
+            let write = async {
+                assert!(writers.write_for(10.0).await.wait < 4.0);
+                let seen = writers.write_for(60.0).await;
+                assert!(
+                    seen.wait < 1.0 && seen.moves == 0 && !seen.owners.contains(&victim.into()),
+                    "{seen:?}"
+                );
+            };
+            tokio::select! { biased; () = restart => {}, () = write => {} }
+            cluster.restart(victim).await;
+            assert!(writers.write_for(30.0).await.owners.contains(&victim.into()), "it has stayed up");
+        });
+    }
+}
+
+#[test]
+fn a_cluster_that_restarts_again_and_again_serves_at_once_with_all_its_nodes() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::tiny(), [3, 3, 3]).await;
+        for _ in 0..5 {
+            wait(5.0).await;
+            assert_eq!(serving(&cluster, "query-0").await.len(), 9);
+            cluster.restart_all().await;
+        }
+    });
+}
+
+/// As on one machine with too few cores for them all.
+#[test]
+fn members_do_not_melt_away_when_all_keep_stalling() {
+    stories(0..2, |world| async move {
+        let mut writers = Writers::start(&world, [9, 9, 9]).await;
+        let cluster = writers.cluster.clone();
+        let stall = async |node: String| {
+            loop {
+                wait(world.dice.roll(0.0..0.3)).await;
+                cluster.pause(&node);
+                tokio::time::sleep(world.dice.delay(100) * 30).await;
+                cluster.resume(&node);
+            }
+        };
+        let watch = async { tokio::join!(biased; writers.write_for(120.0), fewest_serving(&cluster, 120)).1 };
+        let fewest = tokio::select! {
+            biased;
+            _ = join_all(cluster.named(|_| true).into_iter().map(stall)) => unreachable!(),
+            fewest = watch => fewest,
+        };
+        assert!(fewest >= 18, "{fewest} of 27");
+        cluster.named(|_| true).iter().for_each(|node| cluster.resume(node));
+        wait(30.0).await;
+        assert_eq!(serving(&cluster, "query-0").await.len(), 27);
+    });
+}
+
+#[test]
+fn a_node_that_is_slow_from_its_load_keeps_it_unless_the_others_have_room() {
+    for (others_busy_ms, is_kept) in [(140, true), (20, false)] {
+        for_each_victim(|world, mut writers, victim| async move {
+            let cluster = writers.cluster.clone();
+            let work = async {
+                loop {
+                    for node in cluster.named(|role| role == Role::Ingest) {
+                        let busy = if node == victim { 180 } else { others_busy_ms };
+                        cluster.process(&node).add_busy_time(Duration::from_millis(busy));
+                    }
+                    wait(0.2).await;
+                }
+            };
+            let watch = async {
+                for queue_ms in [0, 100, 200, 280] {
+                    world.network.delays.lock().insert(victim.into(), Duration::from_millis(queue_ms));
+                    writers.write_for(1.0).await;
+                }
+                fewest_serving(&cluster, 20).await
+            };
+            let fewest = tokio::select! { biased; () = work => unreachable!(), fewest = watch => fewest };
+            assert_eq!(fewest, if is_kept { 5 } else { 4 }, "{victim}");
+        });
+    }
+}
+
+#[test]
+fn a_third_of_a_role_at_most_is_kept_from_work() {
+    story(|world| async move {
+        let writers = Writers::start(&world, [6, 1, 1]).await;
+        for node in ["ingest-1", "ingest-2", "ingest-3", "ingest-4"].repeat(3) {
+            writers.cluster.pause(node);
+            wait(2.0).await;
+            writers.cluster.resume(node);
+            wait(6.0).await;
+            assert!(serving(&writers.cluster, "query-0").await.len() >= 6);
+        }
     });
 }
 

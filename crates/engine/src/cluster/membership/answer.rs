@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::Membership;
 use crate::cluster::Reply;
 use crate::cluster::messages::Liveness;
-use crate::cluster::timing::{ABANDONED_AFTER, LATE_AFTER, SLOW_WINDOW};
+use crate::cluster::timing::{LATE_AFTER, SLOW_WINDOW};
 use crate::format::roster::Member;
 
 impl Membership {
@@ -20,15 +20,28 @@ impl Membership {
                 Err(Error::unavailable("another node has the coordinator's address now"))
             }
             Liveness::Heartbeat { from, version, report, .. } => {
+                let (state, mut wants_store_check) = (&mut *state, false);
                 if let Some(coordinator) = &mut state.coordinator {
                     coordinator.note_report(&from, report);
+                    coordinator.pulse(&from).note_call();
+                    wants_store_check = coordinator.wants_store_check(&state.stored, from.role);
                     self.runtime().spawn(self.clone().probe(from));
                 }
                 Ok(Reply::Roster {
                     newer: (state.stored.version > version).then(|| state.stored.clone()),
-                    is_coordinator: state.coordinator.is_some(),
-                    reaches_store: state.reaches_store && state.learned.elapsed() < ABANDONED_AFTER,
+                    report: state.coordinator.as_ref().map(|_| state.report.clone().unwrap_or_default()),
+                    wants_store_check,
                 })
+            }
+            Liveness::Silent { members, version } => {
+                if state.coordinator.is_none() {
+                    self.expect_suspension(&mut state, &members, version);
+                }
+                Ok(Reply::Done)
+            }
+            Liveness::Elected(roster) => {
+                self.install(&mut state, roster);
+                Ok(Reply::Done)
             }
             Liveness::Probe => Ok(Reply::Member(self.me.clone())),
             Liveness::Poll { coordinator } => {

@@ -12,7 +12,7 @@ use crate::base::Backoff;
 use crate::cluster::Reply;
 use crate::cluster::election::{self, Candidate};
 use crate::cluster::messages::Liveness;
-use crate::cluster::timing::{ABANDONED_AFTER, HEARTBEAT, PROMPT, SILENT_AFTER, WRITE_GAP};
+use crate::cluster::timing::{ABANDONED_AFTER, HEARTBEAT, PROMPT, WRITE_GAP};
 use crate::format::roster::StoredRoster;
 
 impl Membership {
@@ -24,7 +24,7 @@ impl Membership {
                 self.read_roster().await?;
                 let (has_lost, turn) = {
                     let state = self.state.lock();
-                    let has_lost = state.coordinator.is_none() && state.doubts_coordinator(SILENT_AFTER);
+                    let has_lost = state.coordinator.is_none() && state.has_lost_coordinator();
                     (has_lost, election::turn(&state.stored, &self.me))
                 };
                 lost_since = has_lost.then(|| lost_since.unwrap_or_else(Instant::now));
@@ -64,16 +64,29 @@ impl Membership {
             candidate.gone = unanswered;
         }
         if stored.version > 0 {
+            self.announce_silent_coordinator(&stored);
             sleep_until(learned + WRITE_GAP).await;
         }
         let next = {
             let state = self.state.lock();
-            if state.stored.version != stored.version || !state.doubts_coordinator(SILENT_AFTER) {
+            if state.stored.version != stored.version || !state.has_lost_coordinator() {
                 return Ok(true);
             }
-            candidate.first_roster(&stored, state.pulse.clone(), state.is_sound())
+            candidate.first_roster(&stored, (state.pulse.clone(), state.report.clone()), state.is_sound())
         };
-        self.write_roster(next).await.map(|()| true)
+        self.write_roster(next).await?;
+        let state = self.state.lock();
+        if state.coordinator.is_some() {
+            self.tell_all(&state, || Liveness::Elected(state.stored.clone()));
+        }
+        Ok(true)
+    }
+
+    fn announce_silent_coordinator(&self, stored: &StoredRoster) {
+        let mut state = self.state.lock();
+        if state.stored.version == stored.version && state.pulse.is_silent() {
+            self.announce_silent(&mut state, Vec::from_iter(stored.coordinator));
+        }
     }
 
     /// Gathers supporters until there are enough. Returns the addresses at which the call failed.

@@ -9,9 +9,11 @@ use tokio::time::Instant;
 use super::{Membership, State};
 use crate::cluster::Roster;
 use crate::cluster::coordinator::Coordinator;
+use crate::cluster::messages::Liveness;
 use crate::cluster::pulse::Pulse;
+use crate::cluster::timing::SLOW_WINDOW;
 use crate::format::names::ROSTER;
-use crate::format::roster::StoredRoster;
+use crate::format::roster::{MemberId, StoredRoster};
 
 /// A node that can be called has a seat well before this many.
 const UNSEATED_ROSTERS: u32 = 6;
@@ -44,6 +46,7 @@ impl Membership {
             let coordinator = stored.coordinator();
             tracing::info!(url = coordinator.map(|member| &member.url), "the coordinator changed");
             state.coordinator = self.is_me(coordinator).then(|| Coordinator::new(&stored));
+            state.report = None;
             let is_my_last_life =
                 !state.has_had_seat && coordinator.is_some_and(|last| last.url == self.me.url);
             state.pulse = if coordinator.is_none() || is_my_last_life { Pulse::gone() } else { Pulse::new() };
@@ -58,14 +61,48 @@ impl Membership {
             );
         }
         self.count_twin(state, &stored);
-        let roster = Roster::new(&stored);
+        state
+            .silent
+            .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
+        (state.stored, state.learned) = (stored, Instant::now());
+        self.publish(&state.expected());
+    }
+
+    /// Tells the others at once. The next write of the roster may be a second away, and its key may be slow.
+    pub(super) fn announce_silent(&self, state: &mut State, mut members: Vec<MemberId>) {
+        members.retain(|id| !state.silent.contains_key(id));
+        if members.is_empty() {
+            return;
+        }
+        let version = state.stored.version;
+        self.expect_suspension(state, &members, version);
+        self.tell_all(state, || Liveness::Silent { members: members.clone(), version });
+    }
+
+    /// Tells those that serve. One that misses the message learns the same from the roster, a little later.
+    pub(super) fn tell_all(&self, state: &State, message: impl Fn() -> Liveness) {
+        for member in state.expected().serving().filter(|member| member.url != self.me.url) {
+            let (messenger, url, message) = (self.messenger.clone(), member.url.clone(), message());
+            self.runtime().spawn(async move { messenger.ask_directly(&url, message, SLOW_WINDOW).await });
+        }
+    }
+
+    /// The version after the sender's may be on its way already, without the suspension. The next one settles it.
+    pub(super) fn expect_suspension(&self, state: &mut State, members: &[MemberId], version: u64) {
+        if state.stored.version < version + 2 {
+            state.silent.extend(members.iter().map(|&id| (id, version + 2)));
+            self.publish(&state.expected());
+        }
+    }
+
+    fn publish(&self, stored: &StoredRoster) {
+        let roster = Roster::new(stored);
         if !roster.is_same(&self.roster()) {
             let is_serving = roster.serving().contains(&self.me);
-            tracing::info!(members = roster.serving().len(), is_serving, suspended = ?stored.seats.iter().filter(|seat| !seat.is_serving).map(|seat| &seat.member.url).collect_vec(), "the roster changed");
+            tracing::info!(members = roster.serving().len(), is_serving, suspended = ?stored.seats.iter().filter(|seat| !seat.is_serving).map(|seat| (&seat.member.url, seat.strikes)).collect_vec(), "the roster changed");
             self.store.metrics().live_members.set(roster.serving().len() as i64);
             *self.roster.lock() = Arc::new(roster);
             self.roster_changed.notify_waiters();
         }
-        (state.stored, state.learned) = (stored, Instant::now());
     }
 }

@@ -12,12 +12,17 @@ impl Membership {
     pub(super) fn lead(self: &Arc<Self>, state: &mut State, report: Report) {
         let (is_sound, coordinator_has_clients) = (state.is_sound(), state.has_clients());
         let (Some(coordinator), age) = (&mut state.coordinator, state.learned.elapsed()) else { return };
+        state.report = Some(report.clone());
         coordinator.note_report(&self.me, report);
         coordinator.pulse(&self.me).note_answer(Duration::ZERO);
-        if state.is_at_store || age < WRITE_GAP {
+        state.store_checks.is_wanted |= coordinator.wants_store_check(&state.stored, self.me.role);
+        let silent = coordinator.judge(&state.stored);
+        self.announce_silent(state, silent);
+        let Some(coordinator) = state.coordinator.as_mut().filter(|_| !state.is_at_store && age >= WRITE_GAP)
+        else {
             return;
-        }
-        let next = coordinator.revise(&state.stored, is_sound);
+        };
+        let next = coordinator.revise(&state.stored, &Vec::from_iter(state.silent.keys().copied()), is_sound);
         let renewal = if coordinator.is_anyone_late(&next) { LATEST_RENEWAL } else { RENEWAL };
         if next == state.stored && age < renewal {
             return;

@@ -6,6 +6,7 @@ mod campaign;
 mod install;
 mod lead;
 mod state;
+mod store_check;
 mod twins;
 
 use std::sync::Arc;
@@ -19,9 +20,9 @@ use state::State;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
-use super::load::Meter;
+use super::load::{Busy, Meter};
 use super::messages::{Liveness, Report};
-use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK, WRITE_GAP};
+use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK};
 use super::{Messenger, Reply, Roster};
 use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
@@ -42,6 +43,7 @@ pub struct Membership {
     roster_changed: Notify,
     state: Mutex<State>,
     meter: Mutex<Meter>,
+    busy: Mutex<Busy>,
     client_called: AtomicBool,
 }
 
@@ -60,6 +62,7 @@ impl Membership {
             roster_changed: Notify::new(),
             state: Mutex::new(State::new()),
             meter: Mutex::new(Meter::new(runtime.busy_time())),
+            busy: Mutex::new(Busy::new(runtime.busy_time())),
             client_called: false.into(),
         });
         membership.read_roster().await?;
@@ -145,11 +148,15 @@ impl Membership {
 
     fn beat(self: &Arc<Self>) {
         let load = self.meter.lock().read(self.runtime().busy_time());
+        let busy = self.busy.lock().read(self.runtime().busy_time());
         let mut state = self.state.lock();
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
         }
-        let report = Report { reaches_store: state.reaches_store, is_leaving: state.is_leaving, load };
+        let report = Report { store: state.store_checks.report(), is_leaving: state.is_leaving, busy, load };
+        if report.store.wait > STORE_CHECK {
+            state.troubled = Some(Instant::now());
+        }
         if state.coordinator.is_some() {
             return self.lead(&mut state, report);
         }
@@ -171,31 +178,18 @@ impl Membership {
         let heartbeat = Liveness::Heartbeat { coordinator: to.id, from: self.me.clone(), version, report };
         let sent = Instant::now();
         let reply = self.messenger.ask_directly(&to.url, heartbeat, SLOW_WINDOW).await;
-        let Ok(Reply::Roster { newer, is_coordinator, reaches_store }) = reply else {
+        let Ok(Reply::Roster { newer, report, wants_store_check }) = reply else {
             self.store.metrics().failed_heartbeats.inc();
             return;
         };
         let mut state = self.state.lock();
-        if is_coordinator && state.stored.coordinator == Some(to.id) {
+        if report.is_some() && state.stored.coordinator == Some(to.id) {
             state.pulse.note_answer(sent.elapsed());
-            state.pulse.reaches_store = reaches_store;
+            state.report = report;
+            state.store_checks.is_wanted |= wants_store_check;
         }
         if let Some(newer) = newer {
             self.install(&mut state, newer);
-        }
-    }
-
-    /// Tests this node's way to the store whenever a request has stalled, and then until it works.
-    async fn keep_checking_store(self: Arc<Self>) {
-        let stalls = &self.store.metrics().store_stalls;
-        let (mut seen, mut reaches_store) = (stalls.get(), true);
-        loop {
-            sleep(HEARTBEAT).await;
-            if std::mem::replace(&mut seen, stalls.get()) != seen || !reaches_store {
-                reaches_store = self.store.works_within(STORE_CHECK).await;
-                self.state.lock().note_store_check(reaches_store);
-                sleep(WRITE_GAP / 2).await;
-            }
         }
     }
 

@@ -1,29 +1,37 @@
 //! What one node knows of the cluster, and of its own fitness to judge it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::cluster::coordinator::Coordinator;
+use super::store_check::StoreChecks;
+use crate::cluster::coordinator::{Coordinator, suspend};
+use crate::cluster::health::LEAST_PROMPTNESS;
+use crate::cluster::messages::Report;
 use crate::cluster::pulse::Pulse;
-use crate::cluster::timing::{SILENT_AFTER, SLOW_WINDOW};
-use crate::format::roster::StoredRoster;
+use crate::cluster::timing::{PROMPT, SILENT_AFTER, SLOW_WINDOW, STORE_CHECK};
+use crate::format::roster::{MemberId, StoredRoster};
 
 pub struct State {
     pub stored: StoredRoster,
     /// When this node learned of `stored`, which is after it was written.
     pub learned: Instant,
+    /// Members whose suspension is announced, each with the version that must have it.
+    pub silent: BTreeMap<MemberId, u64>,
     /// Present while `stored` names this node.
     pub coordinator: Option<Coordinator>,
     /// The coordinator's, while that is another node.
     pub pulse: Pulse,
+    /// The coordinator's own, whichever node that is.
+    pub report: Option<Report>,
     /// A task is writing the roster, or campaigning.
     pub is_at_store: bool,
     pub has_had_seat: bool,
     pub is_leaving: bool,
-    pub reaches_store: bool,
+    pub store_checks: StoreChecks,
     /// When this node last stood still, or did not reach the store.
-    troubled: Option<Instant>,
+    pub troubled: Option<Instant>,
     pub last_client: Option<Instant>,
     pub twin_rosters: u32,
     pub rosters_without_seat: u32,
@@ -34,12 +42,14 @@ impl State {
         State {
             stored: StoredRoster::default(),
             learned: Instant::now(),
+            silent: BTreeMap::new(),
             coordinator: None,
             pulse: Pulse::gone(),
+            report: None,
             is_at_store: false,
             has_had_seat: false,
             is_leaving: false,
-            reaches_store: true,
+            store_checks: StoreChecks::default(),
             troubled: None,
             last_client: None,
             twin_rosters: 0,
@@ -47,17 +57,31 @@ impl State {
         }
     }
 
+    /// The roster with the announced suspensions.
+    pub fn expected(&self) -> StoredRoster {
+        let mut roster = self.stored.clone();
+        self.silent.keys().for_each(|&id| suspend(&mut roster, id));
+        roster
+    }
+
     /// Whether this node is fit to call another slow.
     pub fn is_sound(&self) -> bool {
-        self.reaches_store && self.troubled.is_none_or(|troubled| troubled.elapsed() > SLOW_WINDOW)
+        self.troubled.is_none_or(|troubled| troubled.elapsed() > SLOW_WINDOW)
     }
 
     pub fn has_clients(&self) -> bool {
-        self.last_client.is_some_and(|called| called.elapsed() < SILENT_AFTER)
+        self.last_client.is_some_and(|called| called.elapsed() < 2 * SILENT_AFTER)
+    }
+
+    pub fn has_lost_coordinator(&self) -> bool {
+        self.doubts_coordinator(if self.is_sound() { self.pulse.patience() } else { SLOW_WINDOW / 2 })
     }
 
     pub fn doubts_coordinator(&self, patience: Duration) -> bool {
-        self.pulse.silence() > patience || (self.is_sound() && self.pulse.is_slow())
+        let waits_alone = self.report.as_ref().is_some_and(|report| report.store.wait > STORE_CHECK)
+            && self.store_checks.has_passed_within(PROMPT);
+        let is_slow = waits_alone || self.pulse.promptness() < LEAST_PROMPTNESS;
+        self.pulse.silence() > patience || (self.is_sound() && is_slow)
     }
 
     pub fn note_stall(&mut self, stall: Duration) {
@@ -65,12 +89,6 @@ impl State {
         self.pulse.excuse(stall);
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.excuse(stall);
-        }
-    }
-
-    pub fn note_store_check(&mut self, reaches_store: bool) {
-        if !std::mem::replace(&mut self.reaches_store, reaches_store) {
-            self.troubled = Some(Instant::now());
         }
     }
 }
