@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use rootline_protocol::limits;
 use serde_json::{Map, Value};
 
-use crate::phases::Phase;
+use crate::phases::{Phase, SurgeIn};
 use crate::traffic::{BATCH_INTERVAL_S, UNEVEN_SPEEDS};
 use crate::tree::{Shape, Spec};
 
@@ -67,6 +67,12 @@ pub struct Args {
     /// Restart all writers together this often, with new connections and streams
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..), help_heading = TRAFFIC)]
     pub(crate) restart_every: Option<u32>,
+    /// How many times --rate the phase surge offers
+    #[arg(long, default_value_t = 10.0, value_name = "TIMES", help_heading = TRAFFIC)]
+    pub(crate) surge: f64,
+    /// What there is more of then
+    #[arg(long, default_value = "nodes", help_heading = TRAFFIC)]
+    pub(crate) surge_in: SurgeIn,
     /// Queriers, each with one query in flight; also the size of a burst
     #[arg(long, default_value = "200", value_parser = count, help_heading = TRAFFIC)]
     pub(crate) queriers: u64,
@@ -196,6 +202,19 @@ impl Args {
                 self.rate == 0 || (1.0..=limits::BATCH_NODES as f64).contains(&batch_nodes),
                 "--rate and --writers make batches of {batch_nodes:.1} nodes; a batch has 1 to {}",
                 limits::BATCH_NODES
+            );
+        }
+        if self.phases.contains(&Phase::Surge) {
+            let batch_nodes = self.surge * self.rate() as f64 * BATCH_INTERVAL_S / self.writers as f64;
+            ensure!((1.0..=100.0).contains(&self.surge), "--surge must be from 1 to 100");
+            ensure!(
+                self.surge_in != SurgeIn::Nodes || batch_nodes <= limits::BATCH_NODES as f64,
+                "--surge makes batches too large"
+            );
+            ensure!(self.seconds >= 15, "surge needs at least 15 --seconds");
+            ensure!(
+                !self.uneven && self.restart_every.is_none(),
+                "surge takes neither --uneven nor --restart-every"
             );
         }
         let phase_s = self.warmup.saturating_add(self.seconds);

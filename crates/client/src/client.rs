@@ -50,6 +50,15 @@ impl Client {
         Ok(self)
     }
 
+    /// Has `observe` told of each attempt that fails and is retried, and of how long it took. Forks inherit it.
+    pub fn on_retry(
+        mut self,
+        observe: impl Fn(&rootline_protocol::Error, Duration) + Send + Sync + 'static,
+    ) -> Client {
+        self.transport.on_retry = Some(std::sync::Arc::new(observe));
+        self
+    }
+
     pub fn with_deadline(mut self, deadline: Duration) -> Client {
         self.transport.deadline = deadline;
         self

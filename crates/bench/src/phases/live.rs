@@ -16,7 +16,7 @@ use crate::traffic::{Crew, Leaves, Pace, Writers};
 
 pub struct Live<'a> {
     bench: &'a Bench<'a>,
-    /// Those that do not come late have their streams already.
+    /// Those that are not sudden have their streams already.
     crews: Mutex<Vec<(Crew, Option<Arc<Writers>>)>>,
     pub leaves: Arc<Leaves>,
     pub acks: Arc<Mutex<AppendTally>>,
@@ -39,41 +39,47 @@ impl Live<'_> {
     }
 
     async fn work(&self, crew: Crew, writers: Option<Arc<Writers>>) -> Result<()> {
-        let (life_s, stop) = (crew.life_s.clone(), self.stop.child_token());
-        let writers = match writers {
-            Some(writers) => writers,
-            None if stop.run_until_cancelled(self.until(life_s.start)).await.is_none() => return Ok(()),
-            None => Writers::open(self.bench.target, &self.bench.tree, crew).await?,
+        let (life_s, gives_up, stop) = (crew.life_s.clone(), crew.gives_up, self.stop.child_token());
+        let write = async {
+            if stop.run_until_cancelled(self.until(life_s.start)).await.is_none() {
+                return Ok(());
+            }
+            let writers = match writers {
+                Some(writers) => writers,
+                None => Writers::open(self.bench.target, &self.bench.tree, crew, &self.acks).await?,
+            };
+            self.leaves.draw_from(&writers);
+            writers.run(&self.leaves, &self.acks, self.start, &stop).await
         };
-        self.leaves.draw_from(&writers);
         let end = async {
-            stop.run_until_cancelled(self.until(life_s.end)).await;
+            self.until(life_s.end).await;
             stop.cancel();
-            Ok(())
+            if !gives_up {
+                std::future::pending().await
+            }
         };
-        tokio::try_join!(writers.run(&self.leaves, &self.acks, self.start, &stop), end).map(drop)
+        tokio::select! { written = write => written, () = end => Ok(()) }
     }
 }
 
 impl Bench<'_> {
     pub(super) async fn live(&self, pace: Option<Pace>, window: Range<f64>) -> Result<Live<'_>> {
         let count = self.args.shard.share(self.args.writers) as usize;
-        let mut crews = Vec::new();
-        for crew in pace.map_or_else(Vec::new, |pace| self.crews(Crew::of(count, pace))) {
-            let writers = match crew.comes_late() {
+        self.live_with(pace.map_or_else(Vec::new, |pace| self.crews(Crew::of(count, pace))), window).await
+    }
+
+    pub(super) async fn live_with(&self, planned: Vec<Crew>, window: Range<f64>) -> Result<Live<'_>> {
+        let count = planned.iter().map(|crew| crew.writers.end).max().unwrap_or(0);
+        let (acks, mut crews) = (Arc::new(Mutex::new(AppendTally::new(count, window))), Vec::new());
+        for crew in planned {
+            let writers = match crew.is_sudden {
                 true => None,
-                false => Some(Writers::open(self.target, &self.tree, crew.clone()).await?),
+                false => Some(Writers::open(self.target, &self.tree, crew.clone(), &acks).await?),
             };
             crews.push((crew, writers));
         }
-        Ok(Live {
-            bench: self,
-            crews: Mutex::new(crews),
-            leaves: Leaves::new(&self.tree),
-            acks: Arc::new(Mutex::new(AppendTally::new(count, window))),
-            start: Instant::now(),
-            stop: CancellationToken::new(),
-        })
+        let (leaves, stop) = (Leaves::new(&self.tree), CancellationToken::new());
+        Ok(Live { bench: self, crews: Mutex::new(crews), leaves, acks, start: Instant::now(), stop })
     }
 
     fn crews(&self, all: Crew) -> Vec<Crew> {

@@ -6,6 +6,7 @@ mod features;
 mod live;
 mod load;
 mod steady;
+mod surge;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -15,6 +16,7 @@ use rootline_local::Role;
 use rootline_protocol::Format;
 
 pub use load::load;
+pub use surge::SurgeIn;
 
 use self::faults::Fault;
 use crate::Args;
@@ -34,6 +36,8 @@ pub enum Phase {
     Ingest,
     /// Writers alone, as fast as they are acknowledged
     IngestMax,
+    /// Writers alone, who offer --surge times --rate for the middle third
+    Surge,
     /// Writers, and queriers that ask for rare kinds in the compact format, as our clients do
     Rare,
     /// Rare kinds in standard Arrow
@@ -83,7 +87,7 @@ impl Phase {
                 "{self} needs a local cluster; with --url, run rare and end a node yourself"
             ),
             None => ensure!(
-                !matches!(self, Phase::Ingest | Phase::ColdLive) || args.rate() > 0,
+                !matches!(self, Phase::Ingest | Phase::Surge | Phase::ColdLive) || args.rate() > 0,
                 "{self} needs a --rate above 0"
             ),
         }
@@ -156,6 +160,7 @@ impl Bench<'_> {
             Phase::Load | Phase::Settle => load::settle(self.args, self.target).await,
             Phase::Ingest => self.ingest(self.pace()).await,
             Phase::IngestMax => self.ingest(Some(Pace::FlatOut)).await,
+            Phase::Surge => self.surge().await,
             Phase::RareArrow => mixed(Kinds::Rare, Format::Arrow).await,
             Phase::All => mixed(Kinds::All, Format::Arrow).await,
             Phase::Json => mixed(Kinds::Rare, Format::Json).await,

@@ -1,9 +1,17 @@
 //! Sums up the writers' acknowledgements as they come.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
+use rootline_protocol::Error;
+
+use super::surge::Second;
 use super::{PhaseReport, Spread};
 use crate::traffic::{Ack, BATCH_INTERVAL_S};
+
+/// How long after a fault its effect on acknowledgements is measured.
+const AFTERMATH_S: f64 = 10.0;
 
 /// Latency is of the batches that overlap `window`, the rate of those acknowledged in it.
 #[derive(Default)]
@@ -15,7 +23,13 @@ pub struct AppendTally {
     retries: f64,
     held_back: f64,
     latency_ms: Spread,
+    after_fault_ms: Spread,
     writers: Vec<Writer>,
+    /// Empty unless they are asked for.
+    pub(super) seconds: Vec<Second>,
+    /// How long the attempts took that failed, and how many did with each code.
+    pub(super) refusal_ms: Spread,
+    pub(super) refusals: BTreeMap<String, f64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,7 +52,22 @@ impl AppendTally {
         AppendTally { window, writers: vec![Writer::default(); writers], ..AppendTally::default() }
     }
 
+    pub fn keep_each_second(&mut self) {
+        self.seconds.resize_with(self.window.end.ceil() as usize, Second::default);
+    }
+
+    pub fn add_refusal(&mut self, error: &Error, took: Duration) {
+        self.refusal_ms.add(took.as_secs_f64() * 1e3);
+        *self.refusals.entry(format!("{:?}", error.code).to_lowercase()).or_default() += 1.0;
+    }
+
     pub fn add(&mut self, ack: Ack) {
+        let latency_ms = (ack.done_s - ack.due_s) * 1e3;
+        self.seconds.get_mut(ack.done_s as usize).into_iter().for_each(|it| it.nodes += ack.nodes as f64);
+        self.seconds.get_mut(ack.due_s as usize).into_iter().for_each(|it| it.latency_ms.add(latency_ms));
+        if self.trouble_s <= ack.done_s && ack.due_s < self.trouble_s + AFTERMATH_S {
+            self.after_fault_ms.add(latency_ms);
+        }
         let writer = &mut self.writers[ack.writer];
         writer.batches += 1;
         writer.hear(ack.done_s.min(self.window.end), self.trouble_s);
@@ -48,7 +77,7 @@ impl AppendTally {
         if self.window.start <= ack.done_s && ack.due_s < self.window.end {
             self.retries += f64::from(ack.retries);
             self.held_back += f64::from(ack.was_held);
-            self.latency_ms.add((ack.done_s - ack.due_s) * 1e3);
+            self.latency_ms.add(latency_ms);
         }
     }
 }
@@ -81,6 +110,7 @@ impl PhaseReport {
             writer.longest_silence_s
         });
         self.spread("appends_resume_s", silences);
+        self.percentiles("ack_after_fault_ms", &tally.after_fault_ms);
     }
 }
 
@@ -102,6 +132,7 @@ mod tests {
             "appends": {"nodes_per_s": 3.0, "retries": 4.0, "batches_held_back": 0.0},
             "ack_ms": {"p50": 2000.0, "p99": 8000.0, "max": 8000.0, "count": 4.0},
             "appends_resume_s": {"p50": 7.0, "p99": 8.0, "max": 8.0, "count": 3.0},
+            "ack_after_fault_ms": {"p50": 1000.0, "p99": 8000.0, "max": 8000.0, "count": 4.0},
         });
         assert_eq!(serde_json::to_value(&report.figures).unwrap(), expected);
     }

@@ -7,6 +7,7 @@ mod queries;
 mod spread;
 mod stages;
 mod summary;
+mod surge;
 
 use std::fmt;
 

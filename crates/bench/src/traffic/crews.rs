@@ -3,29 +3,47 @@
 
 use std::ops::Range;
 
-use super::Pace;
+use rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT;
+
+use super::{BATCH_INTERVAL_S, Pace};
 
 /// The speeds of uneven writers, over their mean.
 pub const UNEVEN_SPEEDS: [f64; 4] = [0.1, 0.3, 0.9, 2.7];
+
+/// A writer has this long's batches in flight at most. Each takes a connection, and a process has only so many.
+const IN_FLIGHT_S: f64 = 0.75;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Crew {
     /// Their numbers in the phase. A writer that restarts keeps its number.
     pub writers: Range<usize>,
     pub pace: Pace,
+    /// From one of a writer's batches to the next.
+    pub interval_s: f64,
     /// Seconds from the start of the phase.
     pub life_s: Range<f64>,
+    /// They connect and open their streams only as their life begins, all at once, and stay in step.
+    pub is_sudden: bool,
+    /// When their life ends they do not wait for their batches in flight.
+    pub gives_up: bool,
 }
 
 impl Crew {
     /// So many writers that work throughout the phase.
     pub fn of(writers: usize, pace: Pace) -> Crew {
-        Crew { writers: 0..writers, pace, life_s: 0.0..f64::INFINITY }
+        Crew {
+            writers: 0..writers,
+            pace,
+            interval_s: BATCH_INTERVAL_S,
+            life_s: 0.0..f64::INFINITY,
+            is_sudden: false,
+            gives_up: false,
+        }
     }
 
-    /// Such writers open their streams at the same moment, and stay in step.
-    pub fn comes_late(&self) -> bool {
-        self.life_s.start > 0.0
+    /// For each writer.
+    pub fn in_flight(&self) -> usize {
+        STREAM_BATCHES_IN_FLIGHT.min((IN_FLIGHT_S / self.interval_s).ceil() as usize)
     }
 
     /// The same writers and about the same rate, at [`UNEVEN_SPEEDS`].
@@ -45,7 +63,7 @@ impl Crew {
         let lives = (end_s / every_s).ceil() as u32;
         (1..=lives).map(move |life| {
             let until = if life == lives { self.life_s.end } else { f64::from(life) * every_s };
-            Crew { life_s: f64::from(life - 1) * every_s..until, ..self.clone() }
+            Crew { life_s: f64::from(life - 1) * every_s..until, is_sudden: life > 1, ..self.clone() }
         })
     }
 }

@@ -30,7 +30,14 @@ pub async fn write_history(target: &Target, tree: &Arc<Tree>, shard: Shard) -> R
         let grid = tree.segments[segment].grid;
         // One lane is one chain of acknowledgements, which more generators would only slow.
         let shard = if grid.lanes == 1 { Shard { count: 1, ..shard } } else { shard };
-        let streams = Arc::new(Streams::new(target, tree.clone(), segment, STREAM_IN_FLIGHT, IN_FLIGHT));
+        let streams = Arc::new(Streams::new(
+            target,
+            &target.ingest,
+            tree.clone(),
+            segment,
+            STREAM_IN_FLIGHT,
+            IN_FLIGHT,
+        ));
         let mut feeds = Feeds::open(target, &streams, segment, shard).await?;
         retries += tokio::select! {
             retries = write_segment(&streams, segment, shard) => retries?,

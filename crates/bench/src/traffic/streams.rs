@@ -64,9 +64,16 @@ pub struct Ready {
 impl Streams {
     /// Each of the segment's streams gets its own connections, and may have `each` batches in flight on them.
     /// Together they may have `all`.
-    pub fn new(target: &Target, tree: Arc<Tree>, segment: usize, each: usize, all: usize) -> Self {
+    pub fn new(
+        target: &Target,
+        client: &Client,
+        tree: Arc<Tree>,
+        segment: usize,
+        each: usize,
+        all: usize,
+    ) -> Self {
         let streams = tree.segments[segment].first_ids.iter().map(|_| Stream {
-            client: target.ingest.fork(),
+            client: client.fork(),
             released: watch::Sender::new(0),
             acknowledged: watch::Sender::new(0),
             in_flight: Arc::new(Semaphore::new(each)),

@@ -19,8 +19,6 @@ use crate::target::Target;
 use crate::tree::{Node, Shape, Slice, Tree, live_grid};
 
 pub const BATCH_INTERVAL_S: f64 = 0.25;
-/// Each batch in flight takes a connection, and a process has only so many.
-const IN_FLIGHT: usize = 3;
 /// The nodes in flight from all unpaced writers.
 const FLAT_OUT_NODES: f64 = 2e6;
 
@@ -29,7 +27,7 @@ static THREADS: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("thre
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Pace {
-    /// Each writer sends this many nodes a second, a batch every [`BATCH_INTERVAL_S`].
+    /// Each writer sends this many nodes a second.
     Steady(f64),
     /// Each writer sends a batch as soon as its last is acknowledged.
     FlatOut,
@@ -55,18 +53,27 @@ pub struct Writers {
 }
 
 impl Writers {
-    pub async fn open(target: &Target, history: &Tree, crew: Crew) -> Result<Arc<Writers>> {
+    pub async fn open(
+        target: &Target,
+        history: &Tree,
+        crew: Crew,
+        tally: &Arc<Mutex<AppendTally>>,
+    ) -> Result<Arc<Writers>> {
         let count = crew.writers.len();
         let batch_nodes = match crew.pace {
-            Pace::Steady(rate) => rate * BATCH_INTERVAL_S,
+            Pace::Steady(rate) => rate * crew.interval_s,
             Pace::FlatOut if history.spec.shape == Shape::Trickle => 1.0,
             Pace::FlatOut => (FLAT_OUT_NODES / count as f64).min(8192.0),
         };
         let grid = live_grid(history.spec.shape, count as u64, batch_nodes);
-        let at_once = if crew.comes_late() { count } else { OPENS_IN_FLIGHT };
+        let at_once = if crew.is_sudden { count } else { OPENS_IN_FLIGHT };
         let tree = Arc::new(history.with_live(grid, open_streams(target, count as u64, at_once).await?));
         let segment = history.segments.len();
-        let streams = Streams::new(target, tree, segment, IN_FLIGHT, IN_FLIGHT * count);
+        let refusals = tally.clone();
+        let client =
+            target.ingest.clone().on_retry(move |error, took| refusals.lock().add_refusal(error, took));
+        let in_flight = crew.in_flight();
+        let streams = Streams::new(target, &client, tree, segment, in_flight, in_flight * count);
         Ok(Arc::new(Writers { streams, segment, crew, batch_nodes }))
     }
 
@@ -108,9 +115,8 @@ impl Writers {
     ) -> Result<()> {
         let ready = stream::iter(0u32..).then(|number| async move {
             let sequence = |number: u32| (f64::from(number) * self.batch_nodes) as u64;
-            let stagger =
-                if self.crew.comes_late() { 0.0 } else { stream as f64 / self.streams.count() as f64 };
-            let due_s = self.crew.life_s.start + (f64::from(number) + stagger) * BATCH_INTERVAL_S;
+            let stagger = if self.crew.is_sudden { 0.0 } else { stream as f64 / self.streams.count() as f64 };
+            let due_s = self.crew.life_s.start + (f64::from(number) + stagger) * self.crew.interval_s;
             let due = match self.crew.pace {
                 Pace::FlatOut if number > 0 => Instant::now(),
                 _ => start + Duration::from_secs_f64(due_s),
@@ -131,7 +137,7 @@ impl Writers {
             tally.lock().add(Ack { writer, due_s, done_s, nodes, retries, was_held: ready.was_held });
             Ok(())
         });
-        let in_flight = if matches!(self.crew.pace, Pace::FlatOut) { 1 } else { IN_FLIGHT + 1 };
+        let in_flight = if matches!(self.crew.pace, Pace::FlatOut) { 1 } else { self.crew.in_flight() + 1 };
         sent.buffer_unordered(in_flight).try_collect().await
     }
 

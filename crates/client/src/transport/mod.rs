@@ -75,6 +75,8 @@ pub(crate) struct Outcome<T> {
     pub retries: u32,
 }
 
+type RetryObserver = Arc<dyn Fn(&Error, Duration) + Send + Sync>;
+
 /// Clones share their connections and their route.
 #[derive(Clone)]
 pub(crate) struct Transport {
@@ -85,6 +87,7 @@ pub(crate) struct Transport {
     headers: Arc<HeaderMap>,
     pub deadline: Duration,
     timeout: Duration,
+    pub on_retry: Option<RetryObserver>,
 }
 
 impl Transport {
@@ -103,6 +106,7 @@ impl Transport {
             headers: headers.into(),
             deadline: options.deadline,
             timeout: options.timeout,
+            on_retry: None,
         };
         options.caller.iter().try_for_each(|caller| transport.set_caller(caller))?;
         Ok(transport)
@@ -136,7 +140,7 @@ impl Transport {
         let started = Instant::now();
         let mut retries = 0;
         loop {
-            let node = self.router.choose(request.follows_hint);
+            let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
             let error = match async { read(self.send(&node, request).await?).await }.await {
                 Err(error) if request.is_retried_after(&error) => error,
                 result => return Outcome { result, retries },
@@ -149,6 +153,7 @@ impl Transport {
             if started.elapsed() + pause >= self.deadline {
                 return Outcome { result: Err(error), retries };
             }
+            self.on_retry.iter().for_each(|observe| observe(&error, sent.elapsed()));
             sleep(pause).await;
             retries += 1;
         }
@@ -188,7 +193,12 @@ impl Transport {
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);
         let response = if node.is_given() { self.pool.request(sent) } else { self.proven_pool.request(sent) };
+        let began = Instant::now();
         let response = reply::wait(node, self.timeout.saturating_add(upload), response).await?;
+        // Refusals are quick however busy the node is.
+        if response.status() == StatusCode::OK {
+            node.replied_in(began.elapsed());
+        }
         let (head, body) = response.into_parts();
         let reply = Reply { head, body, node: node.clone(), timeout: self.timeout };
         if reply.head.status == StatusCode::OK { Ok(reply) } else { Err(reply.into_error().await) }

@@ -1,8 +1,9 @@
 //! One node's address, and whether it is alive.
 //!
 //! A timeout short enough to leave a frozen node quickly would also cut off a slow, honest query. So a
-//! call that waits asks another question: has this node said anything, to any call, in the last second?
-//! If not, one probe of `/healthz` decides for all who wait.
+//! call that waits asks another question: has this node said anything, to any call, lately?
+//! If not, one probe of `/healthz` decides for all who wait. Both waits grow with the time that the node's
+//! replies take, so a node that is busy or far away is not left, and sent everything twice, for being so.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,9 @@ use super::proof::{Challenge, Standing};
 
 const QUIET: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node whose replies take this long gets all of both. A quick one gets less, down to `LEAST_PATIENCE`.
+const SLOW_REPLY: Duration = Duration::from_millis(600);
+const LEAST_PATIENCE: f64 = 0.35;
 
 pub(super) struct Node {
     /// Without a slash at the end.
@@ -31,6 +35,8 @@ pub(super) struct Node {
 
 struct Health {
     last_heard: Instant,
+    /// Smoothed.
+    reply_time: Duration,
     last_failed_probe: Option<Instant>,
     /// Set while the node is thought down: when to ask it again.
     next_recheck: Option<Instant>,
@@ -47,7 +53,12 @@ impl Node {
         let health_url = format!("{url}/healthz").parse().ok().filter(usable).ok_or_else(|| {
             Code::BadRequest.error(format!("{url:?} is not a URL like http://127.0.0.1:7401"))
         })?;
-        let health = Health { last_heard: Instant::now(), last_failed_probe: None, next_recheck: None };
+        let health = Health {
+            last_heard: Instant::now(),
+            reply_time: SLOW_REPLY,
+            last_failed_probe: None,
+            next_recheck: None,
+        };
         let (probing, health, standing) = (Default::default(), health.into(), standing.into());
         Ok(Arc::new(Node { url, health_url, probes, probing, health, standing }))
     }
@@ -78,6 +89,16 @@ impl Node {
         health.next_recheck = None;
     }
 
+    pub fn replied_in(&self, time: Duration) {
+        let mut health = self.health.lock();
+        health.reply_time = (7 * health.reply_time + time.min(2 * SLOW_REPLY)) / 8;
+    }
+
+    /// This node's share of the `longest` wait.
+    fn patience(&self, longest: Duration) -> Duration {
+        longest.mul_f64(self.health.lock().reply_time.div_duration_f64(SLOW_REPLY).clamp(LEAST_PATIENCE, 1.0))
+    }
+
     /// A hinted node must be proven again, since it may come back as another process.
     pub fn failed(&self) {
         if let standing @ Standing::Proven(_) = &mut *self.standing.lock() {
@@ -102,7 +123,7 @@ impl Node {
     pub async fn found_dead(&self) {
         let mut quiet_since = Instant::now();
         loop {
-            sleep_until(quiet_since + QUIET).await;
+            sleep_until(quiet_since + self.patience(QUIET)).await;
             let _one_probe_at_a_time = self.probing.lock().await;
             let (last_heard, last_failed_probe) = {
                 let health = self.health.lock();
@@ -123,9 +144,12 @@ impl Node {
 
     /// Any status shows that the process runs.
     async fn probe(&self) {
-        match timeout(PROBE_TIMEOUT, self.probes.get(self.health_url.clone())).await {
+        match timeout(self.patience(PROBE_TIMEOUT), self.probes.get(self.health_url.clone())).await {
             Ok(Ok(_)) => self.heard(),
-            _ => self.health.lock().last_failed_probe = Some(Instant::now()),
+            _ => {
+                let mut health = self.health.lock();
+                (health.last_failed_probe, health.reply_time) = (Some(Instant::now()), SLOW_REPLY);
+            }
         }
     }
 }
