@@ -57,7 +57,8 @@ impl Membership {
         }
     }
 
-    /// Any one key may be on a busy part of the store, which says nothing of this node.
+    /// Any one key may be on a busy part of the store, which says nothing of this node. So it fails only
+    /// after some fifteen.
     async fn until_some_key_works(&self) {
         let (began, mut tries) = (Instant::now(), FuturesUnordered::new());
         loop {
@@ -66,7 +67,11 @@ impl Membership {
             tries.push(
                 self.runtime().spawn_detached(async move { store.works_within(SLOW_WINDOW / 2).await }),
             );
-            let next_try = if began.elapsed() < STORE_CHECK { HEARTBEAT * 3 / 4 } else { PROMPT };
+            let next_try = match began.elapsed() {
+                waited if waited < HEARTBEAT => HEARTBEAT,
+                waited if waited < STORE_CHECK => HEARTBEAT / 3,
+                _ => PROMPT,
+            };
             let mut outcomes = tries.by_ref().chain(futures::stream::pending());
             if timeout(next_try, outcomes.by_ref().any(async |works| works)).await.is_ok() {
                 return;
