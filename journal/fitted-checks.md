@@ -41,6 +41,10 @@ Only a backlog of ripe files made it larger, and never for large rows. Each is n
 what they had. The last search for orphans then took 14 s of the 90, reading labels 32 at a time and in order; it now reads 128 in any order.
 Seed 6001014 then found that `verify` read a table's files one at a time.
 
+Two of 12,000 seeds were still busy after 90 s, since a merge took a quarter of the backlog, and less near a list's end. It now takes all that
+memory holds. Over 68 heavy seeds with such tables, the last write came 12.7 s after the faults on average, from 19.3 s, and 87 s at worst,
+from 99 s. The levels also changed between those two runs. The worst seed is still close to its limit.
+
 ### Small trees
 
 The story took 162 requests a tree on the way. Of one tree's: about 55 are the keeper polling, mostly through the grace period; 28 are a second pass, by

@@ -194,6 +194,9 @@ impl Job<'_> {
                 let Some(oldest) = entries.iter().position_min_by_key(|entry| entry.name) else {
                     return Ok((Vec::new(), targets.to_vec()));
                 };
+                // Near the list's end, those before it fill the merge up.
+                let last_that_fit = fitting(entries.iter().rev(), self.catch_up_rows);
+                let oldest = oldest.min(entries.len() - last_that_fit);
                 let files = entries[oldest..].iter().take(RIPE_FILES).take_while(|entry| !entry.is_list());
                 let moving = oldest
                     ..oldest + files.count().max(fitting(&entries[oldest..], self.catch_up_rows)).max(1);

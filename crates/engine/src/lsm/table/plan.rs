@@ -10,7 +10,7 @@ use crate::base::TableSettings;
 const MOST_YOUNG_INPUTS: usize = 32;
 /// A run of this many full files is ripe. One merge moves up to as many down, unless the table is behind.
 pub const RIPE_FILES: usize = 4;
-/// A table is behind once so many files wait to move down. For every so many, a merge moves one more ripe run's rows...
+/// A table is behind once so many files wait to move down. A merge may then move all their rows...
 const WAITING_FILES: u64 = 16;
 /// ...as far as they fit in this much memory.
 const MOST_MOVED_BYTES: usize = 48 << 20;
@@ -74,7 +74,7 @@ impl<R: Row> Table<R> {
         if waiting < WAITING_FILES {
             return 0;
         }
-        (ripe_rows(settings) * (1 + waiting / WAITING_FILES)).min((MOST_MOVED_BYTES / size_of::<R>()) as u64)
+        (waiting * settings.file_rows as u64).min((MOST_MOVED_BYTES / size_of::<R>()) as u64)
     }
 
     /// About the most that the merge holds at once.
