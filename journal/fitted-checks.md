@@ -49,4 +49,5 @@ from 99 s. The levels also changed between those two runs. The worst seed is sti
 
 The story took 162 requests a tree on the way. Of one tree's: about 55 are the keeper polling, mostly through the grace period; 28 are a second pass, by
 the sweep, over a tree that a nudge had settled; 28 read the descriptor, in part for those two; 20 begin the levels. Reaching 80 needs a keeper that sleeps until
-it is nudged or garbage is due, and a sweep that skips what was kept since the members changed. The bound is still 200.
+it is nudged or garbage is due, and a sweep that skips what was kept since the members changed. That came with the new keeper (see [write-path.md](write-path.md)): it now proves the log only after a nudge, and takes a sweep's request
+as part of the visit that is running. The story takes 73 requests a tree, and its bound is 80 again.

@@ -312,6 +312,10 @@ impl Node {
                 Ok(tail.map_or(Reply::Done, Reply::Tail))
             }
             Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),
+            Request::Offer { nudge, jobs } => {
+                self.0.compactor.accept_offer(nudge, jobs);
+                Ok(Reply::Done)
+            }
             Request::Liveness(message) => self.0.membership.answer(message),
             Request::Relay { url, request } => self.0.membership.messenger.relay(&url, request).await,
         }
@@ -350,6 +354,9 @@ impl Node {
 
             catalog.forget_idle();
             ingest.forget_idle();
+            if storage.whole_slots.is_some() {
+                ingest.owned().iter().for_each(|(tree, number)| compactor.look_at_own_log(tree, *number));
+            }
             compactor.report_lag();
             sleep(storage.settings.housekeeping_interval).await;
         }

@@ -13,9 +13,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
 pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", 4));
 static MATCHING: LazyLock<Runtime> = LazyLock::new(|| pool("matching", 4));
-static MERGES: LazyLock<Runtime> = LazyLock::new(|| pool("merges", 9));
-static UPKEEP: LazyLock<Runtime> = LazyLock::new(|| pool("upkeep", 14));
-static DERIVED: LazyLock<Runtime> = LazyLock::new(|| pool("derived", 19));
+static MERGES: LazyLock<Runtime> = LazyLock::new(|| pool("merges", 6));
+static UPKEEP: LazyLock<Runtime> = LazyLock::new(|| pool("upkeep", 8));
+static DERIVED: LazyLock<Runtime> = LazyLock::new(|| pool("derived", 11));
 
 /// A burst of compression must not keep a commit's thread waiting for a core. Five steps of `niceness` leave
 /// a thread a third as much of a busy one. Only Linux gives each thread its own.

@@ -43,9 +43,11 @@ pub struct Settings {
     /// An owner forgets a stream, and a node a tree, that nobody has used for this long.
     pub idle_after: Duration,
 
-    /// How long a log waits to be merged, unless it holds `file_bytes` first.
+    /// A busy log is merged when it holds this much, and its run is full at once.
+    pub log_bytes: u64,
+    /// How long a log waits to be merged when it has woken up or fallen silent.
     pub merge_interval: Duration,
-    /// The same for a log that goes on gaining little, since each merge takes three writes.
+    /// The longest that it waits.
     pub light_merge_interval: Duration,
     /// Runs of one size tier that are merged into one.
     pub merge_fan_in: usize,
@@ -54,6 +56,8 @@ pub struct Settings {
     /// A run of this many bytes or files is merged no more, and leaves the manifest for the archive.
     pub full_run_bytes: u64,
     pub full_run_files: usize,
+    /// It stays until this much has followed it, since the newest nodes are found a round sooner there.
+    pub recent_run_bytes: u64,
     /// Appends to a partition get 429 once its log or its recent runs pass any of these four.
     pub backlog_slots: usize,
     pub backlog_bytes: u64,
@@ -132,6 +136,8 @@ pub(crate) struct Shares {
     pub replies: u64,
     pub surveys: u64,
     pub appends: u64,
+    /// Slots that their owner keeps for their merge.
+    pub logs: u64,
     pub merges: u64,
     pub levels: u64,
 }
@@ -169,14 +175,16 @@ impl Settings {
             slot_bytes: 8 << 20,
             gap_wait: Duration::from_secs(2),
             idle_after: Duration::from_secs(120),
+            log_bytes: 32 * MIB,
             merge_interval: Duration::from_secs(2),
             light_merge_interval: Duration::from_secs(10),
             merge_fan_in: 8,
             smallest_tier_bytes: 4 * MIB,
-            full_run_bytes: 256 * MIB,
+            full_run_bytes: 12 * MIB,
+            recent_run_bytes: 80 * MIB,
             full_run_files: 24,
             backlog_slots: 2048,
-            backlog_bytes: 256 * MIB,
+            backlog_bytes: 512 * MIB,
             backlog_runs: 96,
             backlog_files: 768,
             collection_grace: Duration::from_secs(12),
@@ -230,7 +238,9 @@ impl Settings {
             light_merge_interval: Duration::from_millis(500),
             merge_fan_in: 2,
             smallest_tier_bytes: 1024,
+            log_bytes: 2048,
             full_run_files: 3,
+            recent_run_bytes: 0,
             collection_grace: Duration::ZERO,
             anchor_spacing: 4,
             dense_trail: 128,
@@ -242,15 +252,19 @@ impl Settings {
     }
 
     pub(crate) fn shares(&self, role: Role) -> Shares {
-        let percents: [u64; 10] = match role {
-            Role::Ingest => [28, 5, 2, 1, 4, 15, 4, 23, 0, 0],
-            Role::Query => [15, 6, 5, 6, 24, 24, 10, 5, 0, 0],
-            Role::Compact => [2, 8, 1, 1, 1, 3, 0, 1, 24, 48],
+        let percents: [u64; 11] = match role {
+            // Less would not hold the logs of a few partitions, so a small node leaves them to the compact nodes.
+            Role::Ingest if self.memory_bytes >= 100 * self.full_run_bytes => {
+                [22, 5, 2, 1, 4, 12, 4, 23, 9, 9, 0]
+            }
+            Role::Ingest => [28, 5, 2, 1, 4, 15, 4, 23, 0, 0, 0],
+            Role::Query => [15, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
+            Role::Compact => [2, 8, 1, 1, 1, 3, 0, 1, 0, 24, 48],
         };
-        let [heads, indexes, bodies, spans, parts, replies, surveys, appends, merges, levels] =
+        let [heads, indexes, bodies, spans, parts, replies, surveys, appends, logs, merges, levels] =
             percents.map(|p| self.memory_bytes / 100 * p);
         let [heads, indexes, bodies, spans, parts] =
             [heads, indexes, bodies, spans, parts].map(|bytes| bytes.min(self.most_cache_bytes));
-        Shares { heads, indexes, bodies, spans, parts, replies, surveys, appends, merges, levels }
+        Shares { heads, indexes, bodies, spans, parts, replies, surveys, appends, logs, merges, levels }
     }
 }

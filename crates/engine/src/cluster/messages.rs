@@ -38,6 +38,11 @@ pub enum Request {
         partition: u16,
         from: u64,
     },
+    /// From a compact node that has so many jobs, to another.
+    Offer {
+        nudge: Nudge,
+        jobs: usize,
+    },
 }
 
 /// What an owner has committed lately.

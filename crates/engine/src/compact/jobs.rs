@@ -16,8 +16,8 @@ use crate::format::names::{self, FileName};
 use crate::format::rows;
 use crate::format::tally::KindCount;
 use crate::jobs::{Root, collect};
-use crate::lsm::View;
 use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
+use crate::lsm::{Partition, View};
 use crate::skiptree::Levels;
 
 pub enum Output {
@@ -101,15 +101,21 @@ async fn is_archived(archive: &Archive, files: &Files, name: u64) -> Outcome<boo
 
 /// `view` has the manifest in which the claim was made, and the log that it may be for.
 pub async fn run(
-    files: Files,
+    partition: Arc<Partition>,
     budgets: Arc<Budgets>,
     view: View,
     levels: Levels,
     claim: Claim<Work>,
 ) -> Result<Output> {
-    let (manifest, job) = (&view.manifest, claim.job);
+    let (files, manifest, job) = (partition.files(), &view.manifest, claim.job);
     Ok(match claim.work {
-        Work::Merge(slots) => Output::Merged(merge::merge(files, &budgets, &view, levels, slots, job).await?),
+        Work::Merge(slots) => {
+            // What an owner remembers, a store that was restored before the claim may have lost.
+            if slots.start == manifest.floor && view.tail.iter().any(|slot| slot.whole.is_some()) {
+                partition.confirm_view(&Trace::default()).await?;
+            }
+            Output::Merged(merge::merge(files, &budgets, &view, levels, slots, job).await?)
+        }
         Work::Archive(_) => {
             let run = manifest.runs[0].clone();
             let _memory = budgets.runs.reserve(archive::memory_bytes(&run, &files.storage.settings)).await;

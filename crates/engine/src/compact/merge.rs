@@ -30,7 +30,9 @@ use crate::skiptree::Levels;
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
 const UNIT_BYTES: usize = 512 << 10;
 const UNITS_IN_FLIGHT: usize = 4;
-/// A run that is made from the log is soon merged again, so it gets excerpts only of kinds that are this much rarer.
+/// Joining larger blocks saves 3% of their bytes, and doubles the merge's CPU.
+const JOINED_NODES: usize = 256;
+/// A small run that is made from the log is soon merged again, so it gets excerpts only of kinds that are this much rarer.
 const RARER_IN_LOG: usize = 4;
 
 /// The memory for a node's merges.
@@ -85,13 +87,16 @@ pub async fn merge(
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
     let needs = |input_bytes: u64, held: u64| held + output_bytes.min(2 * input_bytes);
     let run_bytes: u64 = runs.iter().map(|run| run.bytes()).sum();
+    let log_bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
     let _memory = if runs.is_empty() {
-        let bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
+        let unread: u64 = slots.iter().filter(|slot| slot.whole.is_none()).map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
         // Every slot is read whole, and its heads are also held decoded and stamped.
-        let held =
-            bytes / 2 * 3 + blocks * u64::from(BLOCK_OVERHEAD_BYTES) + LogSummary::memory_bytes(&slots);
-        budgets.logs.reserve(needs(bytes, held)).await
+        let held = unread
+            + log_bytes / 2
+            + blocks * u64::from(BLOCK_OVERHEAD_BYTES)
+            + LogSummary::memory_bytes(&slots);
+        budgets.logs.reserve(needs(log_bytes, held)).await
     } else {
         let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
         budgets.runs.reserve(needs(run_bytes, held)).await
@@ -103,7 +108,8 @@ pub async fn merge(
     let from_slots = from_slots.map(|(slot, read)| (vec![read], slot.index.sum, [slot.header.written_ms; 2]));
     let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();
 
-    let rarity = if runs.is_empty() { RARER_IN_LOG } else { 1 };
+    let rarity =
+        if runs.is_empty() && log_bytes < storage.settings.full_run_bytes { RARER_IN_LOG } else { 1 };
     let share = storage.settings.rare_kinds_share.saturating_mul(rarity);
     let mut writer = RunWriter::new(storage.clone(), view.key, levels, job, share);
     let stamps = runs.iter().map(|run| run.stamp()).chain(slots.iter().map(|slot| slot.header.stamp()));
@@ -222,6 +228,7 @@ impl Group {
     fn absorb(&mut self, item: Item, settings: &Settings) -> Option<Group> {
         if let (Group::Blocks { blocks, nodes, bytes, topology_bytes }, Item::Block(block)) = (self, &item)
             && blocks.last().is_some_and(|last| last.head.ids().end == block.head.ids().start)
+            && [&blocks[0], block].iter().all(|block| block.head.topology.len() < JOINED_NODES)
             && *nodes + block.head.topology.len() <= settings.block_nodes
             && *bytes + block.head.contents.bytes <= settings.block_bytes
             && *topology_bytes + block.head.topology.byte_len() <= settings.block_topology_bytes

@@ -2,15 +2,15 @@
 //!
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
 //! It hears of work from the partition's owner, and sweeps all trees when members change, in case a node died
-//! before it could tell or finish. `keeper` looks after one partition: `policy` picks its `jobs`, which
+//! before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
 //! `merge` runs or `archive` them.
 
 mod archive;
 mod jobs;
-mod keeper;
 mod merge;
 mod policy;
 mod summary;
+mod visit;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rootline_protocol::{Code, Result, Role};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::base::metrics::tree_label;
 use crate::base::{Shares, Trace};
@@ -33,7 +33,7 @@ use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::names::{self, PartitionKey};
 use crate::jobs::{Chores, Outbox, collect};
 use crate::levels::Builder;
-use crate::lsm::Storage;
+use crate::lsm::{Partition, Storage};
 
 /// The pause between two trees of a sweep, which leaves the store to live work.
 const SWEEP_PACE: Duration = Duration::from_millis(50);
@@ -46,6 +46,10 @@ pub struct Compactor {
     outbox: Arc<Outbox>,
     chores: Chores<Chore>,
     budgets: Arc<Budgets>,
+    /// When the members last changed.
+    swept: Mutex<Instant>,
+    /// Each of the large jobs that run holds a clone.
+    large_jobs: Arc<()>,
     levels: Builder,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
     waiting_since_ms: Mutex<BTreeMap<PartitionKey, (String, u64)>>,
@@ -82,7 +86,9 @@ impl Compactor {
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges)),
-            levels: Builder::new(membership.clone(), shares.levels),
+            swept: Instant::now().into(),
+            large_jobs: Arc::default(),
+            levels: Builder::new(membership.clone(), outbox.clone(), shares.levels),
             storage,
             catalog,
             membership,
@@ -92,6 +98,7 @@ impl Compactor {
     }
 
     pub fn sweep(self: &Arc<Self>) {
+        *self.swept.lock() = Instant::now();
         self.request(Chore::Sweep);
     }
 
@@ -131,6 +138,31 @@ impl Compactor {
         }
         self.nudge(tree.clone(), partition);
         Ok(())
+    }
+
+    /// Looks for the job that a busier compact node has offered.
+    pub fn accept_offer(self: &Arc<Self>, Nudge { tree, partition, .. }: Nudge, busier_than: usize) {
+        match partition {
+            Some(number) if self.large_jobs() < busier_than => {
+                self.request(Chore::Partition { tree, number })
+            }
+            Some(_) => {}
+            None => self.request(Chore::Levels { tree }),
+        }
+    }
+
+    /// For an owner with the memory to merge its own logs.
+    pub fn look_at_own_log(self: &Arc<Self>, tree: &Tree, number: u16) {
+        let partition = tree.partition(number);
+        if policy::is_filling(&partition.known(), &self.storage.settings) {
+            // Its tree may have been dropped.
+            partition.renew_manifest(&Trace::default());
+            self.request(Chore::Partition { tree: tree.name.clone(), number });
+        }
+    }
+
+    fn large_jobs(&self) -> usize {
+        Arc::strong_count(&self.large_jobs) - 1
     }
 
     fn nudge(self: &Arc<Self>, tree: String, partition: Option<u16>) {
@@ -179,12 +211,14 @@ impl Compactor {
             Chore::SweepTree { tree } => self.sweep_tree(tree).await,
             Chore::Partition { tree, number } => {
                 let tree = self.catalog.reopen(tree, &Trace::default()).await?;
-                let result = keeper::keep(self, &tree, *number).await;
+                let was_keeper =
+                    self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Compact, *number));
+                let result = visit::visit(self, &tree, *number).await;
                 let key = PartitionKey { tree: tree.id, number: *number };
                 self.note_waiting(&tree, key, None);
                 if !tree.is_still_live().await? {
                     self.storage.runtime.spawn(collect::collect_stragglers(self.storage.clone(), key));
-                } else if !self.keeps(&tree, *number).await? {
+                } else if was_keeper && !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     self.outbox.nudge(&tree, Some(*number));
                 }
@@ -235,7 +269,12 @@ impl Compactor {
         if let Some(tree) = tree {
             let kept = (0..tree.partition_count())
                 .filter(|&number| self.membership.is_me(tree.keeper(&roster, Role::Compact, number)));
-            kept.for_each(|number| self.nudge(name.to_owned(), Some(number)));
+            let has_settled_since = |partition: Arc<Partition>| {
+                partition.was_followed_within(self.swept.lock().elapsed())
+                    && policy::is_settled(&partition.known(), &self.storage.settings)
+            };
+            kept.filter(|&number| !has_settled_since(tree.partition(number)))
+                .for_each(|number| self.nudge(name.to_owned(), Some(number)));
         }
         Ok(())
     }

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use crate::base::{Settings, TableSettings};
+use crate::base::{Runtime, Settings, TableSettings};
 use crate::format::manifest::{Manifest, Run, Work};
 use crate::lsm::{Slot, View};
 
@@ -18,29 +19,83 @@ const LIGHT_SLOTS: usize = 64;
 const MOST_TABLE_BACKLOG: usize = 24;
 /// Each claim takes room in the manifest.
 const MOST_CLAIMS: usize = 12;
+/// A full run with this many after it is archived, however small they are.
+const RECENT_RUNS: usize = 8;
 /// From this [`Manifest::backlog_percent`] on, runs would soon stop the appends.
 const CROWDED: usize = 66;
 
-/// A job that is due and not claimed. `log_merge` is what [`log_merge`] has picked from a recent view.
-pub fn next_work(
-    manifest: &Manifest,
-    log_merge: &Option<Range<u64>>,
-    held_from: u64,
-    settings: &Settings,
-) -> Option<Work> {
+/// An owner merges a log of this many slots, however small.
+const MOST_SLOTS: usize = 512;
+
+/// Whether a merge that [`log_merge`] has picked from a recent view can still be claimed.
+pub fn is_open(manifest: &Manifest, work: &Work) -> bool {
     let is_open = |slots: &Range<u64>| slots.start == manifest.floor && !manifest.is_claimed(slots);
-    let has_full_run = || manifest.runs.iter().any(|run| run.is_full(settings));
+    !manifest.closed && matches!(work, Work::Merge(slots) if is_open(slots))
+}
+
+/// A job on the runs or the tables that is due and not claimed.
+pub fn upkeep(manifest: &Manifest, held_from: u64, settings: &Settings) -> Option<Work> {
+    let after_a_full_run =
+        manifest.runs.iter().position(|run| run.is_full(settings)).map(|at| &manifest.runs[at + 1..]);
+    let has_old_run = after_a_full_run.is_some_and(|runs| {
+        runs.iter().map(Run::bytes).sum::<u64>() >= settings.recent_run_bytes || runs.len() >= RECENT_RUNS
+    });
     // With this, no mix of runs stops the appends for good.
     let is_stuck =
         || manifest.backlog_percent(settings) >= CROWDED && !manifest.is_claimed(&(0..manifest.floor));
     if manifest.closed {
         return None;
     }
-    (log_merge.clone().filter(is_open).map(Work::Merge))
-        .or_else(|| archive_oldest(manifest).filter(|_| has_full_run()))
+    (archive_oldest(manifest).filter(|_| has_old_run))
         .or_else(|| run_merge(manifest, held_from, settings).map(Work::Merge))
         .or_else(|| archive_oldest(manifest).filter(|_| is_stuck()))
         .or_else(|| table_merge(manifest, settings).filter(|_| manifest.jobs.claims.len() < MOST_CLAIMS))
+}
+
+/// Whether nobody has anything left to do, as far as the view shows.
+pub fn is_settled(view: &View, settings: &Settings) -> bool {
+    let jobs = &view.manifest.jobs;
+    view.tail.is_empty()
+        && jobs.claims.is_empty()
+        && jobs.garbage.is_empty()
+        && upkeep(&view.manifest, u64::MAX, settings).is_none()
+}
+
+/// Whether the compact nodes are not keeping up with [`upkeep`].
+pub fn is_behind(manifest: &Manifest, settings: &Settings) -> bool {
+    manifest.backlog_percent(settings) >= CROWDED / 2
+}
+
+/// Whether the job is worth offering to a node with less to do. `view` has the log.
+pub fn is_large(manifest: &Manifest, view: &View, work: &Work, settings: &Settings) -> bool {
+    let bytes = match work {
+        Work::Merge(slots) if slots.start == manifest.floor => view.tail_bytes(),
+        Work::Merge(slots) => manifest.runs_in(slots).map(Run::bytes).sum(),
+        Work::Rows(merge) => manifest.archive.rows.merge_memory_bytes(merge, &settings.table),
+        Work::Archive(_) | Work::Pointers(_) | Work::Kinds(_) => 0,
+    };
+    !is_small(bytes, settings)
+}
+
+pub fn is_small(bytes: u64, settings: &Settings) -> bool {
+    bytes < settings.file_bytes as u64 / 4
+}
+
+/// Whether the log has enough in it for its owner to merge it.
+pub fn is_filling(view: &View, settings: &Settings) -> bool {
+    !view.is_closed() && (view.tail_bytes() >= settings.full_run_bytes || view.tail.len() >= MOST_SLOTS)
+}
+
+/// Whether the log has made a full run, and the next is not overdue.
+pub fn is_busy(manifest: &Manifest, runtime: &Runtime, settings: &Settings) -> bool {
+    let due = last_fill(manifest).min(settings.light_merge_interval);
+    let is_recent = runtime.age(manifest.floor_ms()) < due + due / 2 + settings.merge_interval;
+    is_recent && manifest.runs.last().is_some_and(|run| run.bytes() >= settings.full_run_bytes)
+}
+
+/// How long the log took to gather the last run.
+pub fn last_fill(manifest: &Manifest) -> Duration {
+    Duration::from_millis(manifest.runs.last().map_or(0, |run| run.last_ms.saturating_sub(run.first_ms)))
 }
 
 /// Runs are archived in order, so a small one goes if a full one is behind it.
@@ -60,7 +115,7 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
             Work::Merge(_) | Work::Archive(_) => {}
         }
     }
-    // The archive gains a run every few minutes at most, so it can afford to leave lookups very few.
+    // Lookups ask every run, so they are kept few.
     let eager = TableSettings { tier_runs: 2, tier_growth: 8, ..settings.table };
     // Pointers are few, and every path needs them.
     let flat = TableSettings { tier_growth: 64, level_growth: 64, ..eager };
@@ -71,16 +126,15 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
 
 /// Whether the log would make only a small run.
 pub fn is_light(view: &View, settings: &Settings) -> bool {
-    view.tail_bytes() < settings.file_bytes as u64 / 4
-        && view.tail.len() < LIGHT_SLOTS.min(settings.backlog_slots / 4)
+    is_small(view.tail_bytes(), settings) && view.tail.len() < LIGHT_SLOTS.min(settings.backlog_slots / 4)
 }
 
 /// The slots at the start of the log that are due to become a run.
 pub fn log_merge(view: &View, has_waited: bool, settings: &Settings) -> Option<Range<u64>> {
     let floor = view.manifest.floor;
     let is_due = has_waited
-        || view.tail_bytes() >= settings.file_bytes as u64
-        || view.tail.len() >= settings.backlog_slots / 2;
+        || view.tail_bytes() >= settings.log_bytes
+        || view.tail.len() >= MOST_SLOTS.min(settings.backlog_slots / 2);
     if view.tail.is_empty() || !is_due || view.manifest.is_claimed(&(floor..u64::MAX)) {
         return None;
     }

@@ -125,6 +125,10 @@ impl Ingest {
         owner.filter(|owner| owner.is_working()).map(|owner| owner.tail(from))
     }
 
+    pub fn owned(&self) -> Vec<(Arc<Tree>, u16)> {
+        self.owners.lock().iter().map(|(key, owner)| (owner.tree.clone(), key.number)).collect()
+    }
+
     /// Lets go of partitions that have moved, failed or fallen silent, and of silent streams.
     pub fn forget_idle(&self) {
         self.owners

@@ -74,6 +74,11 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
         });
     }
 
+    /// For a running chore that is about to look afresh: whether it has been requested since it last did.
+    pub fn take_requests(&self, chore: &C) -> bool {
+        self.open.lock().get_mut(chore).is_some_and(|open| std::mem::take(&mut open.requests) > 0)
+    }
+
     async fn wait_for_turn(&self) {
         let _turn = self.turn.lock().await;
         sleep(START_GAPS.start).await;

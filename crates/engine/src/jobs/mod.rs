@@ -15,4 +15,4 @@ mod worker;
 pub use chores::Chores;
 pub use nudger::{Nudger, Outbox, nudge_from_outside};
 pub use orphans::{Search, orphans_among};
-pub use worker::{Root, Worker, holder};
+pub use worker::{Root, Worker};

@@ -16,6 +16,7 @@ use crate::base::sync::Mutex;
 use crate::base::{Backoff, Peers, Runtime};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Nudge, Reply, Request, Roster, ask_from_outside};
+use crate::format::roster::MemberId;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
@@ -69,6 +70,31 @@ impl Outbox {
         }
         let new = || News { tree: tree.clone(), due: Instant::now(), retries: RETRIES };
         news.get_or_insert_default().entry((tree.id, partition)).or_insert_with(new);
+    }
+
+    /// Tells two other compact nodes of a job in this partition, or (`None`) in the levels, that this one leaves
+    /// to any with fewer than its own `jobs`. Nothing depends on their hearing it.
+    pub fn offer(&self, tree: &Tree, partition: Option<u16>, jobs: usize) {
+        let (roster, me) = (self.membership.roster(), &self.membership.me);
+        let others = roster.serving().iter().filter(|member| member.role == Role::Compact && *member != me);
+        for (_, url) in others.map(|other| (self.runtime.random(), &other.url)).k_smallest(2) {
+            self.send_offer(url.clone(), tree, partition, jobs);
+        }
+    }
+
+    /// Has these members look at their claims, and give up any that they do not know.
+    pub fn remind(&self, tree: &Tree, partition: Option<u16>, holders: Vec<MemberId>) {
+        for holder in self.membership.roster().serving().iter().filter(|member| holders.contains(&member.id))
+        {
+            self.send_offer(holder.url.clone(), tree, partition, usize::MAX);
+        }
+    }
+
+    fn send_offer(&self, url: String, tree: &Tree, partition: Option<u16>, jobs: usize) {
+        let (nudge, membership) =
+            (Nudge { tree: tree.name.clone(), incarnation: tree.id, partition }, self.membership.clone());
+        let offer = Request::Offer { nudge, jobs };
+        self.runtime.spawn(async move { membership.messenger.ask(&url, &offer, INTERVAL).await });
     }
 
     async fn send_news(self: Arc<Self>) {

@@ -16,7 +16,6 @@ use futures::future::{RemoteHandle, select_all};
 use futures::{FutureExt, TryFutureExt};
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep, timeout};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::garbage::Collector;
 use crate::base::fault::Outcome;
@@ -63,11 +62,6 @@ pub(super) async fn swap<T: Root>(
         Ok(())
     };
     storage.store.swap(&path, change).await
-}
-
-/// How claims name the member at `url`.
-pub fn holder(url: &str) -> u64 {
-    xxh3_64(url.as_bytes())
 }
 
 /// A member must have only one for each root: it revokes the member's claims that are not its own.
@@ -177,6 +171,13 @@ impl<T: Root> Worker<T> {
             self.jobs.insert(claim.job, Job::Running(job));
         }
         Ok(Some(root))
+    }
+
+    /// The other members whose claims have stood for long. A swap that its writer had given up may have made one.
+    pub fn long_holders(&self, root: &T) -> Vec<u64> {
+        let is_old = |since: &Instant| since.elapsed() > self.storage.settings.store_deadline;
+        let old = root.jobs().claims.iter().filter(|claim| self.seen.get(&claim.job).is_some_and(is_old));
+        old.map(|claim| claim.holder).filter(|&holder| holder != self.holder).collect()
     }
 
     /// Waits until a job ends, or for `longest`.

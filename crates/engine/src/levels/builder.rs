@@ -27,17 +27,18 @@ use crate::format::manifest::Run;
 use crate::format::names::{self, FileName, Folder};
 use crate::format::rows::MARKS;
 use crate::format::span_row::SpanRow;
-use crate::jobs::{Root, Search, Worker};
+use crate::jobs::{Outbox, Root, Search, Worker};
 use crate::lsm::View;
 use crate::lsm::table::{Files, Merged, Writer};
 
 /// Of the memory for levels, bytes that are being read get one part in this many.
 const BUFFERS_SHARE: u64 = 32;
 /// Each archived run takes a read.
-const FIRST_RUNS: usize = 4;
+const FIRST_RUNS: usize = 8;
 
 pub struct Builder {
     membership: Arc<Membership>,
+    outbox: Arc<Outbox>,
     memory: Arc<Budget>,
     buffers: Arc<Budget>,
     /// Of each tree in work.
@@ -60,10 +61,10 @@ pub enum Output {
 }
 
 impl Builder {
-    pub fn new(membership: Arc<Membership>, bytes: u64) -> Self {
+    pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, bytes: u64) -> Self {
         let buffers = bytes / BUFFERS_SHARE;
         let [memory, buffers] = [bytes - buffers, buffers].map(|bytes| Arc::new(Budget::new(bytes)));
-        Builder { membership, memory, buffers, behind_since_ms: Mutex::default() }
+        Builder { membership, outbox, memory, buffers, behind_since_ms: Mutex::default() }
     }
 
     /// For each tree that this node works on and whose levels lag, its name and since when.
@@ -83,17 +84,16 @@ impl Builder {
         let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
         let (mut search, mut floors, mut changed) =
             (Search::new(storage.clone(), Folder::Levels(tree.id)), 0, Instant::now());
-        let mut yielding_since = None::<Instant>;
+        let (mut yielding_since, mut has_offered) = (None::<Instant>, false);
         loop {
             let Survey { views, manifest, runs, is_far_behind } = match self.survey(tree).await {
                 // Long jobs outlive a short outage.
                 Err(error) if error.is_retryable() && !worker.is_idle() => continue,
                 survey => survey?,
             };
-            let is_light = !is_far_behind
-                && manifest.jobs.claims.is_empty()
-                && runs.iter().flatten().map(Run::bytes).sum::<u64>()
-                    < storage.settings.file_bytes as u64 / 4;
+            let is_small =
+                runs.iter().flatten().map(Run::bytes).sum::<u64>() < storage.settings.file_bytes as u64 / 4;
+            let is_light = is_small && !is_far_behind && manifest.jobs.claims.is_empty();
             let needs_no_job = is_light && have_no_marks(tree, &views, &runs).await;
             if !manifest.has_begun() || needs_no_job {
                 let without_job = |manifest: &mut LevelsManifest| {
@@ -152,6 +152,12 @@ impl Builder {
                 Err(error) => return Err(error),
             }
             yielding_since = has_yielded.into_inner().then(|| yielding_since.unwrap_or_else(Instant::now));
+            // Members that keep none of its partitions know nothing of the tree.
+            if yielding_since.is_some() || !is_small && !has_offered {
+                self.outbox.offer(tree, None, 0);
+                has_offered = true;
+            }
+            self.outbox.remind(tree, None, worker.long_holders(&manifest));
             // Together the members look about seven times in a window, however many they are.
             // With little to do, none looks more than twice.
             let least = if is_light && !search.is_running() { 4 } else { 1 };

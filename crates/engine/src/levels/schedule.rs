@@ -123,11 +123,12 @@ impl Schedule<'_> {
         // Jobs that outlast several windows mostly read the same blocks, so more of them would gain little.
         let running = manifest.jobs.claims.iter().filter(|claim| claim.work.built_level() == Some(0)).count();
         let interval = self.settings.window_interval * running.max(1) as u32;
+        // The partitions make their runs at different moments, and a path may pass through them all.
+        let newest_ms = free.iter().filter_map(|(_, runs)| runs.last()).map(|run| run.last_ms).max();
         let has_waited = |(slots, runs): &(Range<u64>, &[Run])| {
-            let lasted =
-                runs.first().zip(runs.last()).map(|(first, last)| last.last_ms.abs_diff(first.first_ms));
+            let waited = runs.first().zip(newest_ms).map(|(first, newest)| newest.abs_diff(first.last_ms));
             // Runs behind a later window are those of a job that was lost.
-            lasted.is_some_and(|ms| {
+            waited.is_some_and(|ms| {
                 self.is_quiet || slots.end < u64::MAX || Duration::from_millis(ms) >= interval
             })
         };

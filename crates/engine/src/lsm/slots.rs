@@ -89,7 +89,9 @@ impl Partition {
             mode = PutMode::Update(other.version);
         }
         let (nonce, bytes) = (file.prelude.nonce, file.bytes.len() as u64);
-        self.install_slot(&Arc::new(Slot { header, nonce, index: Arc::new(file.index), bytes }));
+        let memory = self.storage.whole_slots.as_ref().and_then(|budget| budget.try_reserve(bytes));
+        let whole = memory.map(|memory| (file.bytes, memory));
+        self.install_slot(&Arc::new(Slot { header, nonce, index: Arc::new(file.index), bytes, whole }));
         Ok(true)
     }
 

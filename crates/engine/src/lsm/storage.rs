@@ -23,6 +23,8 @@ pub struct Storage {
     /// The way to the logs' owners, in a node that has joined a cluster.
     pub membership: OnceLock<Weak<Membership>>,
     pub(super) recent_slots: Budget,
+    /// Of an owner that merges its own logs.
+    pub whole_slots: Option<Budget>,
     pub(super) heads: HeadCache,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub(super) indexes: Cache,
@@ -40,6 +42,7 @@ impl Storage {
             store,
             membership: OnceLock::new(),
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
+            whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
             heads: HeadCache::new(shares.heads),
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),

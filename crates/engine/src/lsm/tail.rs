@@ -20,7 +20,7 @@ use super::{Partition, Slot};
 use crate::base::fault::Outcome;
 use crate::base::{Refresher, Reservation, Trace};
 use crate::cluster::{Membership, Reply, Request, SlotStart, Tail};
-use crate::format::file::{File, Index};
+use crate::format::file::{File, Index, Prelude};
 
 /// About what the store would take.
 const OWNER_PATIENCE: Duration = Duration::from_millis(80);
@@ -31,6 +31,8 @@ const KEPT_FOR: Duration = Duration::from_secs(15);
 /// Readers go by manifests that are up to this old, so a slot outlasts its merge.
 const KEPT_AFTER_MERGE: Duration = Duration::from_secs(4);
 const REPLY_BYTES: usize = 8 << 20;
+/// Only the newest slots come with their heads, so that a reader that has just come waits for few bytes.
+const HEADS_BYTES: usize = 1 << 20;
 
 /// The owner's side: the starts of the slots that it has committed lately.
 pub struct RecentSlots {
@@ -91,7 +93,13 @@ impl RecentSlots {
             bytes += start.bytes.len();
             bytes <= REPLY_BYTES
         };
-        let wanted = slots.iter().skip(older).map(|(start, ..)| start.clone());
+        let mut newer: usize = slots.iter().skip(older).map(|(start, ..)| start.bytes.len()).sum();
+        let wanted = slots.iter().skip(older).map(|(start, ..)| {
+            newer -= start.bytes.len();
+            let without_heads = Prelude::decode(&start.bytes).filter(|_| newer > HEADS_BYTES);
+            let end = without_heads.map_or(start.bytes.len(), |prelude| prelude.index_end as usize);
+            SlotStart { bytes: start.bytes.slice(..end), ..*start }
+        });
         Tail { slots: wanted.take_while(fits).collect(), end: *end }
     }
 }

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootline_protocol::NodeId;
 
-use crate::base::Trace;
 use crate::base::fault::Outcome;
-use crate::base::id;
+use crate::base::{Reservation, Trace, id};
 use crate::format::epoch::Epoch;
 use crate::format::file::{Extent, Index, Prelude, SlotHeader, SlotKind};
 use crate::format::manifest::{Manifest, Run, RunFile};
@@ -31,13 +30,15 @@ pub struct Slot {
     pub nonce: u64,
     pub index: Arc<Index>,
     pub bytes: u64,
+    /// Its owner keeps it for its merge, if it has the memory.
+    pub whole: Option<(Bytes, Reservation)>,
 }
 
 impl Slot {
     /// From the `start` of a slot of so many `bytes`, and the index that is in it.
     pub(super) fn new(mut index: Index, start: &[u8], bytes: u64) -> Option<Slot> {
         let (header, nonce) = (index.slot.take()?, Prelude::decode(start)?.nonce);
-        Some(Slot { header, nonce, index: Arc::new(index), bytes })
+        Some(Slot { header, nonce, index: Arc::new(index), bytes, whole: None })
     }
 }
 
@@ -119,14 +120,16 @@ impl View {
     }
 
     pub fn slot_source(&self, slot: &Slot) -> Source {
-        Source { file: self.key.slot(slot.header.number), index: Ok(slot.index.clone()), whole: None }
+        let whole = slot.whole.as_ref().map(|(bytes, _)| bytes.clone());
+        Source { file: self.key.slot(slot.header.number), index: Ok(slot.index.clone()), whole }
     }
 
     /// For scans, which would otherwise read its heads, bodies and rows apart.
     pub async fn whole_slot_source(&self, storage: &Storage, slot: &Slot) -> Outcome<Source> {
         let mut source = self.slot_source(slot);
-        if !slot.index.blocks.is_empty() {
-            source.whole = Some(storage.store.read_whole(source.file, Some).await?);
+        if source.whole.is_none() && !slot.index.blocks.is_empty() {
+            let whole = vec![Extent::first(slot.bytes as u32)];
+            source.whole = storage.store.read_frames(source.file, whole, Some).await?.pop();
         }
         Ok(source)
     }

@@ -98,6 +98,9 @@ pub fn random_settings(dice: &Dice) -> Settings {
         ]),
         lookups_in_flight: dice.pick(&[2, 256, 256]),
         store_deadline: ms(&[1000, 7000]),
+        log_bytes: dice.pick(&[1024, 4096, 65_536]),
+        full_run_bytes: dice.pick(&[500, 3000, 1 << 30]),
+        recent_run_bytes: dice.pick(&[0, 4096]),
         dense_trail: dice.pick(&[8, 16, 128]),
         ..Settings::tiny()
     }

@@ -74,6 +74,6 @@ fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
         };
         let requests = world.store.requests_during(settle).await.len();
         println!("{requests} requests until {:?}", world.now());
-        assert!(requests < 200 * TREES && world.commits().is_empty(), "{requests} requests");
+        assert!(requests < 80 * TREES && world.commits().is_empty(), "{requests} requests");
     });
 }

@@ -20,6 +20,7 @@ mod lifecycle;
 mod liveness;
 mod load;
 mod losses;
+mod merging;
 mod named_streams;
 mod properties;
 mod reads;

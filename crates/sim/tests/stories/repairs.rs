@@ -102,7 +102,8 @@ fn verify_repairs_any_damaged_or_lost_file_and_leaves_the_others() {
             assert!(before.iter().all(|old| *old == key || exists(&world, old)));
             if sort == Object::Spans {
                 let written = world.stored(sort).into_iter().filter(|new| !before.contains(new));
-                assert!(written.count() <= 2, "more was built than one file held");
+                let written: Vec<_> = written.map(|key| world.inspect(&key)).collect();
+                assert!(written.len() <= 2, "more was built than one file held: {written:#?}");
             }
             assert_served_by_levels(&tree, pen.leaf()).await;
             assert_intact(&tree).await;

@@ -15,6 +15,7 @@ use rootline_sim::world::{Bucket, Mishap, World};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
+use crate::merging::{busy_logs, keep_writing};
 
 /// The store at one moment, and what clients had saved by then.
 struct Backup(Bucket, Model);
@@ -62,6 +63,25 @@ async fn unmerged(world: &Arc<World>) -> (Arc<Tree>, Pen) {
     let (_, tree) = scene(world, [1, 2, 0]).await;
     let pen = Pen::start(&tree, 5).await;
     (tree, pen)
+}
+
+#[test]
+fn an_owner_merges_nothing_from_memory_that_a_restore_has_lost() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], busy_logs()).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let (backup, claim) =
+            (Backup::of(&tree), hold(&world, "ingest-0", |request| request.writes(Object::Manifest)));
+        while claim.catches() == 0 {
+            keep_writing(&tree, &mut pen, 1).await;
+        }
+        backup.restore_unwitnessed(&tree);
+        claim.release();
+        wait(3.0).await;
+        assert_eq!(world.stored(Object::Data), [""; 0]);
+        cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
+    });
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl Job {
         pending.reverse();
         while let Some(mut stretches) = pending.pop() {
             // Neighbours in a file must be in one bucket.
-            stretches.sort_unstable_by_key(|stretch| (stretch.top_cell, stretch.end));
+            stretches.sort_unstable_by_key(|stretch| (stretch.cell, stretch.end));
             let stretches = Arc::new(stretches);
             match self.copy_stretches(&stretches, room).await {
                 // Payloads were larger than those of the stretches' last blocks.
@@ -99,11 +99,15 @@ impl Job {
         let work = size_of_val(&ids[..]);
         let cut = move || {
             let (mut spans, mut seen, root) = (Vec::new(), FxHashSet::default(), Above::default());
-            let mut start = ids.len();
+            let ends = stretches.iter().scan(0, |end, stretch| {
+                *end += stretch.depths().len();
+                Some((*end, stretch))
+            });
             // Of stretches that overlap, the deepest comes first, so that its spans stay together.
-            for (number, stretch) in stretches.iter().enumerate().rev() {
-                let (end, depths) = (start, stretch.depths());
-                start -= depths.len();
+            for (number, (end, stretch)) in
+                ends.enumerate().sorted_by_key(|(_, (_, stretch))| !stretch.end.depth)
+            {
+                let (start, depths) = (end - stretch.depths().len(), stretch.depths());
                 let above = stretch.top.map_or(Some(&root), |top| tops.get(&top.id));
                 let Some(above) = above.filter(|_| !ids[start..end].contains(&UNKNOWN)) else { continue };
                 for row in stretch.cut(&ids[start..end], above, stored) {

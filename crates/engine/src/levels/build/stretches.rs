@@ -45,8 +45,8 @@ pub struct Sizes {
 pub struct Stretch {
     pub end: Link,
     pub top: Option<Link>,
-    /// The nearest node of the next level at or above the top, as far as the end's tower shows it.
-    pub top_cell: Option<NodeId>,
+    /// The end's nearest ancestor in the next level.
+    pub cell: Option<NodeId>,
     /// Some of the nodes between.
     pub known: Box<[Link]>,
     pub sizes: Sizes,
@@ -112,11 +112,9 @@ impl Job {
                 let anchor = above.anchors.last().copied();
                 let early = early_top(end, above).map(|key| key.node).filter(|top| !whole.contains(top));
                 ends.extend(early.filter(|link| seen.insert(link.id)));
-                let top = early.or(anchor);
-                let higher = &above.tower[..above.tower.partition_point(|&link| Some(link) <= top)];
-                let top_cell = stored.nearest(1, higher).map(|root| root.id);
+                let (top, cell) = (early.or(anchor), stored.nearest(1, &above.tower).map(|root| root.id));
                 let known = above.trail.iter().copied().filter(|&link| Some(link) > top).collect();
-                stretches.push(Stretch { end, top, top_cell, known, sizes: above.sizes });
+                stretches.push(Stretch { end, top, cell, known, sizes: above.sizes });
             }
         }
         Ok(stretches)

@@ -62,8 +62,12 @@ impl Job {
             }
         }
         drop(below);
-        let is_scattered = |row: &&mut SpanRow| {
-            row.copies.len() > 2 && !self.stored.is_long(level, row.depths().len() / (row.copies.len() - 1))
+        // The first and the last are cut short by the span's own ends.
+        let is_scattered = |row: &&mut SpanRow| match &row.copies[..] {
+            [first, inner @ .., last] if !inner.is_empty() => {
+                !self.stored.is_long(level, (last.used.start - first.used.end) as usize / inner.len())
+            }
+            _ => false,
         };
         let is_small =
             |row: &&mut SpanRow| weight(&row.copies) <= self.tree.storage.settings.largest_span_bytes;

@@ -1,0 +1,292 @@
+//! One node's work on one partition. Any job may be claimed by any node, and they agree on who tries first:
+//!
+//! | duty | takes | stays |
+//! |---|---|---|
+//! | the owner | a busy log's merge, from its memory. All else only if its appends would soon wait for that | while the log is busy |
+//! | the keeper | all that is left. It also collects garbage | until the partition has settled |
+//! | a helper | a large job that the keeper has offered, being busier | until that is published |
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rootline_protocol::{Result, Role};
+use tokio::time::Instant;
+
+use super::{Chore, Compactor, jobs, policy};
+use crate::base::Trace;
+use crate::catalog::Tree;
+use crate::format::jobs::Claim;
+use crate::format::manifest::{Manifest, Work};
+use crate::jobs::{Search, Worker};
+use crate::levels;
+use crate::lsm::{Partition, View};
+
+/// A partition that wakes up has this many merges before a light log has to wait longer.
+const PROMPT_MERGES: u32 = 3;
+/// An owner whose CPU is this busy leaves its log to the compact nodes, and so does one whose merge took longer
+/// than the log took to fill. It tries again after this long.
+const BUSY_OWNER: f64 = 0.7;
+const OWNERS_REST: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Duty {
+    Owner,
+    Keeper,
+    Helper,
+}
+
+struct Visit<'a> {
+    compactor: &'a Arc<Compactor>,
+    tree: &'a Arc<Tree>,
+    partition: Arc<Partition>,
+    worker: Worker<Manifest>,
+    search: Search,
+    /// The log's floor, and when another node last moved it. Its end, and since when that has been so.
+    floor: (u64, Instant),
+    end: (u64, Instant),
+    /// How many merges of the log this node has claimed, and the floor and the time of the last.
+    log_merges: u32,
+    log_merge: Option<(u64, Instant)>,
+    /// The chore of a visit that the keeper began. Its requests say that the log has grown.
+    chore: Option<Chore>,
+    /// Whether the log may have slots that it has not seen.
+    has_news: bool,
+    /// Whether it has made the last run itself.
+    has_merged: bool,
+    /// It has offered a job to others, or is a helper that has not looked for one yet.
+    may_take_large_job: bool,
+    /// Of an owner: until when it rests, and when it last read its CPU time.
+    rests_until: Instant,
+    cpu: (Instant, Duration),
+}
+
+pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> Result<()> {
+    let is_keeper =
+        compactor.membership.is_me(tree.keeper(&compactor.membership.roster(), Role::Compact, number));
+    let (storage, partition, now) = (&tree.storage, tree.partition(number), Instant::now());
+    let mut visit = Visit {
+        compactor,
+        tree,
+        worker: Worker::new(storage.clone(), partition.key.folder(), compactor.membership.me.id),
+        search: Search::new(storage.clone(), partition.key.folder()),
+        partition,
+        floor: (0, now),
+        end: (0, now),
+        log_merges: 0,
+        log_merge: None,
+        chore: is_keeper.then(|| Chore::Partition { tree: tree.name.clone(), number }),
+        has_news: true,
+        has_merged: false,
+        may_take_large_job: !is_keeper,
+        rests_until: now,
+        cpu: (now, storage.runtime.busy_time()),
+    };
+    loop {
+        let pause = match visit.take_turn().await {
+            Ok(None) => return Ok(()),
+            Ok(Some(pause)) => pause,
+            // Jobs outlive an outage.
+            Err(error) if error.is_retryable() && !visit.worker.is_idle() => {
+                storage.settings.merge_interval / 4
+            }
+            Err(error) => return Err(error),
+        };
+        visit.worker.wait(pause).await;
+    }
+}
+
+impl Visit<'_> {
+    /// Says how long to wait for the next, unless the visit is over.
+    async fn take_turn(&mut self) -> Result<Option<Duration>> {
+        let (compactor, tree, partition) = (self.compactor, self.tree, self.partition.clone());
+        let (storage, number, trace) = (&tree.storage, partition.key.number, &Trace::default());
+        let (settings, known) = (&storage.settings, partition.known());
+        let duty = match compactor.membership.me.role {
+            Role::Compact if compactor.keeps(tree, number).await? => Duty::Keeper,
+            Role::Compact => Duty::Helper,
+            _ => Duty::Owner,
+        };
+        let is_merged_elsewhere =
+            !self.has_merged && policy::is_busy(&known.manifest, &storage.runtime, settings);
+        let follows_log = match duty {
+            Duty::Owner => false,
+            Duty::Keeper => !is_merged_elsewhere,
+            Duty::Helper => self.may_take_large_job,
+        };
+        self.has_news |= self.chore.as_ref().is_none_or(|chore| compactor.chores.take_requests(chore));
+        let me = compactor.membership.me.id;
+        let view = if duty == Duty::Owner {
+            partition.view(trace).await?
+        } else if follows_log && self.has_news {
+            let view = partition.prove(trace).await?;
+            // A log that has grown may go on growing, whether or not its owner's nudges get here.
+            self.has_news = view.end() != self.end.0;
+            view
+        } else if self.has_news || known.manifest.jobs.claims.iter().any(|claim| claim.holder != me) {
+            partition.reload_manifest(trace).await?;
+            partition.view(trace).await?
+        } else {
+            known
+        };
+        self.note_progress(&view);
+        if duty == Duty::Keeper {
+            let since_ms =
+                if follows_log { view.unmerged_since_ms() } else { Some(view.manifest.floor_ms()) };
+            compactor.note_waiting(tree, view.key, since_ms);
+        }
+
+        let interval = self.log_interval(&view);
+        let takes_log = if duty == Duty::Owner { self.has_strength() } else { follows_log };
+        let log_merge = policy::log_merge(&view, self.last_merged().elapsed() >= interval, settings);
+        self.update(duty, &view, log_merge.filter(|_| takes_log).map(Work::Merge)).await?;
+
+        let known = partition.known();
+        let (manifest, is_idle) = (&*known.manifest, self.worker.is_idle());
+        self.note_progress(&known);
+        let is_over = match duty {
+            Duty::Helper => is_idle,
+            Duty::Owner => {
+                if compactor.membership.roster().count(Role::Compact) == 0 {
+                    self.worker.collect(manifest);
+                }
+                is_idle
+                    && !policy::is_filling(&known, settings)
+                    && !policy::is_busy(manifest, &storage.runtime, settings)
+            }
+            Duty::Keeper => {
+                if manifest.may_have_packs {
+                    compactor.request(Chore::Packs(partition.key));
+                }
+                self.worker.collect(manifest);
+                let is_settled = is_idle && !self.has_news && policy::is_settled(&known, settings);
+                self.search.is_over(manifest, is_settled)
+            }
+        };
+        let longest = match duty {
+            Duty::Keeper if follows_log && policy::is_light(&known, settings) => settings.merge_interval,
+            Duty::Owner => settings.merge_interval / 8,
+            _ => settings.merge_interval / 2,
+        };
+        let until_due = interval.saturating_sub(self.last_merged().elapsed());
+        Ok((!is_over).then_some(if until_due.is_zero() { longest } else { until_due.min(longest) }))
+    }
+
+    /// Publishes, revokes and claims.
+    async fn update(&mut self, duty: Duty, view: &View, log_merge: Option<Work>) -> Result<()> {
+        let (compactor, tree, partition) = (self.compactor, self.tree, &self.partition);
+        let (settings, me, roster) =
+            (&tree.storage.settings, compactor.membership.me.id, compactor.membership.roster());
+        let is_serving = |id| roster.serving().iter().any(|member| member.id == id);
+        let held_from = match duty {
+            Duty::Owner => u64::MAX,
+            _ if policy::run_merge(&view.manifest, u64::MAX, settings).is_none() => 0,
+            _ => levels::cursor(tree, view.key.number).await,
+        };
+        let (may_take, has_offered) = (self.may_take_large_job, AtomicBool::new(false));
+        let (compact_nodes, large_jobs) = (roster.count(Role::Compact), compactor.large_jobs());
+        let is_large = |manifest: &Manifest, work: &Work| policy::is_large(manifest, view, work, settings);
+        let next = |manifest: &Manifest| {
+            let does_upkeep =
+                duty != Duty::Owner || compact_nodes == 0 || policy::is_behind(manifest, settings);
+            let upkeep = || policy::upkeep(manifest, held_from, settings).filter(|_| does_upkeep);
+            let work = log_merge.clone().filter(|work| policy::is_open(manifest, work)).or_else(upkeep)?;
+            let is_new = |claim: &&Claim<Work>| claim.holder == me && claim.job >= view.manifest.jobs.next;
+            let has_taken =
+                manifest.jobs.claims.iter().filter(is_new).any(|claim| is_large(manifest, &claim.work));
+            let takes = match duty {
+                // The others would revoke the claims of one that they do not see.
+                Duty::Owner => is_serving(me),
+                Duty::Helper => is_serving(me) && may_take && !has_taken,
+                Duty::Keeper => {
+                    may_take
+                        || compact_nodes < 2
+                        || !is_large(manifest, &work)
+                        || large_jobs == 0 && !has_taken
+                }
+            };
+            has_offered.store(!takes, Relaxed);
+            takes.then_some(work)
+        };
+        let start = |manifest: &Manifest, claim: Claim<Work>| {
+            let counted = is_large(manifest, &claim.work).then(|| compactor.large_jobs.clone());
+            let view = View { manifest: Arc::new(manifest.clone()), ..view.clone() };
+            let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.levels(), claim);
+            async move { (job.await, counted).0 }
+        };
+        // A new member may be in the manifest before it is in the roster.
+        let is_lost =
+            |claim: &Claim<Work>, seen| seen >= settings.housekeeping_interval && !is_serving(claim.holder);
+        if let Some(manifest) = self.worker.update(&*view.manifest, is_lost, next, start).await? {
+            let is_log_merge =
+                |claim: &Claim<Work>| claim.holder == me && Some(&claim.work) == log_merge.as_ref();
+            if manifest.jobs.claims.iter().any(is_log_merge) {
+                (self.log_merges, self.log_merge) =
+                    (self.log_merges + 1, Some((manifest.floor, Instant::now())));
+            }
+            partition.install_manifest(manifest);
+        }
+        if duty != Duty::Helper {
+            let holders = self.worker.long_holders(&partition.known().manifest);
+            compactor.outbox.remind(tree, Some(view.key.number), holders);
+        }
+        self.may_take_large_job = duty == Duty::Keeper && has_offered.into_inner();
+        if self.may_take_large_job {
+            compactor.outbox.offer(tree, Some(view.key.number), large_jobs.max(1));
+        }
+        Ok(())
+    }
+
+    fn note_progress(&mut self, view: &View) {
+        if self.end.0 != view.end() {
+            self.end = (view.end(), Instant::now());
+        }
+        let before = std::mem::replace(&mut self.floor.0, view.manifest.floor);
+        if before == self.floor.0 {
+            return;
+        }
+        let own = self.log_merge.filter(|&(floor, _)| floor == before).map(|(_, claimed)| claimed);
+        self.has_merged = own.is_some();
+        match own {
+            Some(claimed) if claimed.elapsed() > policy::last_fill(&view.manifest) => {
+                self.rests_until = Instant::now() + OWNERS_REST;
+            }
+            None if before > 0 => self.floor.1 = Instant::now(),
+            _ => {}
+        }
+        if self.compactor.membership.me.role == Role::Compact {
+            self.compactor.request(Chore::Levels { tree: self.tree.name.clone() });
+        }
+    }
+
+    fn last_merged(&self) -> Instant {
+        self.log_merge.map_or(self.floor.1, |(_, claimed)| claimed.max(self.floor.1))
+    }
+
+    /// How long the log waits for its merge. One that grows fast waits to be full, and a light one since each
+    /// merge takes three writes.
+    fn log_interval(&self, view: &View) -> Duration {
+        let settings = &self.tree.storage.settings;
+        let waits = match policy::is_light(view, settings) {
+            true => self.log_merges >= PROMPT_MERGES,
+            false => {
+                !policy::is_small(view.tail_bytes(), settings)
+                    && self.end.1.elapsed() < settings.merge_interval
+            }
+        };
+        settings.merge_interval.max(settings.light_merge_interval * u32::from(waits))
+    }
+
+    /// Whether an owner should merge its log.
+    fn has_strength(&mut self) -> bool {
+        let (now, used) = (Instant::now(), self.tree.storage.runtime.busy_time());
+        if now - self.cpu.0 >= self.tree.storage.settings.light_merge_interval / 2 {
+            let (then, before) = std::mem::replace(&mut self.cpu, (now, used));
+            if (used - before).div_duration_f64(now - then) > BUSY_OWNER {
+                self.rests_until = now + OWNERS_REST;
+            }
+        }
+        now >= self.rests_until || self.compactor.membership.roster().count(Role::Compact) == 0
+    }
+}

@@ -1,0 +1,202 @@
+//! Who merges a log: its owner while it is busy, and any compact node otherwise.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::Settings;
+use rootline_protocol::Role;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::{Mishap, Request, World};
+use rootline_sim::{Cluster, Tree};
+
+use crate::kit::*;
+
+/// A log that [`keep_writing`] fills in about two seconds.
+pub fn busy_logs() -> Settings {
+    Settings {
+        log_bytes: 32 << 10,
+        full_run_bytes: 12 << 10,
+        recent_run_bytes: 80 << 10,
+        full_run_files: 24,
+        file_bytes: 16 << 10,
+        block_nodes: 64,
+        block_bytes: 16 << 10,
+        merge_interval: Duration::from_secs(1),
+        light_merge_interval: Duration::from_secs(5),
+        ..Settings::tiny()
+    }
+}
+
+/// Five batches a second, of which none may be refused. Returns the worst lag of the merges.
+pub async fn keep_writing(tree: &Tree, pen: &mut Pen, seconds: usize) -> f64 {
+    let mut worst = 0.0f64;
+    for batch in 0..5 * seconds {
+        let (pause, body) = (tokio::time::sleep(Duration::from_millis(200)), noise(tree, 3000));
+        let mut payload = rootline_protocol::Payloads::default();
+        payload.push(None, [rootline_protocol::Event { kind: "log", time: None, body: &body }]);
+        let id = tree.model.lock().add(pen.stream, pen.tip, payload);
+        pen.tip = Some(id);
+        tree.append(&pen.via, id..id + 1).await.expect("no append is refused");
+        if batch % 25 == 0 {
+            worst = worst.max(tree.describe("query-0").await.unwrap().merge_lag_s);
+        }
+        pause.await;
+    }
+    worst
+}
+
+fn noise(tree: &Tree, bytes: usize) -> Vec<u8> {
+    (0..bytes / 16).flat_map(|_| tree.dice().roll(0..u128::MAX).to_le_bytes()).collect()
+}
+
+fn writers_of(requests: &[Request], sort: Object) -> BTreeSet<&str> {
+    requests.iter().filter(|request| request.writes(sort)).map(|request| &*request.caller).collect()
+}
+
+/// Other reads from a slot's start take a few bytes, or 16 KiB in case its index is long.
+fn reads_whole_slot(request: &Request) -> bool {
+    let is_whole = |range: &Range<u64>| range.start == 0 && (3000..4000).contains(&range.end);
+    request.reads(Object::Slot) && request.range.as_ref().is_some_and(is_whole)
+}
+
+fn whole_slot_readers(requests: &[Request]) -> BTreeSet<&str> {
+    requests.iter().filter(|request| reads_whole_slot(request)).map(|request| &*request.caller).collect()
+}
+
+async fn busy_scene(world: &Arc<World>, nodes: [usize; 3]) -> (Arc<Cluster>, Arc<Tree>, Pen) {
+    let (cluster, tree) = scene_with(world, nodes, busy_logs()).await;
+    let mut pen = Pen::open(&tree, "query-0").await;
+    keep_writing(&tree, &mut pen, 10).await;
+    (cluster, tree, pen)
+}
+
+#[test]
+fn a_busy_log_is_merged_once_by_its_owner_and_never_read_for_that() {
+    story(|world| async move {
+        let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
+        let no_levels = world.store.trap_all(Mishap::Error, |request| {
+            request.concerns(Object::LevelsManifest) && request.is_write()
+        });
+        let write = async { assert!(keep_writing(&tree, &mut pen, 60).await < 4.0) };
+        let requests = world.store.requests_during(write).await;
+        assert_eq!(whole_slot_readers(&requests), BTreeSet::new());
+        assert!(writers_of(&requests, Object::Data).contains("ingest-0"));
+        // The archive's small tables and the manifests are all that the compact node moves.
+        let reads_blocks = |request: &&Request| {
+            request.is_from("compact-0")
+                && request.reads(Object::Data)
+                && request.range.as_ref().is_some_and(|range| range.end - range.start > 3000)
+        };
+        assert_eq!(requests.iter().filter(reads_blocks).count(), 0);
+        no_levels.release();
+        fall_silent(&cluster).await;
+        assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn appends_go_on_through_a_quarter_of_an_hour_with_no_compact_node() {
+    stories(0..2, |world| async move {
+        let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
+        cluster.kill("compact-0");
+        assert!(keep_writing(&tree, &mut pen, 900).await < 5.0);
+        assert!(world.stored(Object::Slot).len() < 100, "merged slots are not collected");
+        tree.path("query-0", pen.leaf()).await.unwrap();
+
+        cluster.add(Role::Compact).await;
+        keep_writing(&tree, &mut pen, 60).await;
+        assert!(tree.describe("query-0").await.unwrap().pack_lag_s < 15.0);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn the_log_of_an_owner_that_dies_in_its_merge_is_merged_with_no_further_append() {
+    story(|world| async move {
+        let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
+        let upload = hold(&world, "ingest-0", |request| request.writes(Object::Data));
+        while upload.catches() == 0 {
+            keep_writing(&tree, &mut pen, 1).await;
+        }
+        cluster.kill("ingest-0");
+        upload.release();
+        wait(15.0).await;
+        assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn an_owner_whose_cpu_is_full_leaves_its_log_to_the_compact_nodes() {
+    story(|world| async move {
+        let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
+        let mut write_busily = async |seconds| {
+            let mut worst = 0.0f64;
+            for _ in 0..seconds {
+                cluster.process("ingest-0").add_busy_time(Duration::from_millis(900));
+                worst = worst.max(keep_writing(&tree, &mut pen, 1).await);
+            }
+            assert!(worst < 8.0, "the log waited {worst} s");
+        };
+        write_busily(15).await;
+        let requests = world.store.requests_during(write_busily(40)).await;
+        assert_eq!(writers_of(&requests, Object::Data), ["compact-0"].into());
+
+        keep_writing(&tree, &mut pen, 40).await;
+        let requests = world
+            .store
+            .requests_during(async { assert!(keep_writing(&tree, &mut pen, 20).await < 4.0) })
+            .await;
+        assert_eq!(whole_slot_readers(&requests), BTreeSet::new());
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_slow_keeper_offers_its_merges_to_the_other_compact_nodes() {
+    stories(0..2, |world| async move {
+        // Too little memory for the owner to merge.
+        let cluster =
+            Cluster::start(&world, Settings { memory_bytes: 1 << 20, ..busy_logs() }, [1, 1, 0]).await;
+        *cluster.settings.lock() = busy_logs();
+        for _ in 0..2 {
+            cluster.add(Role::Compact).await;
+        }
+        wait(2.0).await;
+        let (tree, mut pens) = (Tree::create(&cluster, "main", 4).await, Vec::new());
+        for partition in 0..4 {
+            pens.push(pen_in(&tree, partition).await);
+        }
+        // Its two partitions would take 60 KB/s for their merges alone.
+        world.network.links.limit("compact-0", Some(25_000));
+        let write = async {
+            let writing = pens.iter_mut().map(|pen| keep_writing(&tree, pen, 120));
+            let lags = futures::future::join_all(writing).await;
+            assert!(lags.iter().all(|&lag| lag < 30.0), "{lags:?}");
+        };
+        let requests = world.store.requests_during(write).await;
+        let slots_read = |node| {
+            requests.iter().filter(|request| request.is_from(node) && reads_whole_slot(request)).count()
+        };
+        assert!(slots_read("compact-1") > 3 * slots_read("compact-0") / 2);
+        world.network.links.limit("compact-0", None);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn all_compact_nodes_build_the_levels_of_one_partition() {
+    stories(0..2, |world| async move {
+        let (_, tree, mut pen) = busy_scene(&world, [1, 1, 3]).await;
+        // Each job now outlasts a window.
+        world.store.faults.lock().latency_ms = 150;
+        let write = async { assert!(keep_writing(&tree, &mut pen, 60).await < 10.0) };
+        let requests = world.store.requests_during(write).await;
+        assert_eq!(writers_of(&requests, Object::Spans).len(), 3);
+        assert_intact(&tree).await;
+    });
+}
