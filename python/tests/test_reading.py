@@ -1,6 +1,7 @@
 import itertools
 import random
 import re
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -62,6 +63,27 @@ def test_narrowing_agrees_with_filtering_the_whole_path(tree: Tree) -> None:
         assert path.to_pylist() == expected[0 if last is None else max(0, len(expected) - last) :]
         assert rootline.summary(path).nodes == 2500
         assert rootline.events(path, text=True).num_rows == sum(len(n["events"]) for n in path.to_pylist())
+
+
+def test_keys_come_as_they_are_asked_for_from_a_path_that_is_in_the_levels(tree: Tree) -> None:
+    keys = [f"{random.Random(step).getrandbits(128):032x}" for step in range(100_000)]
+    with tree.writer() as w:
+        leaf = w.append(None, key=keys[0])
+        for step, key in enumerate(keys[1:], 1):
+            leaf = w.append(leaf, [] if step % 100 else [("fault", "lost packet")], key=key)
+    of_faults = [key if step and step % 100 == 0 else None for step, key in enumerate(keys)]
+    deadline = time.monotonic() + 60
+    while (found := tree.describe()).merge_lag_s or found.pack_lag_s:
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
+
+    for kinds in (None, ["fault"]):
+        assert tree.path(leaf, kinds=kinds)["key"].to_pylist() == keys
+        assert tree.path(leaf, kinds=kinds, keys="matching")["key"].to_pylist() == of_faults
+        assert tree.paths([leaf], kinds=kinds, keys="matching")["key"].to_pylist() == of_faults
+        assert tree.path(leaf, kinds=kinds, keys="none")["key"].null_count == len(keys)
+    with pytest.raises(ValueError, match="matching"):
+        tree.path(leaf, keys=False)  # type: ignore[arg-type]
 
 
 def test_pandas_polars_and_duckdb_take_a_long_path_directly(tree: Tree) -> None:

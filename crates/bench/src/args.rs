@@ -76,6 +76,9 @@ pub struct Args {
     /// Queriers, each with one query in flight; also the size of a burst
     #[arg(long, default_value = "200", value_parser = count, help_heading = TRAFFIC)]
     pub(crate) queriers: u64,
+    /// Ask for rare kinds with keys=matching, so that only the nodes with such an event carry their key
+    #[arg(long, help_heading = TRAFFIC)]
+    pub(crate) matching_keys: bool,
     /// Send batches with ZSTD buffers, for a slow network
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) compress: bool,

@@ -148,6 +148,33 @@ pub struct PathQuery {
     pub from_depth: Option<u32>,
     pub to_depth: Option<u32>,
     pub last: Option<usize>,
+    #[serde(default)]
+    pub keys: Option<Keys>,
+}
+
+/// Which rows carry their key. Where it is not sent, all do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Keys {
+    All,
+    Matching,
+    None,
+}
+
+impl Keys {
+    pub const CHOICES: [Option<Keys>; 5] =
+        [None, None, Some(Keys::All), Some(Keys::Matching), Some(Keys::None)];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Keys::All => "all",
+            Keys::Matching => "matching",
+            Keys::None => "none",
+        }
+    }
+
+    pub fn shown(asked: Option<Keys>, key: Option<&str>, has_events: bool) -> Option<&str> {
+        key.filter(|_| asked != Some(Keys::None) && (has_events || asked != Some(Keys::Matching)))
+    }
 }
 
 /// One page of a search.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::content::Id;
-use crate::history::Filter;
+use crate::history::{Filter, Keys};
 use crate::rows::Row;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub enum Question {
         leaves: Vec<Id>,
         by_keys: bool,
         filter: Filter,
+        #[serde(default)]
+        keys: Option<Keys>,
     },
     Export {
         under: Option<Id>,

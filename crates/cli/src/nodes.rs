@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
-use rootline_protocol::{Code, EventFilter, NodeId, PathQuery, Rows};
+use rootline_protocol::{Code, EventFilter, Keys, NodeId, PathQuery, Rows};
 
 const IDS_LISTED: usize = 100;
 const LOOKUPS_IN_FLIGHT: usize = 32;
@@ -128,14 +128,14 @@ pub async fn with_key(client: &Client, tree: &str, key: &str) -> Result<Vec<Node
     Ok(ids)
 }
 
-/// The node's depth and key, as one row without events.
-pub async fn summary(client: &Client, tree: &str, id: NodeId) -> rootline_protocol::Result<Rows> {
+/// The node's depth, and its key if asked, as one row without events.
+pub async fn summary(client: &Client, tree: &str, id: NodeId, keys: Keys) -> rootline_protocol::Result<Rows> {
     let filter = EventFilter { kinds: Some([].into()), ..EventFilter::default() };
-    Ok(client.path(tree, id, &PathQuery { filter, last: Some(1), ..PathQuery::default() }).await?.rows)
+    Ok(client.path(tree, id, &PathQuery { filter, last: Some(1), keys, ..PathQuery::default() }).await?.rows)
 }
 
 pub async fn exists(client: &Client, tree: &str, id: NodeId) -> Result<bool> {
-    match summary(client, tree, id).await {
+    match summary(client, tree, id, Keys::None).await {
         Err(error) if error.code == Code::UnknownNode => Ok(false),
         found => Ok(found.map(|_| true)?),
     }

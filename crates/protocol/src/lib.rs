@@ -25,7 +25,7 @@ pub use error::{Code, Error, Result};
 pub use nodes::{Batch, NodeId, Rows};
 pub use pattern::Pattern;
 pub use payloads::{Event, Payload, Payloads, RawEvent};
-pub use query::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, Format, GroupBy, Leaves};
+pub use query::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, Format, GroupBy, Keys, Leaves};
 pub use query::{OutcomesQuery, PathQuery, PathsQuery, SearchQuery, Selection};
 pub use reports::{
     ClusterStatus, CommonAncestor, LevelStatus, MemberStatus, PartitionStatus, PathSummary, Role,

@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Keys;
 use crate::varint::{put_number, take_number};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,19 +160,41 @@ impl Payloads {
         self.end_node();
     }
 
+    /// Adds a copy of another node's events, under this key.
+    #[inline]
+    pub fn push_with_key(&mut self, key: Option<&str>, payload: Payload<'_>) {
+        let mut events = payload.0;
+        take_key(&mut events);
+        self.push_encoded(key, events);
+    }
+
     /// Adds a copy of another node with its key, and only the events that `keep` accepts.
     #[inline]
-    pub fn push_filtered(&mut self, payload: Payload<'_>, mut keep: impl FnMut(&RawEvent) -> bool) {
+    pub fn push_filtered(&mut self, payload: Payload<'_>, keep: impl FnMut(&RawEvent) -> bool) {
+        self.push_narrowed(payload, Keys::All, keep);
+    }
+
+    /// The same, with its key only if `keys` says so.
+    #[inline]
+    pub fn push_narrowed(
+        &mut self,
+        payload: Payload<'_>,
+        keys: Keys,
+        mut keep: impl FnMut(&RawEvent) -> bool,
+    ) {
         let (mut events, start) = (payload.0, self.bytes.len());
         let has_key = take_key(&mut events).flatten().is_some();
-        self.bytes.extend_from_slice(&payload.0[..payload.0.len() - events.len()]);
+        match keys {
+            Keys::None => put_key(&mut self.bytes, None),
+            _ => self.bytes.extend_from_slice(&payload.0[..payload.0.len() - events.len()]),
+        }
         let key_end = self.bytes.len();
         while let Some(event) = take_event(&mut events) {
             if keep(&event) {
                 self.bytes.extend_from_slice(event.encoded);
             }
         }
-        if !has_key && self.bytes.len() == key_end {
+        if !(has_key && keys == Keys::All) && self.bytes.len() == key_end {
             self.bytes.truncate(start);
         }
         self.end_node();

@@ -55,6 +55,22 @@ pub struct Selection {
     pub within: Option<u32>,
 }
 
+/// Which nodes of a reply carry their key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Keys {
+    #[default]
+    All,
+    /// Those with an event that the filter keeps.
+    Matching,
+    None,
+}
+
+impl Keys {
+    /// As in a query string.
+    pub const NAMES: [(&str, Keys); 3] =
+        [("all", Keys::All), ("matching", Keys::Matching), ("none", Keys::None)];
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PathQuery {
     pub filter: EventFilter,
@@ -65,6 +81,7 @@ pub struct PathQuery {
     pub to_depth: Option<u32>,
     /// Keeps the last N nodes of what remains.
     pub last: Option<u32>,
+    pub keys: Keys,
 }
 
 impl PathQuery {

@@ -51,6 +51,11 @@ pub fn encode_part(format: Format, rows: &Rows) -> Bytes {
     part.into_boxed_slice().into()
 }
 
+/// An Arrow part with the keys of another that has as many rows. Nothing is decompressed.
+pub fn with_keys(part: Bytes, keys: Bytes) -> Result<Bytes> {
+    Ok(arrow::with_keys(part, keys)?.into())
+}
+
 pub fn decode_arrow_part(part: Bytes) -> Result<Rows> {
     let mut nodes = Collector::new(Side::Reply);
     arrow::Reader::read_part(part, &mut nodes)?;

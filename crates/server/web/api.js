@@ -89,7 +89,7 @@ export async function findNodes(tree, text, signal) {
   const asId = async () => {
     if (!/^\d{1,20}$/.test(text) || BigInt(text) >= 2n ** 64n) return [];
     try {
-      return [(await readNode(tree, text, signal)).id];
+      return [(await readPath(tree, text, {}, { last: 1, keys: "none" }, signal)).nodes[0].id];
     } catch (error) {
       if (error.code === "unknown_node") return [];
       throw error;

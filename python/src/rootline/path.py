@@ -1,6 +1,7 @@
 """A path query, and the check that its reply is whole."""
 
 from dataclasses import dataclass
+from typing import Literal, get_args
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,15 +13,21 @@ from rootline.filters import Parameters
 from rootline.reports import PathSummary
 from rootline.transport import ARROW, Reply, Request
 
+#: Which nodes of a reply carry their key.
+Keys = Literal["all", "matching", "none"]
+
 
 def narrowing(
-    matching_only: bool, from_depth: int | None, to_depth: int | None, last: int | None
+    matching_only: bool, from_depth: int | None, to_depth: int | None, last: int | None, keys: Keys
 ) -> Parameters:
+    if keys not in get_args(Keys):
+        raise ValueError(f'keys is "all", "matching" or "none", not {keys!r:.80}')
     return {
         "nodes": "matching" if matching_only else None,
         "from_depth": from_depth,
         "to_depth": to_depth,
         "last": last,
+        "keys": None if keys == "all" else keys,
     }
 
 
@@ -32,9 +39,11 @@ class PathQuery:
     from_depth: int | None
     to_depth: int | None
     last: int | None
+    keys: Keys = "all"
 
     def request(self, tree_path: str) -> Request:
-        query = {**self.filter, **narrowing(self.matching_only, self.from_depth, self.to_depth, self.last)}
+        narrowed = narrowing(self.matching_only, self.from_depth, self.to_depth, self.last, self.keys)
+        query = {**self.filter, **narrowed}
         # The compact format saves only where most nodes of the reply have nothing to say.
         has_bare_nodes = any(value is not None for value in self.filter.values()) and not self.matching_only
         headers = {"Accept": f"{compact.MEDIA_TYPE}, {ARROW}" if has_bare_nodes else ARROW}

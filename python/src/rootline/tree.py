@@ -18,7 +18,7 @@ from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of
 from rootline.keys import NodeName, plain, resolve
 from rootline.outbox import Outbox
 from rootline.pages import Follower, Pages
-from rootline.path import PathQuery, narrowing
+from rootline.path import Keys, PathQuery, narrowing
 from rootline.reports import (
     CommonAncestor,
     Counts,
@@ -86,6 +86,7 @@ class Tree:
         from_depth: int | None = None,
         to_depth: int | None = None,
         last: int | None = None,
+        keys: Keys = "all",
         **where: Unpack[Filter],
     ) -> pa.Table:
         """Every node from the root to `leaf`, in order and checked to be whole, as `NODE_SCHEMA`.
@@ -96,12 +97,14 @@ class Tree:
             from_depth: The first depth to keep; the root has depth 0.
             to_depth: The last depth to keep.
             last: Keeps the last N nodes of what remains.
+            keys: Which nodes carry their key: "all", "matching" (those with an event left) or "none".
+                Where every node has one, they are most of a reply for a rare kind.
             where: `contains`, `regex`, `from_time` and `to_time`, which keep fewer events.
         """
         names = kind_names(kinds)
         events = of_filter(names, where)
         table = self._fetch(
-            PathQuery(resolve(leaf, self.node), events, matching_only, from_depth, to_depth, last)
+            PathQuery(resolve(leaf, self.node), events, matching_only, from_depth, to_depth, last, keys)
         )
         self._warn(self._unknown_among(names, table))
         return table
@@ -115,6 +118,7 @@ class Tree:
         from_depth: int | None = None,
         to_depth: int | None = None,
         last: int | None = None,
+        keys: Keys = "all",
         **where: Unpack[Filter],
     ) -> pa.Table:
         """The union of the paths to `leaves`, each narrowed as in `path`: every node once, after its parent.
@@ -122,7 +126,7 @@ class Tree:
         Here a key stands for all the nodes that have it.
         """
         names = kind_names(kinds)
-        query = {**of_filter(names, where), **narrowing(matching_only, from_depth, to_depth, last)}
+        query = {**of_filter(names, where), **narrowing(matching_only, from_depth, to_depth, last, keys)}
         table = forest.union(self._transport, self._path, self._ids_or_keys(leaves), query)
         self._warn(self._unknown_among(names, table))
         return table
@@ -280,6 +284,7 @@ class Tree:
         *,
         kinds: Kinds = None,
         matching_only: bool = False,
+        keys: Keys = "all",
         **where: Unpack[Filter],
     ) -> Diff:
         """Where the paths to `a` and `b` part, and what each saw after that, filtered as in `path`."""
@@ -288,7 +293,7 @@ class Tree:
         leaves = [resolve(leaf, self.node) for leaf in (a, b)]
         ancestor = self.common_ancestor(leaves)
         start = 0 if ancestor is None else ancestor.depth + 1
-        queries = [PathQuery(leaf, events, matching_only, start, None, None) for leaf in leaves]
+        queries = [PathQuery(leaf, events, matching_only, start, None, None, keys) for leaf in leaves]
         with ThreadPoolExecutor(2) as threads:
             sides = list(threads.map(self._fetch, queries))
         self._warn(self._unknown_among(names, pa.concat_tables(sides)))

@@ -180,6 +180,8 @@ impl Bench<'_> {
     }
 
     fn queriers(&self, kinds: Kinds, format: Format) -> Arc<Queriers> {
+        let kinds =
+            if kinds == Kinds::Rare && self.args.matching_keys { Kinds::RareWithTheirKeys } else { kinds };
         Queriers::new(&self.target.tree, &self.checker, kinds, format)
     }
 }

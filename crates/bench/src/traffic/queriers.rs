@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rootline_client::Client;
-use rootline_protocol::{Format, PathQuery, StoreCost};
+use rootline_protocol::{Format, StoreCost};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -90,7 +90,7 @@ impl Queriers {
     }
 
     async fn ask(&self, client: &Client, Leaf { tree, node }: Leaf, start: Instant) -> Result<Answer> {
-        let (id, query) = (tree.id(node), PathQuery { filter: self.kinds.filter(), ..PathQuery::default() });
+        let (id, query) = (tree.id(node), self.kinds.path_query());
         let intake = || self.checker.pieces.intake(self.kinds, self.format);
         let asked = Instant::now();
         let reply = client.path_raw_into(&self.name, id, &query, self.format, intake).await;

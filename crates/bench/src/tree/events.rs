@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use rootline_protocol::{Event, EventFilter, Format, PathQuery, Payloads};
+use rootline_protocol::{Event, EventFilter, Format, Keys, PathQuery, Payloads};
 
 use super::{Node, Shape, Stage, Tree, below, mix};
 
@@ -39,6 +39,8 @@ pub enum Kinds {
     All,
     /// Faults and crashes.
     Rare,
+    /// The same, and no other node's key.
+    RareWithTheirKeys,
     Crashes,
 }
 
@@ -49,15 +51,20 @@ impl Kinds {
         EventFilter { kinds: (self != Kinds::All).then_some(kinds), ..EventFilter::default() }
     }
 
+    pub fn path_query(self) -> PathQuery {
+        let keys = if self == Kinds::RareWithTheirKeys { Keys::Matching } else { Keys::All };
+        PathQuery { filter: self.filter(), keys, ..PathQuery::default() }
+    }
+
     /// What our clients ask for.
     pub fn best_format(self) -> Format {
-        PathQuery { filter: self.filter(), ..PathQuery::default() }.best_format()
+        self.path_query().best_format()
     }
 
     fn keeps(self, kind: &str) -> bool {
         match self {
             Kinds::All => true,
-            Kinds::Rare => kind == FAULT || kind == CRASH,
+            Kinds::Rare | Kinds::RareWithTheirKeys => kind == FAULT || kind == CRASH,
             Kinds::Crashes => kind == CRASH,
         }
     }
@@ -177,7 +184,8 @@ impl Tree {
         let dumps = self.spec.shape == Shape::Hubs && kinds == Kinds::All && index.is_multiple_of(DUMP_EVERY);
         let dump = dumps.then(|| templates.all[DUMP_FORM].dump(random));
         events[3] = dump.as_deref().map(|body| Event { kind: "dump", time: None, body });
-        out.push(self.key(node).as_deref(), events.iter().flatten().copied());
+        let has_key = kinds != Kinds::RareWithTheirKeys || events.iter().any(Option::is_some);
+        out.push(has_key.then(|| self.key(node)).flatten().as_deref(), events.iter().flatten().copied());
     }
 
     fn every(&self, step: u64) -> impl Iterator<Item = Node> {

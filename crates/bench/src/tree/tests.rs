@@ -194,4 +194,7 @@ fn with_keys_every_node_has_32_hex_digits_of_its_own() {
     let keys: HashSet<_> = payloads.iter().filter_map(|payload| payload.key()).collect();
     assert_eq!(keys.len(), nodes.len());
     assert!(keys.iter().all(|key| key.len() == 32 && key.bytes().all(|digit| digit.is_ascii_hexdigit())));
+    for (all, few) in payloads.iter().zip(tree.payloads(&nodes, Kinds::RareWithTheirKeys).iter()) {
+        assert_eq!(few, if all.events().next().is_some() { all } else { Default::default() });
+    }
 }

@@ -7,7 +7,7 @@ use super::judge::Judge;
 use super::promises::{Line, Promise};
 use super::reads::matches;
 use crate::content::{Event, Id};
-use crate::history::{Call, Filter};
+use crate::history::{Call, Filter, Keys};
 use crate::questions::{Nodes, Question};
 use crate::rows::Row;
 
@@ -65,7 +65,8 @@ impl Judge<'_> {
             _ => return,
         };
         let (promise, ids) = (follower.map_or(promise, |_| Promise::Follows), Vec::from_iter(got.ids()));
-        self.rows(line, promise, &forest, &scope, got);
+        let keys = if let Question::Paths { keys, .. } = question { *keys } else { None };
+        self.rows(line, promise, &forest, &scope, keys, got);
         let is_paged = matches!(question, Question::Children { .. } | Question::Search { .. });
         let fits = (!is_paged || ids.is_sorted())
             && limit.is_none_or(|limit| ids.len() <= limit)
@@ -109,11 +110,20 @@ impl Judge<'_> {
     }
 
     /// Each row belongs in the answer, with its depth, parent, key and events.
-    fn rows(&mut self, line: Line, promise: Promise, forest: &Forest, scope: &Scope, got: &Nodes) {
+    fn rows(
+        &mut self,
+        line: Line,
+        promise: Promise,
+        forest: &Forest,
+        scope: &Scope,
+        keys: Option<Keys>,
+        got: &Nodes,
+    ) {
         let hash = |id: Id| {
             let position = forest.position(id).ok_or(id)?;
             let (place, events) = (&forest.places[position], scope.get(&position).ok_or(id)?);
-            let row = Row::new(place.depth, id, place.node.content.key.as_deref(), events.iter().copied());
+            let key = Keys::shown(keys, place.node.content.key.as_deref(), !events.is_empty());
+            let row = Row::new(place.depth, id, key, events.iter().copied());
             Ok(Nodes::hash_of(row, place.node.parent))
         };
         let right: Result<u64, Id> =

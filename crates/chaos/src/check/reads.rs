@@ -6,7 +6,7 @@ use super::judge::Judge;
 use super::model::Node;
 use super::promises::{Line, Promise};
 use crate::content::{Event, Id, UNUSED_KIND};
-use crate::history::{Filter, Page, PathQuery, PathReply, Search};
+use crate::history::{Filter, Keys, Page, PathQuery, PathReply, Search};
 use crate::rows::{Row, stretches};
 
 const DEFAULT_LIMIT: usize = 100;
@@ -28,9 +28,9 @@ fn has_match(filter: &Filter, node: &Node) -> bool {
     node.content.events.iter().any(|event| matches(filter, event))
 }
 
-fn row(filter: &Filter, id: Id, node: &Node) -> Row {
+fn row(filter: &Filter, keys: Option<Keys>, id: Id, node: &Node) -> Row {
     let events = node.content.events.iter().filter(|event| matches(filter, event));
-    Row::new(node.depth, id, node.content.key.as_deref(), events)
+    Row::new(node.depth, id, Keys::shown(keys, node.content.key.as_deref(), has_match(filter, node)), events)
 }
 
 impl<'a> Judge<'a> {
@@ -43,7 +43,7 @@ impl<'a> Judge<'a> {
             depths.contains(&node.depth) && (!query.matching_only || has_match(&query.filter, node))
         };
         let kept = path.iter().rev().filter(|(_, node)| wanted(node)).take(query.last.unwrap_or(usize::MAX));
-        let mut rows: Vec<_> = kept.map(|&(id, node)| row(&query.filter, id, node)).collect();
+        let mut rows: Vec<_> = kept.map(|&(id, node)| row(&query.filter, query.keys, id, node)).collect();
         rows.reverse();
 
         let expected = stretches(&rows);
@@ -90,7 +90,7 @@ impl<'a> Judge<'a> {
         });
         for got in &page.rows {
             let Some((id, node)) = tree.saved(got.id..=got.id).next() else { continue };
-            let right = has_match(filter, node).then(|| row(filter, id, node));
+            let right = has_match(filter, node).then(|| row(filter, None, id, node));
             self.findings.require(Promise::Search, right == Some(*got), line, || {
                 format!("got {got:?}, not {right:?}")
             });

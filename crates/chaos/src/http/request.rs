@@ -6,7 +6,7 @@ use reqwest::{Client, Method, RequestBuilder};
 
 use super::{arrow, json, media_type};
 use crate::content::Content;
-use crate::history::{Call, Filter, Format};
+use crate::history::{Call, Filter, Format, Keys};
 use crate::questions::{Question, Selection};
 
 pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format) -> RequestBuilder {
@@ -29,7 +29,8 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
             let query = (query.filter(&path.filter).text("nodes", path.matching_only.then_some("matching")))
                 .text("from_depth", path.from_depth)
                 .text("to_depth", path.to_depth)
-                .text("last", path.last);
+                .text("last", path.last)
+                .text("keys", path.keys.map(Keys::name));
             at(Method::GET, format!("/nodes/{leaf}/path{}", query.0)).header(ACCEPT, media_type(format))
         }
         Call::Key { key } => at(Method::GET, format!("/keys{}", query.text("key", Some(key)).0)),
@@ -63,13 +64,16 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
                 Question::Outcomes { leaf, filter, selection } => {
                     get(&format!("/nodes/{leaf}/outcomes"), query.filter(filter).selection(selection))
                 }
-                Question::Paths { leaves, by_keys, filter } => {
+                Question::Paths { leaves, by_keys, filter, keys } => {
                     let name =
                         |&leaf| if *by_keys { Content::of(tree, leaf).key } else { Some(leaf.to_string()) };
                     let (field, names) =
                         (if *by_keys { "keys" } else { "ids" }, Vec::from_iter(leaves.iter().map(name)));
-                    at(Method::POST, format!("/paths{}", query.filter(filter).0))
-                        .json(&serde_json::json!({field: names}))
+                    at(
+                        Method::POST,
+                        format!("/paths{}", query.filter(filter).text("keys", keys.map(Keys::name)).0),
+                    )
+                    .json(&serde_json::json!({field: names}))
                 }
                 Question::Export { under } => get("/export", query.text("under", *under)),
                 Question::Plan { under } => get("/export/plan", query.text("under", *under)),

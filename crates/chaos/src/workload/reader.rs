@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use super::Client;
 use super::board::Place;
 use crate::content::{Content, KINDS, UNUSED_KIND, shared_key};
-use crate::history::{Call, Filter, Format, PathQuery, Reply, Search};
+use crate::history::{Call, Filter, Format, Keys, PathQuery, Reply, Search};
 use crate::http::{Request, TIMEOUT};
 
 /// A reader moves on after this long, so that a frozen node does not end up holding them all.
@@ -84,6 +84,7 @@ impl Client {
             query.to_depth = rng.random_ratio(1, 3).then_some(depths[1]);
             query.last = [None, None, None, Some(1), Some(20), Some(700)][rng.random_range(0..6)];
         }
+        query.keys = Keys::CHOICES[rng.random_range(0..Keys::CHOICES.len())];
         let format = if rng.random() { Format::Json } else { Format::Arrow };
         Request { format, ..self.request(Call::Path { leaf: leaf.id, query }) }
     }

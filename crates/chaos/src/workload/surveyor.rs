@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::Client;
 use crate::content::{Content, Id, KINDS, UNUSED_KIND};
-use crate::history::{Call, Entry, Filter, Format, Micros, Op, Outcome, PathQuery, Reply};
+use crate::history::{Call, Entry, Filter, Format, Keys, Micros, Op, Outcome, PathQuery, Reply};
 use crate::http::{Request, TIMEOUT};
 use crate::questions::{Answer, Nodes, Paging, Question, Selection};
 
@@ -57,7 +57,8 @@ impl Client {
                 leaves.push(subject);
                 let keyed: Option<Vec<_>> = leaves.iter().map(|&leaf| self.keyed_near(leaf)).collect();
                 let keyed = keyed.filter(|_| self.rng.random_ratio(1, 3));
-                Question::Paths { by_keys: keyed.is_some(), leaves: keyed.unwrap_or(leaves), filter }
+                let keys = Keys::CHOICES[self.rng.random_range(0..Keys::CHOICES.len())];
+                Question::Paths { by_keys: keyed.is_some(), leaves: keyed.unwrap_or(leaves), filter, keys }
             }
             5 => {
                 let query = PathQuery { filter, matching_only: self.rng.random(), ..PathQuery::default() };

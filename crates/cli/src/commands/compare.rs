@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use rootline_client::Client;
 use rootline_protocol::json::Ancestor;
-use rootline_protocol::{CommonAncestor, NodeId, PathQuery};
+use rootline_protocol::{CommonAncestor, Keys, NodeId, PathQuery};
 
 use crate::filter::{FilterArgs, check_kinds};
 use crate::nodes::{NumberArgs, summary, with_ids};
@@ -66,6 +66,7 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
         from_depth: Some(shared),
         to_depth: None,
         last: args.last,
+        keys: if args.format == ReportFormat::Text { Keys::None } else { Keys::All },
     };
     let sides = try_join_all(ids.iter().map(|&id| client.path(tree, id, &query))).await?;
     check_kinds(&client, tree, &query.filter, &[&sides[0].rows, &sides[1].rows]).await?;
@@ -97,7 +98,7 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
 
 /// `7 at depth 3, key start`
 async fn describe(client: &Client, tree: &str, node: CommonAncestor) -> Result<String> {
-    let row = summary(client, tree, node.id).await?;
+    let row = summary(client, tree, node.id, Keys::All).await?;
     let key = row.payloads.iter().find_map(|payload| payload.key());
     let key = key.map(|key| format!(", key {}", Escaped(key.as_bytes()))).unwrap_or_default();
     Ok(format!("{} at depth {}{key}", node.id, node.depth))

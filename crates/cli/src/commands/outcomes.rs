@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{EventFilter, Fork, NodeId, Outcomes, OutcomesQuery, PathQuery, Rows, TurningPoint};
+use rootline_protocol::{
+    EventFilter, Fork, Keys, NodeId, Outcomes, OutcomesQuery, PathQuery, Rows, TurningPoint,
+};
 
 use crate::filter::{FilterArgs, SelectionArgs, check_kinds, warn_of_kinds};
 use crate::output::{Escaped, ReportFormat, print, print_json};
@@ -40,8 +42,12 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     );
     let of = BTreeSet::from_iter(if args.of.is_empty() { vec![kinds[0].into()] } else { args.of.clone() });
     ensure!(of.iter().all(|kind| kinds.contains(&&**kind)), "--of names some of --kinds");
-    let shown =
-        PathQuery { filter: EventFilter::of_kinds(&args.show), matching_only: true, ..PathQuery::default() };
+    let shown = PathQuery {
+        filter: EventFilter::of_kinds(&args.show),
+        matching_only: true,
+        keys: Keys::None,
+        ..PathQuery::default()
+    };
     let ask = async |ids: &[NodeId], selection| {
         let query = OutcomesQuery { filter, selection, of: of.clone() };
         let events = async {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rootline_client::Client;
-use rootline_protocol::{Leaves, NodeId, PathQuery, PathsQuery};
+use rootline_protocol::{Keys, Leaves, NodeId, PathQuery, PathsQuery};
 
 use crate::filter::{FilterArgs, check_kinds};
 use crate::nodes::{ManyNodes, Numbers, with_ids};
@@ -58,6 +59,15 @@ struct Narrowing {
     /// Keep the last N nodes of what remains of a path
     #[arg(short = 'n', long, value_name = "N")]
     last: Option<u32>,
+    /// Which nodes keep their key; matching are those with a matching event [default: all where keys are shown]
+    #[arg(long, value_name = "WHICH", value_parser = keys_parser())]
+    with_keys: Option<Keys>,
+}
+
+fn keys_parser() -> impl TypedValueParser<Value = Keys> {
+    let named =
+        |given: String| Keys::NAMES.into_iter().find(|(name, _)| *name == given).expect("it is listed").1;
+    PossibleValuesParser::new(Keys::NAMES.map(|(name, _)| name)).map(named)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -75,13 +85,25 @@ impl Narrowing {
         let shows_events =
             format == NodeFormat::Text && !filter.kinds.as_ref().is_some_and(BTreeSet::is_empty);
         let matching_only = self.nodes.map_or(shows_events, |nodes| nodes == Nodes::Matching);
-        Ok(PathQuery { filter, matching_only, from_depth, to_depth, last })
+        Ok(PathQuery {
+            filter,
+            matching_only,
+            from_depth,
+            to_depth,
+            last,
+            keys: self.with_keys.unwrap_or_default(),
+        })
     }
 }
 
 pub async fn run(client: Client, args: Args) -> Result<()> {
     let Args { tree, output, .. } = args;
-    let (query, is_text) = (args.narrowing.query(output.format())?, output.format() == NodeFormat::Text);
+    let (mut query, is_text) = (args.narrowing.query(output.format())?, output.format() == NodeFormat::Text);
+    let shows_names =
+        args.ids || !query.matching_only || args.narrowing.with_keys.is_some_and(|keys| keys != Keys::None);
+    if is_text && !shows_names {
+        query.keys = Keys::None;
+    }
     let (leaf, numbers) = match (args.key, args.id) {
         (Some(key), _) => (key, Numbers::Keys),
         (_, Some(id)) => (id.to_string(), Numbers::Ids),
@@ -90,7 +112,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let read = async |ids: &[NodeId]| Ok(client.path(&tree, ids[0], &query).await?);
     let path = with_ids(&client, &tree, &[leaf], numbers, read).await?;
     check_kinds(&client, &tree, &query.filter, &[&path.rows]).await?;
-    output.write_nodes(&path.rows, Shape::Path, args.ids || !query.matching_only)?;
+    output.write_nodes(&path.rows, Shape::Path, shows_names)?;
     if is_text && (output.is_terminal() || path.rows.is_empty()) {
         let events = path.rows.payloads.iter().flat_map(|payload| payload.events()).count();
         note(format!(

@@ -62,6 +62,9 @@ async fn path_prints_matching_events_readably() {
             .contains(&format!("{}  quiet\n", first + 1))
     );
 
+    let keyed = program.ok(&["path", "t", &leaf, "--nodes", "all", "--with-keys", "matching"]).await;
+    assert!(keyed.contains("crashed") && !keyed.contains("quiet"), "{keyed}");
+
     let mut forced = program.command(&["path", "t", &leaf]);
     assert!(Ended::of(forced.env("CLICOLOR_FORCE", "1")).await.stdout.contains("\x1b[31mcrash"));
     assert_eq!(Ended::of(forced.env("NO_COLOR", "1")).await.stdout, expected);
@@ -78,8 +81,10 @@ async fn path_prints_matching_events_readably() {
 async fn path_exports_hold_every_node_of_the_reply() {
     let (world, program, first) = story().await;
     let (leaf, http) = ((first + 4).to_string(), world.http());
-    let cases: [(&[&str], &str); 4] = [
+    let cases: [(&[&str], &str); 6] = [
         (&[], ""),
+        (&["--with-keys", "none"], "keys=none"),
+        (&["--kinds", "fault", "--with-keys", "matching"], "kinds=fault&keys=matching"),
         (&["--kinds", ""], "kinds="),
         (&["--contains", "o", "--nodes", "matching", "--last", "2"], "contains=o&nodes=matching&last=2"),
         (&["--from-depth", "1", "--to-depth", "2", "--kinds", "log"], "from_depth=1&to_depth=2&kinds=log"),

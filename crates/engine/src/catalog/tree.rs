@@ -19,6 +19,7 @@ use crate::base::{Refresher, Trace, id};
 use crate::cluster::Roster;
 use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
+use crate::format::file::BlockEntry;
 use crate::format::levels::LevelsManifest;
 use crate::format::names::{self, Folder, PartitionKey};
 use crate::format::roster::Member;
@@ -189,11 +190,21 @@ impl Tree {
 
     /// The head of the block that holds `id`. `None` proves that no such node was committed when the call began.
     pub async fn head(&self, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
+        self.head_beside_keys(id, |_| false, trace).await
+    }
+
+    /// As [`Partition::head_beside_keys`].
+    pub async fn head_beside_keys(
+        &self,
+        id: NodeId,
+        wants_keys: impl Fn(&BlockEntry) -> bool,
+        trace: &Trace,
+    ) -> Result<Option<Arc<Head>>> {
         if let Some(head) = self.storage.cached_head(self.id, id) {
             return Ok(Some(head));
         }
         match self.find_partition(id, trace).await? {
-            Some(partition) => partition.head(id, trace).await,
+            Some(partition) => partition.head_beside_keys(id, wants_keys, trace).await,
             None => Ok(None),
         }
     }

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::contents::{Contents, decode_body, encode_body};
+use super::contents::{Contents, decode_body, encode_body, encode_body_with_keys_apart};
 use super::stamps::{Stamp, Stamps};
 use super::tally::Sum;
 use crate::base::id::mix;
@@ -73,6 +73,7 @@ impl Block {
         head.extend(sum.0.to_le_bytes());
         stored.encode(&mut head);
         contents.encode(&mut head);
+        let encode_body = if contents.has_keys_apart() { encode_body_with_keys_apart } else { encode_body };
         Block {
             head: Arc::new(Head { topology: topology.clone(), contents, sum, stamps: Stamps::default() }),
             head_frame: frame(head).into(),
@@ -135,4 +136,39 @@ pub fn sum_nodes(ids: Range<NodeId>, parents: &[Option<NodeId>], payloads: &Payl
             Sum(mix(mix(mix(id) ^ parent.unwrap_or(id)) ^ xxh3_64(payloads.get(node).as_bytes())))
         })
         .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use rootline_protocol::Event;
+
+    use super::*;
+    use crate::format::file::{FileWriter, Index, Item};
+
+    /// A block of 1,000 nodes, its entry in a file, and their payloads.
+    fn block(key_every: u64) -> (Block, Index, Payloads) {
+        let (mut topology, mut payloads) = (Topology::starting_at(0), Payloads::default());
+        for id in 0..1000 {
+            topology.push_entry(&Default::default());
+            let key = ((id + 1) % key_every == 0).then(|| format!("{:016x}{:016x}", mix(id), mix(!id)));
+            let kind = if id % 100 == 0 { "fault" } else { "log" };
+            payloads.push(key.as_deref(), [Event { kind, time: None, body: b"step" }]);
+        }
+        let (block, mut file) =
+            (Block::encode(&topology, &[None; 1000], &payloads, 0..1000), FileWriter::default());
+        file.push_item(Item::Block(block.clone()));
+        (block, Index::decode(&file.finish(None, 0).bytes).unwrap(), payloads)
+    }
+
+    #[test]
+    fn many_keys_lie_outside_the_head_and_the_events_and_few_take_no_frame() {
+        let [(bare, bare_index, _), (_, few_index, _), (keyed, index, payloads)] =
+            [u64::MAX, 100, 1].map(block);
+        assert_eq!([bare_index.blocks[0].keys(), few_index.blocks[0].keys()], [None; 2]);
+        assert!(keyed.head_frame.len() <= bare.head_frame.len() + 8);
+        assert_eq!(index.blocks[0].events().len, bare_index.blocks[0].body.len);
+        assert!((16_000..16_100).contains(&index.blocks[0].keys().unwrap().len));
+        assert_eq!(decode_body(&keyed.body_frame), Some(payloads));
+        assert_eq!(Head::decode(&keyed.head_frame).unwrap().contents.key_bytes, 32_000);
+    }
 }

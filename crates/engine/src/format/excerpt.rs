@@ -10,8 +10,9 @@ use rootline_protocol::{NodeId, Payloads};
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
-use super::contents::{decode_body, pack, unpack};
+use super::contents::{decode_body, pack, split, unpack};
 use super::file::Extent;
+use super::keys::KeyList;
 use super::stamps::Stamp;
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 use crate::skiptree::Levels;
@@ -136,7 +137,10 @@ pub fn extend_excerpts(
         }
         let nodes = head.topology.len();
         let payloads = match head.contents.digest_has(Some(kinds)) {
-            true => head.contents.digest(nodes)?,
+            true => match (head.contents.digest(nodes)?, split(body_frame)?.0) {
+                (digest, Some(keys)) => KeyList::decode(keys, nodes)?.add_to(&digest, 0..),
+                (digest, None) => digest,
+            },
             false => decode_body(body_frame).filter(|payloads| payloads.len() == nodes)?,
         };
         for (positions, stamp) in head.stamps.iter(nodes, Stamp::default()) {

@@ -13,6 +13,7 @@ use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
+use super::contents::{DIGEST_BYTES, frames_in, keys_len};
 use super::epoch::Epoch;
 use super::excerpt::{Excerpt, Excerpts, extend_excerpts, rare_kinds};
 use super::rows::{Row, encode_page, sum_row};
@@ -20,7 +21,7 @@ use super::stamps::Stamp;
 use super::tally::{Sum, Tally};
 use super::{LATEST, after_header};
 use crate::base::id::{self, mix};
-use crate::base::wire::{frame, unframe};
+use crate::base::wire::{Reader, Writer, frame, unframe};
 use crate::skiptree::Levels;
 
 pub const MAGIC: [u8; 4] = *b"RLDF";
@@ -88,9 +89,27 @@ pub struct BlockEntry {
     pub nodes: u32,
     pub head: Extent,
     pub body: Extent,
+    /// Of the frame of keys in the body, or 0. These are stored after the index, unless all are 0.
+    #[serde(skip)]
+    keys_len: u32,
 }
 
 impl BlockEntry {
+    /// The frame of keys within the body, if they lie apart.
+    pub fn keys(&self) -> Option<Extent> {
+        frames_in(self.body, self.keys_len).0
+    }
+
+    /// The body, less the keys that lie apart.
+    pub fn events(&self) -> Extent {
+        frames_in(self.body, self.keys_len).1
+    }
+
+    /// False if it has too many events for its digest to hold them all.
+    pub fn may_be_in_digest(&self) -> bool {
+        self.events().len as usize <= 2 * DIGEST_BYTES.start
+    }
+
     pub fn ids(&self) -> Range<NodeId> {
         self.first_id..self.first_id.saturating_add(self.nodes.into())
     }
@@ -168,13 +187,19 @@ impl Index {
     pub fn decode(file: &[u8]) -> Option<Index> {
         let end = Prelude::decode(file)?.index_end;
         let encoded = unframe(file.get(PRELUDE_BYTES as usize..end as usize)?)?;
-        let (mut index, rest): (Index, _) = postcard::take_from_bytes(encoded).ok()?;
+        let (mut index, mut rest): (Index, _) = postcard::take_from_bytes(encoded).ok()?;
         match (&mut index.slot, rest) {
             // Before format 4, a stray was made void.
             (Some(slot), []) => slot.voucher = (slot.kind != SlotKind::Void).then(Voucher::default),
-            (Some(slot), _) => (slot.epoch, slot.voucher) = postcard::from_bytes(rest).ok()?,
+            (Some(slot), _) => ((slot.epoch, slot.voucher), rest) = postcard::take_from_bytes(rest).ok()?,
             (None, []) => {}
-            (None, _) => index.excerpts = postcard::from_bytes(rest).ok()?,
+            (None, _) => (index.excerpts, rest) = postcard::take_from_bytes(rest).ok()?,
+        }
+        if !rest.is_empty() {
+            let mut lengths = Reader(rest);
+            for block in &mut index.blocks {
+                block.keys_len = lengths.number()?;
+            }
         }
         index.shift(end, end, end);
         Some(index)
@@ -288,8 +313,8 @@ impl FileWriter {
             Item::Block(block) => (block.head.topology.len() as u32, block.head_frame, block.body_frame),
             Item::Seal(_) => (0, Bytes::new(), Bytes::new()),
         };
-        let (head, body) = (self.heads.push(head), self.bodies.push(body));
-        self.index.blocks.push(BlockEntry { first_id, nodes, head, body });
+        let (keys_len, head, body) = (keys_len(&body), self.heads.push(head), self.bodies.push(body));
+        self.index.blocks.push(BlockEntry { first_id, nodes, head, body, keys_len });
     }
 
     pub fn push_page(&mut self, rows: &[Row]) {
@@ -313,12 +338,15 @@ impl FileWriter {
         let FileWriter { mut index, heads, bodies, pages } = self;
         index.slot = slot;
         index.shift(0, heads.len, heads.len + bodies.len);
+        let has_keys = index.blocks.iter().any(|block| block.keys_len > 0);
         let encoded = match &index.slot {
             Some(slot) => postcard::to_stdvec(&(&index, slot.epoch, slot.voucher)),
-            None if index.excerpts == Excerpts::default() => postcard::to_stdvec(&index),
+            None if index.excerpts == Excerpts::default() && !has_keys => postcard::to_stdvec(&index),
             None => postcard::to_stdvec(&(&index, &index.excerpts)),
         };
-        let encoded = frame(encoded.expect("an index is plain data"));
+        let mut encoded = encoded.expect("an index is plain data");
+        index.blocks.iter().filter(|_| has_keys).for_each(|block| encoded.number(block.keys_len));
+        let encoded = frame(encoded);
         let prelude = Prelude { nonce, index_end: PRELUDE_BYTES + encoded.len() as u32 };
         index.shift(prelude.index_end, prelude.index_end, prelude.index_end);
 

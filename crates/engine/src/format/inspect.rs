@@ -74,11 +74,12 @@ fn describe_block(file: &Bytes, entry: &BlockEntry) -> Option<String> {
     let head = Block::open(entry.head.within(file, 0)?, entry.body.within(file, 0)?)?.head;
     let kinds = head.contents.kinds().map(|kind| format!("{:?} x{}", kind.name, kind.events)).join(", ");
     let (contents, body) = (head.contents.byte_len(), entry.body.len);
+    let keys = entry.keys().map_or(String::new(), |keys| format!(" ({} of keys)", keys.len));
     let entries: Vec<_> =
         head.topology.entry_ids().map(|id| head.topology.climb(id)).collect::<Option<_>>()?;
     let (thin, entries) = (entries.iter().filter(|(entry, _)| entry.is_thin).count(), entries.len());
     Some(format!(
-        "head {} bytes ({contents} of kinds and digest), body {body} bytes, {entries} entries ({thin} thin), events: {kinds}",
+        "head {} bytes ({contents} of kinds and digest), body {body} bytes{keys}, {entries} entries ({thin} thin), events: {kinds}",
         entry.head.len
     ))
 }

@@ -10,6 +10,7 @@ pub mod excerpt;
 pub mod file;
 pub mod inspect;
 pub mod jobs;
+pub mod keys;
 pub mod levels;
 pub mod manifest;
 pub mod names;

@@ -1,14 +1,50 @@
-//! A span's nodes: a copy of a range of one path, in path order, as a head and a body that are read separately.
+//! A span's nodes: a copy of a range of one path, in path order, as frames that are read separately.
+//!
+//! Keys that lie apart have two: one with them all, and one with those of the nodes that have an event in the
+//! digest. So a query for rare kinds reads about as many keys as it finds events.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, Format, NodeId, Payload, Rows, reply};
+use rootline_protocol::{EventFilter, Format, Keys, NodeId, Payload, Payloads, Rows, reply};
+use serde::{Deserialize, Serialize};
 
-use super::contents::{Contents, decode_body, encode_body};
+use super::contents::{Contents, decode_body, encode_body, without_keys};
+use super::file::Extent;
+use super::keys::{self, KeyList};
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 use crate::skiptree::IdRuns;
+
+/// The digest's keys are repeated only if they are at most one part in this many of all.
+const DIGEST_KEYS_SHARE: usize = 4;
+
+/// A span's frames, or their places. Those of keys are empty where there is no such frame.
+#[derive(Clone, Copy, Default)]
+pub struct Frames<T> {
+    pub head: T,
+    pub keys: KeyFrames<T>,
+    pub body: T,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyFrames<T> {
+    pub of_digest: T,
+    pub all: T,
+}
+
+impl KeyFrames<Extent> {
+    /// The least frame that has these keys, where a node matches by an event in the digest.
+    pub fn holding(self, keys: Keys) -> Option<Extent> {
+        let choices = match keys {
+            Keys::All => &[self.all][..],
+            Keys::Matching => &[self.of_digest, self.all],
+            Keys::None => &[],
+        };
+        choices.iter().copied().find(|extent| extent.len > 0)
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct SpanHead {
@@ -23,10 +59,11 @@ pub struct SpanHead {
     times: Option<(i64, i64)>,
     ids: Box<[u8]>,
     pub contents: Contents,
+    has_keys_within: OnceLock<bool>,
 }
 
-/// The frames of the head and the body for these rows, which follow `parent`.
-pub fn encode(parent: Option<NodeId>, rows: &Rows, is_arrow: bool) -> [Vec<u8>; 2] {
+/// The frames for these rows, which follow `parent`.
+pub fn encode(parent: Option<NodeId>, mut rows: Rows, is_arrow: bool) -> Frames<Vec<u8>> {
     let (mut ids, mut previous_end) = (Vec::new(), 0u64);
     for run in rows.ids.chunk_by(|id, next| id.wrapping_add(1) == *next) {
         ids.number(run[0].wrapping_sub(previous_end) as i64);
@@ -38,12 +75,36 @@ pub fn encode(parent: Option<NodeId>, rows: &Rows, is_arrow: bool) -> [Vec<u8>; 
     let fields = (rows.depths[0], parent, rows.len() as u32, rows.ids[rows.len() - 1], is_arrow, times);
     let mut head = postcard::to_stdvec(&fields).expect("numbers are plain data");
     head.field(&compress(&ids));
-    Contents::of(&rows.payloads, 0..rows.len()).encode(&mut head);
+    let (contents, mut keys) = (Contents::of(&rows.payloads, 0..rows.len()), KeyFrames::default());
+    contents.encode(&mut head);
+    if contents.has_keys_apart() {
+        keys = encode_keys(&rows.payloads, &contents, is_arrow);
+        rows.payloads = without_keys(&rows.payloads, 0..rows.len());
+    }
     let body = match is_arrow {
-        true => frame(reply::encode_part(Format::Arrow, rows).into()),
+        true => frame(reply::encode_part(Format::Arrow, &rows).into()),
         false => encode_body(&rows.payloads, 0..rows.len()),
     };
-    [frame(head), body]
+    Frames { head: frame(head), keys, body }
+}
+
+fn encode_keys(payloads: &Payloads, contents: &Contents, is_arrow: bool) -> KeyFrames<Vec<u8>> {
+    let digest = contents.digest(payloads.len()).expect("it was just encoded");
+    let of_digest = || {
+        let key =
+            |(payload, rare): (_, Payload)| Payload::key(payload).filter(|_| !rare.as_bytes().is_empty());
+        payloads.iter().zip(digest.iter()).map(key)
+    };
+    let are_few =
+        of_digest().flatten().map(str::len).sum::<usize>() <= contents.key_bytes / DIGEST_KEYS_SHARE;
+    KeyFrames {
+        of_digest: if are_few { keys::encode(of_digest()) } else { Vec::new() },
+        all: if is_arrow {
+            keys::encode_arrow(payloads)
+        } else {
+            keys::encode(payloads.iter().map(Payload::key))
+        },
+    }
 }
 
 impl SpanHead {
@@ -52,7 +113,17 @@ impl SpanHead {
             postcard::take_from_bytes(unframe(head)?).ok()?;
         let mut reader = Reader(rest);
         let (ids, contents) = (reader.field()?.into(), Contents::decode(&mut reader)?);
-        Some(SpanHead { depth, parent, nodes, last_id, is_arrow, times, ids, contents })
+        Some(SpanHead {
+            depth,
+            parent,
+            nodes,
+            last_id,
+            is_arrow,
+            times,
+            ids,
+            contents,
+            has_keys_within: OnceLock::new(),
+        })
     }
 
     pub fn depths(&self) -> Range<u32> {
@@ -61,11 +132,10 @@ impl SpanHead {
 
     /// False if its kinds or its times rule out every event.
     pub fn may_match(&self, filter: &EventFilter) -> bool {
-        let is_wanted = |kind: &str| filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(kind));
         let overlaps = |wanted: RangeInclusive<i64>| {
             self.times.is_some_and(|(first, last)| first <= *wanted.end() && *wanted.start() <= last)
         };
-        filter.times().is_none_or(overlaps) && self.contents.kinds().any(|kind| is_wanted(kind.name))
+        filter.times().is_none_or(overlaps) && self.contents.has_any(filter.kinds.as_ref())
     }
 
     /// Whether the digest may lack an event that the filter keeps.
@@ -73,11 +143,36 @@ impl SpanHead {
         self.may_match(filter) && !self.contents.digest_has(filter.kinds.as_ref())
     }
 
-    /// About the memory of the rows that are decoded for this filter.
-    pub fn decoded_bytes(&self, filter: &EventFilter) -> usize {
-        let events =
-            if self.needs_body(filter) { self.contents.bytes } else { self.contents.most_digest_bytes() };
-        events + Rows::ROW_BYTES * self.nodes as usize
+    /// Whether the body has keys, which the digest then has too.
+    pub fn has_keys_within(&self) -> bool {
+        let has_none = |digest: Payloads| digest.iter().all(|payload| payload.key().is_none());
+        let look = || !self.contents.digest(self.nodes as usize).is_some_and(has_none);
+        !self.contents.has_keys_apart() && *self.has_keys_within.get_or_init(look)
+    }
+
+    /// What to ask of [`KeyFrames::holding`] for a reply that has this filter and these keys.
+    pub fn needs_keys(&self, filter: &EventFilter, keys: Keys) -> Keys {
+        match keys {
+            _ if !self.contents.has_keys_apart() => Keys::None,
+            Keys::Matching if !self.may_match(filter) => Keys::None,
+            Keys::Matching if self.needs_body(filter) => Keys::All,
+            keys => keys,
+        }
+    }
+
+    /// About the memory of the payloads that are decoded for this filter and these keys.
+    pub fn payload_bytes(&self, filter: &EventFilter, keys: Keys) -> usize {
+        let contents = &self.contents;
+        match self.needs_keys(filter, keys) {
+            _ if self.needs_body(filter) => contents.bytes,
+            Keys::None => contents.most_digest_bytes(),
+            Keys::Matching | Keys::All => contents.most_digest_bytes() + contents.key_bytes,
+        }
+    }
+
+    /// The same with the rest of the rows.
+    pub fn decoded_bytes(&self, filter: &EventFilter, keys: Keys) -> usize {
+        self.payload_bytes(filter, keys) + Rows::ROW_BYTES * self.nodes as usize
     }
 
     /// Also knows the parent of the first node.
@@ -100,8 +195,16 @@ impl SpanHead {
         (ids.len() == self.nodes).then_some(ids)
     }
 
-    /// Its nodes, from the body's frame, or without one from the digest.
-    pub fn rows(&self, body: Option<&Bytes>) -> Option<Rows> {
+    /// Its nodes, from the body's frame, or without one from the digest. Keys that lie apart come from `keys`.
+    pub fn rows(&self, body: Option<&Bytes>, keys: Option<&Bytes>) -> Option<Rows> {
+        let mut rows = self.rows_as_stored(body)?;
+        if let Some(keys) = keys {
+            rows.payloads = KeyList::decode(keys, rows.len())?.add_to(&rows.payloads, 0..);
+        }
+        Some(rows)
+    }
+
+    fn rows_as_stored(&self, body: Option<&Bytes>) -> Option<Rows> {
         let nodes = self.nodes as usize;
         let payloads = match body {
             Some(body) if self.is_arrow => {
@@ -117,7 +220,7 @@ impl SpanHead {
         Some(Rows { depths: self.depths().collect(), ids, payloads, ..Rows::default() })
     }
 
-    /// The verified frame of the body as a part of an Arrow reply.
+    /// The verified frame of the body, or of all keys, as a part of an Arrow reply.
     pub fn arrow_part(&self, body: &Bytes) -> Option<Bytes> {
         let checksum = body.len().checked_sub(size_of::<u32>())?;
         self.is_arrow.then(|| body.slice(..checksum))

@@ -1,65 +1,107 @@
 //! A file of spans. Rows point into it, so a query never reads its index, and no merge rewrites it.
 //!
 //! ```text
-//! index (level, lengths) | heads | bodies
+//! index (level, lengths) | heads, digests' keys, keys | heads, digests' keys, keys | ... | bodies
 //! ```
 //!
-//! A file that only brings heads together has empty bodies.
+//! The spans that one path is likely to need form a **shelf**. One request reads their heads, and goes on into
+//! their keys or not. A file that only brings heads and keys together has empty bodies.
 
 use bytes::Bytes;
 use itertools::Itertools;
 
 use super::file::Extent;
-use super::span::SpanHead;
-use super::{VERSION, after_header};
+use super::span::{Frames, KeyFrames, SpanHead};
+use super::{LATEST, VERSION, after_header};
 use crate::base::wire::{frame, unframe};
 
 const MAGIC: [u8; 4] = *b"RLSP";
 const CHECKSUM_BYTES: usize = 4;
+/// A shelf ends at this many bytes of keys, which bounds those that a request passes over.
+const SHELF_BYTES: u32 = 256 << 10;
 
-/// The file for these heads and bodies, and where each is.
-pub fn encode(level: u32, spans: &[[impl AsRef<[u8]>; 2]]) -> (Vec<[Extent; 2]>, Bytes) {
-    let lengths =
-        spans.iter().map(|frames| frames.each_ref().map(|frame| frame.as_ref().len() as u32)).collect_vec();
-    let header = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
-    let mut file = frame(postcard::to_extend(&(level, &lengths), header).expect("numbers are plain data"));
-    let extents = extents(file.len() as u32, &lengths);
-    file.reserve(lengths.iter().flatten().sum::<u32>() as usize);
-    for section in 0..2 {
-        spans.iter().for_each(|frames| file.extend_from_slice(frames[section].as_ref()));
+/// For each span of a shelf, the lengths of its head, its digest's keys, all its keys and its body.
+type Shelf = Vec<[u32; 4]>;
+
+/// The file for these spans, and where each one's frames are. Those of one path must be neighbours with equal
+/// labels, as far as that can be.
+pub fn encode<L: PartialEq, B: AsRef<[u8]>>(
+    level: u32,
+    spans: &[(L, Frames<B>)],
+) -> (Vec<Frames<Extent>>, Bytes) {
+    let frames = spans.iter().map(|(_, span)| [&span.head, &span.keys.of_digest, &span.keys.all, &span.body]);
+    let frames = frames.map(|frames| frames.map(B::as_ref)).collect_vec();
+    let (mut shelves, mut key_bytes) = (vec![Shelf::new()], 0);
+    for (at, frames) in frames.iter().enumerate() {
+        if key_bytes >= SHELF_BYTES || key_bytes > 0 && spans[at].0 != spans[at - 1].0 {
+            shelves.push(Shelf::new());
+            key_bytes = 0;
+        }
+        let lengths = frames.map(|frame| frame.len() as u32);
+        shelves.last_mut().expect("there is one").push(lengths);
+        key_bytes += lengths[2];
     }
-    (extents, file.into())
+    let header = [&MAGIC[..], &LATEST.to_le_bytes()].concat();
+    let mut file = frame(postcard::to_extend(&(level, &shelves), header).expect("numbers are plain data"));
+    let extents = extents(file.len() as u32, &shelves);
+    file.reserve(frames.iter().flatten().map(|frame| frame.len()).sum());
+    let placed = extents.iter().flatten().zip(frames.iter().flatten());
+    placed.sorted_by_key(|(extent, _)| extent.start).for_each(|(_, frame)| file.extend_from_slice(frame));
+    (extents.into_iter().map(named).collect(), file.into())
 }
 
-fn extents(index_end: u32, lengths: &[[u32; 2]]) -> Vec<[Extent; 2]> {
-    let heads = lengths.iter().fold(0u32, |sum, [head, _]| sum.saturating_add(*head));
-    let mut starts = [index_end, index_end.saturating_add(heads)];
-    let next = |lengths: &[u32; 2]| {
-        let extents = [0, 1].map(|section| Extent { start: starts[section], len: lengths[section] });
-        starts = extents.map(Extent::end);
-        extents
+/// An empty frame has the default extent.
+fn extents(index_end: u32, shelves: &[Shelf]) -> Vec<[Extent; 4]> {
+    let lengths = shelves.concat();
+    let (mut extents, mut end, mut first) = (vec![[Extent::default(); 4]; lengths.len()], index_end, 0);
+    let mut place = |spans: std::ops::Range<usize>, section: usize| {
+        for span in spans.filter(|&span| lengths[span][section] > 0) {
+            extents[span][section] = Extent { start: end, len: lengths[span][section] };
+            end = extents[span][section].end();
+        }
     };
-    lengths.iter().map(next).collect()
+    for shelf in shelves {
+        (0..3).for_each(|section| place(first..first + shelf.len(), section));
+        first += shelf.len();
+    }
+    place(0..first, 3);
+    extents
+}
+
+fn named([head, of_digest, all, body]: [Extent; 4]) -> Frames<Extent> {
+    Frames { head, keys: KeyFrames { of_digest, all }, body }
 }
 
 pub fn describe(file: &Bytes) -> Option<String> {
-    let ((level, lengths), rest): ((u32, Vec<[u32; 2]>), _) =
-        postcard::take_from_bytes(after_header(file, MAGIC, VERSION)?).ok()?;
+    let ((level, shelves), rest): ((u32, Vec<Shelf>), _) = match after_header(file, MAGIC, VERSION) {
+        // Before format 4: one shelf, with heads and bodies.
+        Some(index) => {
+            let ((level, lengths), rest): ((_, Vec<[u32; 2]>), _) = postcard::take_from_bytes(index).ok()?;
+            ((level, vec![lengths.into_iter().map(|[head, body]| [head, 0, 0, body]).collect()]), rest)
+        }
+        None => postcard::take_from_bytes(after_header(file, MAGIC, LATEST)?).ok()?,
+    };
     let index_end = file.len() - rest.len() + CHECKSUM_BYTES;
     unframe(file.get(..index_end)?)?;
-    let describe_span = |[head, body]: [Extent; 2]| {
-        if body.len > 0 {
-            unframe(&body.within(file, 0)?)?;
+    let describe_span = |extents: [Extent; 4]| {
+        for extent in extents.into_iter().filter(|extent| extent.len > 0) {
+            unframe(&extent.within(file, 0)?)?;
         }
+        let Frames { head, keys, body } = named(extents);
         let span = SpanHead::decode(&head.within(file, 0)?)?;
         let kinds = span.contents.kinds().map(|kind| format!("{:?} x{}", kind.name, kind.events)).join(", ");
         let (depths, last) = (span.depths(), span.id_at(span.depths().end - 1)?);
+        let keys = match keys.of_digest.len + keys.all.len {
+            0 => String::new(),
+            bytes => format!(", keys {bytes} bytes"),
+        };
         Some(format!(
-            "depths {depths:?} to node {last}: head {} bytes, body {} bytes, events: {kinds}",
+            "depths {depths:?} to node {last}: head {} bytes{keys}, body {} bytes, events: {kinds}",
             head.len, body.len
         ))
     };
-    let spans = extents(index_end as u32, &lengths).into_iter().map(describe_span);
-    let lines = spans.map(|line| line.unwrap_or_else(|| "DAMAGED".to_owned()) + "\n").join("");
-    Some(format!("{} spans of level {level}, in {} bytes\n{lines}", lengths.len(), file.len()))
+    let spans = extents(index_end as u32, &shelves).into_iter().map(describe_span).collect_vec();
+    let count = spans.len();
+    let lines = spans.into_iter().map(|line| line.unwrap_or_else(|| "DAMAGED".to_owned()) + "\n").join("");
+    Some(format!("{count} spans of level {level}, in {} bytes\n{lines}", file.len()))
 }

@@ -8,11 +8,13 @@
 
 use std::ops::Range;
 
-use rootline_protocol::NodeId;
+use itertools::Itertools;
+use rootline_protocol::{Keys, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::file::Extent;
 use super::names::job_of;
+use super::span::KeyFrames;
 use super::table::Row;
 use crate::skiptree::{Link, SpanKey};
 
@@ -36,6 +38,8 @@ pub struct SpanCopy {
     pub held: Range<u32>,
     pub last_id: NodeId,
     pub head: Place,
+    /// In the head's file.
+    pub keys: KeyFrames<Extent>,
     pub body: Place,
     /// About the memory of its nodes.
     pub weight: u32,
@@ -56,6 +60,17 @@ impl SpanCopy {
             self.used.end = next.used.end;
         }
         goes_on
+    }
+
+    /// The place of the frame that [`KeyFrames::holding`] chooses.
+    pub fn keys(&self, keys: Keys) -> Option<Place> {
+        self.keys.holding(keys).map(|extent| Place { file: self.head.file, extent })
+    }
+
+    /// Of all its frames.
+    pub fn places(&self) -> impl Iterator<Item = Place> + use<> {
+        let keys = [self.keys(Keys::Matching), self.keys(Keys::All)];
+        [self.head].into_iter().chain(keys.into_iter().flatten().dedup()).chain([self.body])
     }
 
     pub fn used_weight(&self) -> u64 {
@@ -140,7 +155,8 @@ fn upgraded((key, links, own, shared): RowV3) -> SpanRow {
     for (end, (file, head, body, weight)) in shared.into_iter().chain(own.map(|own| (key.node, own))) {
         let held = std::mem::replace(&mut start, end.depth + 1)..end.depth + 1;
         let [head, body] = [head, body].map(|extent| Place { file, extent });
-        row.copies.push(SpanCopy { used: held.clone(), held, last_id: end.id, head, body, weight });
+        let keys = KeyFrames::default();
+        row.copies.push(SpanCopy { used: held.clone(), held, last_id: end.id, head, keys, body, weight });
         row.job = job_of(file);
     }
     row

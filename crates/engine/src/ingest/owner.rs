@@ -311,7 +311,7 @@ impl Owner {
             return self.first_id_of(first).await.and(Err(broken_links(first)));
         };
         let parents = head.topology.parents().ok_or_else(|| broken_links(first))?;
-        let saved = self.partition.payloads(first, &head, None, trace).await?;
+        let saved = self.partition.payloads(first, &head, trace).await?;
         for (id, position) in (first..).zip(saved.positions(first..ids.end.min(head.ids().end))) {
             let sent = (id - batch.first_id) as usize;
             let same_parent = parents[(id - head.ids().start) as usize] == batch.parents[sent];

@@ -1,20 +1,22 @@
-//! Finds the rows and the heads of spans. Both are cached by node, so no merge empties a cache.
+//! Finds the rows, the heads and the keys of spans. No merge empties their caches.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::FutureExt;
+use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use parking_lot::RwLock;
-use rootline_protocol::{NodeId, Result};
+use rootline_protocol::{Keys, NodeId, Result};
+use rustc_hash::FxHashMap;
 
 use super::span::{Span, SpanName, usable};
 use crate::base::fault::{Fault, Outcome};
+use crate::base::wire::unframe;
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::format::names::Folder;
-use crate::format::span::SpanHead;
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::table::{Row, Table};
 use crate::lsm::table::Files;
@@ -27,9 +29,23 @@ const DAMAGED_FILES: usize = 256;
 
 pub struct Spans {
     rows: Cache<(u64, usize, NodeId)>,
-    heads: Cache<SpanName>,
+    fronts: Cache<Front>,
     /// By tree, the files that were last found damaged. A repair replaces the rows that name them.
     damaged: RwLock<VecDeque<(u64, u64)>>,
+}
+
+/// What is read of a span before its body.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Front {
+    Head(SpanName),
+    /// By tree. Copies of one span may store them differently.
+    Keys(u64, Place),
+}
+
+#[derive(Clone)]
+enum Opened {
+    Head(Arc<Span>),
+    Keys(Bytes),
 }
 
 pub fn files(tree: &Tree) -> Files {
@@ -91,7 +107,7 @@ impl Spans {
         let rows = bytes / ROWS_SHARE;
         Spans {
             rows: Cache::new(rows, runtime.clone()),
-            heads: Cache::new(bytes - rows, runtime.clone()),
+            fronts: Cache::new(bytes - rows, runtime.clone()),
             damaged: RwLock::default(),
         }
     }
@@ -117,27 +133,53 @@ impl Spans {
         Ok(None)
     }
 
-    /// The spans in `copies`, which are in the order of a path. One that is damaged is `None`.
+    /// The spans in `copies`. One that is damaged is `None`. With each head that is read, these `keys` of its span
+    /// are read into the cache.
     pub async fn open(
         &self,
         tree: &Tree,
         copies: &[SpanCopy],
+        keys: Keys,
         trace: &Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
-        let mut spans = copies.iter().map(|copy| self.heads.get(&SpanName::of(tree, copy))).collect_vec();
-        let unread = copies.iter().enumerate().filter(|(at, _)| spans[*at].is_none()).collect_vec();
-        let requests =
-            store::neighbours(&unread, JOB_GAP_BYTES, |(_, copy)| (copy.head.file, copy.head.extent));
-        let reads = requests.map(|copies| self.read_heads(tree, copies, trace.fork())).collect_vec();
-        for ((at, _), span) in unread.iter().zip(try_join_all(reads).await?.into_iter().flatten()) {
-            spans[*at] = span;
+        let head = |copy| Front::Head(SpanName::of(tree, copy));
+        let mut spans =
+            copies.iter().map(|copy| self.fronts.get::<Opened>(&head(copy))?.span()).collect_vec();
+        let (mut wanted, mut unwanted) = (Vec::new(), Vec::new());
+        for (copy, _) in copies.iter().zip(&spans).filter(|(_, span)| span.is_none()) {
+            let own = copy.keys(keys).map(|place| (place, Front::Keys(tree.id, place), copy));
+            wanted.push((copy.head, head(copy), copy));
+            wanted.extend(own.filter(|(_, name, _)| self.fronts.get::<Opened>(name).is_none()));
+            unwanted.extend(copy.keys(Keys::All).filter(|&all| Some(all) != copy.keys(keys)));
+        }
+        wanted.sort_unstable_by_key(|(place, ..)| *place);
+        wanted.dedup_by_key(|(place, ..)| *place);
+        unwanted.sort_unstable();
+        // No request passes over keys that are not wanted.
+        let side = |place: &Place| (place.file, unwanted.partition_point(|keys| keys < place));
+        let requests = store::neighbours(&wanted, JOB_GAP_BYTES, |(place, ..)| (side(place), place.extent));
+        let reads = requests.map(|frames| self.read_fronts(tree, frames, trace.fork())).collect_vec();
+        let read = try_join_all(reads).await?.into_iter().flatten().filter_map(|opened| opened?.span());
+        let read: FxHashMap<_, _> = read.map(|span| (span.name, span)).collect();
+        for (copy, span) in copies.iter().zip(&mut spans).filter(|(_, span)| span.is_none()) {
+            *span = read.get(&SpanName::of(tree, copy)).cloned();
         }
         Ok(spans)
     }
 
-    /// For a span whose body is damaged, since a repair gives it another place.
+    /// The frame of a span's keys at this place, verified.
+    pub async fn keys(&self, tree: &Tree, span: &Span, place: Place, trace: &Trace) -> Outcome<Bytes> {
+        let read = |trace| span.read(place, tree.storage.store.clone(), trace).map_ok(Opened::Keys);
+        match &*self.fronts.get_or_load(Front::Keys(tree.id, place), trace, read).await? {
+            Opened::Keys(frame) => Ok(frame.clone()),
+            Opened::Head(_) => unreachable!("it is cached under another name"),
+        }
+    }
+
+    /// For a span whose body or keys are damaged, since a repair gives it another place.
     pub fn forget(&self, span: &Span) {
-        self.heads.remove(&span.name);
+        self.fronts.remove(&Front::Head(span.name));
+        self.distrust(span.name.tree, span.front_file);
         self.distrust(span.name.tree, span.body.file);
     }
 
@@ -156,44 +198,63 @@ impl Spans {
     }
 
     /// With one request, or none if other queries are reading them all.
-    async fn read_heads(
+    async fn read_fronts(
         &self,
         tree: &Tree,
-        copies: &[(usize, &SpanCopy)],
+        frames: &[(Place, Front, &SpanCopy)],
         trace: Trace,
-    ) -> Result<Vec<Option<Arc<Span>>>> {
-        let places =
-            copies.iter().map(|(_, copy)| (SpanName::of(tree, copy), copy.head, copy.body)).collect_vec();
-        let (first, last) = (places[0].1, places[places.len() - 1].1);
+    ) -> Result<Vec<Option<Arc<Opened>>>> {
+        let (first, last) = (frames[0].0, frames[frames.len() - 1].0);
         let (file, whole) =
             (Folder::Levels(tree.id).data(first.file).path(), first.extent.through(last.extent));
+        let owned = frames.iter().map(|&(place, name, copy)| (place, name, copy.clone())).collect_vec();
         let (store, strand) = (tree.storage.store.clone(), trace.shared());
         let read = async move {
             let decode = |read: Fetched| {
-                let open = |&(name, head, body): &(SpanName, Place, Place)| {
-                    let head = SpanHead::decode(&head.extent.within(&read.bytes, whole.start)?)?;
-                    name.is_of(&head).then_some(Span { name, head, body })
+                let open = |(place, name, copy): &(Place, Front, SpanCopy)| {
+                    let frame = place.extent.within(&read.bytes, whole.start)?;
+                    match name {
+                        Front::Head(name) => Some(Opened::Head(Span::open(name.tree, copy, &frame)?.into())),
+                        // Copied, so that the rest of what was read is freed.
+                        Front::Keys(..) => {
+                            unframe(&frame).map(|_| Opened::Keys(Bytes::copy_from_slice(&frame)))
+                        }
+                    }
                 };
-                places.iter().map(open).collect::<Option<Vec<_>>>().map(Arc::new)
+                owned.iter().map(open).collect::<Option<Vec<_>>>().map(Arc::new)
             };
             store.read(&file, whole, &strand, decode).await
         };
         let read = read.boxed().shared();
-        let open = async |(at, (_, copy)): (usize, &(usize, &SpanCopy))| {
+        let open = async |(at, &(_, name, _)): (usize, &(Place, Front, &SpanCopy))| {
             let load = |trace: Trace| {
-                read.clone().map(move |spans| {
+                read.clone().map(move |opened| {
                     trace.add_rounds(1);
-                    Outcome::Ok(spans?[at].clone())
+                    Outcome::Ok(opened?[at].clone())
                 })
             };
-            let span =
-                usable(tree, self.heads.get_or_load(SpanName::of(tree, copy), &trace.fork(), load).await)?;
-            if span.is_none() {
+            let opened = usable(tree, self.fronts.get_or_load(name, &trace.fork(), load).await)?;
+            if opened.is_none() {
                 self.distrust(tree.id, first.file);
             }
-            Ok(span)
+            Ok(opened)
         };
-        try_join_all(copies.iter().enumerate().map(open).collect_vec()).await
+        try_join_all(frames.iter().enumerate().map(open).collect_vec()).await
+    }
+}
+
+impl Opened {
+    fn span(&self) -> Option<Arc<Span>> {
+        if let Opened::Head(span) = self { Some(span.clone()) } else { None }
+    }
+}
+
+impl Cached for Opened {
+    fn weight(&self) -> usize {
+        match self {
+            Opened::Head(span) => Span::weight(span),
+            Opened::Keys(frame) => frame.len(),
+        }
     }
 }
 

@@ -1,16 +1,15 @@
 //! A stored span, as a query holds it.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use rootline_protocol::NodeId;
+use rootline_protocol::{Keys, NodeId};
 
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
 use crate::catalog::Tree;
+use crate::format::file::Extent;
 use crate::format::names::Folder;
-use crate::format::span::SpanHead;
+use crate::format::span::{KeyFrames, SpanHead};
 use crate::format::span_row::{Place, SpanCopy};
 use crate::store::{Fetched, Store};
 
@@ -26,10 +25,14 @@ pub struct SpanName {
 
 impl SpanName {
     pub fn of(tree: &Tree, copy: &SpanCopy) -> Self {
-        SpanName { tree: tree.id, id: copy.last_id, depth: copy.held.start }
+        SpanName::in_tree(tree.id, copy)
     }
 
-    pub(super) fn is_of(&self, head: &SpanHead) -> bool {
+    fn in_tree(tree: u64, copy: &SpanCopy) -> Self {
+        SpanName { tree, id: copy.last_id, depth: copy.held.start }
+    }
+
+    fn is_of(&self, head: &SpanHead) -> bool {
         head.depth == self.depth && head.id_at(head.depths().end - 1) == Some(self.id)
     }
 }
@@ -39,23 +42,44 @@ pub struct Span {
     pub name: SpanName,
     pub head: SpanHead,
     pub body: Place,
+    /// Of its head and its keys.
+    pub(super) front_file: u64,
+    keys: KeyFrames<Extent>,
 }
 
 impl Span {
+    /// `None` if the frame is not that copy's head.
+    pub(super) fn open(tree: u64, copy: &SpanCopy, head: &[u8]) -> Option<Span> {
+        let (name, head) = (SpanName::in_tree(tree, copy), SpanHead::decode(head)?);
+        let (body, front_file, keys) = (copy.body, copy.head.file, copy.keys);
+        name.is_of(&head).then_some(Span { name, head, body, front_file, keys })
+    }
+
+    /// As [`SpanCopy::keys`].
+    pub fn keys(&self, keys: Keys) -> Option<Place> {
+        self.keys.holding(keys).map(|extent| Place { file: self.front_file, extent })
+    }
+
     pub fn damaged(&self) -> Fault {
-        Fault::Damaged(self.file().to_string())
+        Fault::Damaged(self.path(self.body).to_string())
     }
 
-    fn file(&self) -> object_store::path::Path {
-        Folder::Levels(self.name.tree).data(self.body.file).path()
+    fn path(&self, place: Place) -> object_store::path::Path {
+        Folder::Levels(self.name.tree).data(place.file).path()
     }
 
-    /// The body's frame, verified.
-    pub async fn read_body(self: Arc<Self>, store: Store, trace: Trace) -> Outcome<Bytes> {
+    /// One of its frames, verified.
+    pub fn read(
+        &self,
+        place: Place,
+        store: Store,
+        trace: Trace,
+    ) -> impl Future<Output = Outcome<Bytes>> + use<> {
+        let path = self.path(place);
         // Copied, because what was read may be a slice of a much larger buffer.
         let verify =
             |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
-        store.read(&self.file(), self.body.extent, &trace, verify).await
+        async move { store.read(&path, place.extent, &trace, verify).await }
     }
 }
 

@@ -1,20 +1,19 @@
 //! Finds the block that holds an id, and reads its head or its payloads.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use rootline_protocol::{NodeId, Payloads, Result};
 use tokio::time::Instant;
 
-use super::{Partition, Source, View};
-use crate::base::fault::{Fault, Outcome, broken_links};
+use super::{Body, BodyPart, Partition, Source, View};
+use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Trace, id};
 use crate::format::block::Head;
-use crate::format::contents::decode_body;
 use crate::format::file::BlockEntry;
 use crate::format::names::FileKey;
 use crate::store::Fetched;
@@ -41,59 +40,45 @@ impl BlockPayloads {
 impl Partition {
     /// The head of the block that holds `id`. `None` proves that no such node was committed when the call began.
     pub async fn head(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
+        self.head_beside_keys(id, |_| false, trace).await
+    }
+
+    /// The same. If the head must be read, so are the block's keys in the same round, where they are wanted.
+    pub async fn head_beside_keys(
+        self: &Arc<Self>,
+        id: NodeId,
+        wants_keys: impl Fn(&BlockEntry) -> bool,
+        trace: &Trace,
+    ) -> Result<Option<Arc<Head>>> {
         let read = || async {
             let cached = || self.storage.heads.get(self.key.tree, id);
             if let Some(head) = cached() {
                 return Ok(Some(head));
             }
-            let Some(location) = self.locate(id, trace).await? else { return Ok(None) };
+            let Some(at) = self.locate(id, trace).await? else { return Ok(None) };
             match cached() {
                 Some(head) => Ok(Some(head)),
-                None => self.read_head(location, trace).await.map(Some),
+                None if at.entry.keys().is_some() && wants_keys(&at.entry) => {
+                    // They wait in the cache. Whoever needs them meets any failure again.
+                    let beside = trace.fork();
+                    let keys = Box::pin(self.storage.body(at, BodyPart::Keys, &beside));
+                    join(self.read_head(at, &trace.fork()), keys).await.0.map(Some)
+                }
+                None => self.read_head(at, trace).await.map(Some),
             }
         };
         self.despite_compaction(trace, read).await
     }
 
-    /// The payloads around `id`, whose block has this `head`. Events of other `kinds` may be left out.
-    pub async fn payloads(
-        self: &Arc<Self>,
-        id: NodeId,
-        head: &Head,
-        kinds: Option<&BTreeSet<String>>,
-        trace: &Trace,
-    ) -> Result<BlockPayloads> {
-        if head.contents.digest_has(kinds) {
+    /// The whole payloads around `id`, whose block has this `head`.
+    pub async fn payloads(self: &Arc<Self>, id: NodeId, head: &Head, trace: &Trace) -> Result<BlockPayloads> {
+        if head.contents.digest_has(None) && !head.contents.has_keys_apart() {
             let payloads = head.contents.digest(head.topology.len()).ok_or_else(|| broken_links(id))?;
             return Ok(BlockPayloads { ids: head.ids(), payloads });
         }
-        self.all_payloads(id, trace).await
-    }
-
-    /// The payloads around `id`, from its block's body.
-    pub async fn all_payloads(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Result<BlockPayloads> {
-        let storage = &self.storage;
-        let read = || async {
-            let Location { file, entry } = self.locate(id, trace).await?.ok_or_else(|| broken_links(id))?;
-            let body = storage.bodies.frame(&storage.store, file, entry.body, trace).await?;
-            let payloads = storage.runtime.compute(body.len(), move || decode_body(&body)).await;
-            let payloads = payloads.filter(|payloads| payloads.len() == entry.nodes as usize);
-            Ok(BlockPayloads {
-                ids: entry.ids(),
-                payloads: payloads.ok_or_else(|| Fault::Damaged(file.path().into()))?,
-            })
-        };
-        self.despite_compaction(trace, read).await
-    }
-
-    /// Where the block that holds `id` is, and its body as it is stored.
-    pub async fn body(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Result<(Location, bytes::Bytes)> {
-        let storage = &self.storage;
-        let read = || async {
-            let at = self.locate(id, trace).await?.ok_or_else(|| broken_links(id))?;
-            Ok((at, storage.bodies.frame(&storage.store, at.file, at.entry.body, trace).await?))
-        };
-        self.despite_compaction(trace, read).await
+        let body = self.body(id, BodyPart::Whole, trace).await?;
+        let decode = |body: Body| Ok(BlockPayloads { payloads: body.decode()?, ids: body.ids });
+        self.storage.runtime.compute(body.byte_len(), move || decode(body)).await
     }
 
     /// The last entry of `id`'s stream that starts at or before `id`.

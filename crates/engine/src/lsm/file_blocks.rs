@@ -44,7 +44,7 @@ pub struct FileBlocks {
 pub struct StampedHead {
     pub head: Arc<Head>,
     pub file: FileKey,
-    pub body: Extent,
+    pub entry: BlockEntry,
     /// The positions of its wanted nodes, of which it has some.
     pub nodes: Vec<(Range<usize>, Stamp)>,
 }
@@ -201,7 +201,7 @@ impl FileBlocks {
             heads.extend((!nodes.is_empty()).then_some(StampedHead {
                 head,
                 file: self.file,
-                body: entry.body,
+                entry: *entry,
                 nodes,
             }));
         }

@@ -5,6 +5,7 @@
 
 mod archive;
 mod blocks;
+mod body;
 mod bulk;
 mod continuity;
 mod file_blocks;
@@ -25,8 +26,8 @@ pub mod table;
 mod tail;
 mod view;
 
+pub use body::{Body, BodyPart};
 pub use bulk::{Visit, Visitor};
-
 pub use file_blocks::{FileBlocks, StampedHead};
 pub use head_cache::HeadCache;
 pub use holes::Holes;

@@ -1,72 +1,110 @@
-//! Reads what a block has of some kinds, and leaves decoding it to a compute thread.
+//! Reads what a question wants of a block, and leaves decoding it to a compute thread.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use rootline_protocol::{NodeId, Payloads, Result};
+use rootline_protocol::{Keys, NodeId, Payloads, Result};
 
 use crate::base::Trace;
-use crate::base::fault::{Fault, broken_links};
+use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
-use crate::format::contents::decode_body;
-use crate::format::names::FileKey;
+use crate::lsm::{Body, BodyPart};
+
+/// What is wanted of nodes. More may come.
+#[derive(Clone, Copy)]
+pub struct Wants<'a> {
+    pub kinds: Option<&'a BTreeSet<String>>,
+    pub keys: Keys,
+}
+
+impl Wants<'_> {
+    /// What must be read beside this head. Without one, whatever always serves.
+    pub fn beside(self, head: Option<&Head>) -> Option<BodyPart> {
+        let contents = head.map(|head| &head.contents);
+        let keys = match self.keys {
+            Keys::All => true,
+            Keys::Matching => contents.is_none_or(|contents| contents.has_any(self.kinds)),
+            Keys::None => false,
+        };
+        match contents.filter(|contents| contents.digest_has(self.kinds)) {
+            Some(contents) => (keys && contents.has_keys_apart()).then_some(BodyPart::Keys),
+            None => Some(if keys { BodyPart::Whole } else { BodyPart::Events }),
+        }
+    }
+}
 
 pub enum StoredBlock {
-    Digest(Arc<Head>),
-    Body { ids: Range<NodeId>, file: FileKey, frame: Bytes },
+    /// With keys for all its nodes, if they are wanted and lie apart.
+    Digest(Arc<Head>, Option<Body>),
+    Body(Body),
 }
 
 impl StoredBlock {
-    /// The block around `id`. Without its `head` the body is read, which always serves.
+    /// The block around `id`.
     pub async fn read(
         tree: &Tree,
         id: NodeId,
         head: Option<Arc<Head>>,
-        kinds: Option<&BTreeSet<String>>,
+        wants: Wants<'_>,
         trace: &Trace,
     ) -> Result<Self> {
-        if let Some(head) = head.filter(|head| head.contents.digest_has(kinds)) {
-            return Ok(StoredBlock::Digest(head));
-        }
         // Boxed, or a query's hundreds of digests would each carry this large future.
-        let (at, frame) =
-            Box::pin(async { tree.partition_of(id, trace).await?.body(id, trace).await }).await?;
-        Ok(StoredBlock::Body { ids: at.entry.ids(), file: at.file, frame })
+        let read =
+            |part| Box::pin(async move { tree.partition_of(id, trace).await?.body(id, part, trace).await });
+        let part = match (wants.beside(head.as_deref()), head) {
+            (None, Some(head)) => return Ok(StoredBlock::Digest(head, None)),
+            (Some(BodyPart::Keys), Some(head)) => {
+                let body = read(BodyPart::Keys).await?;
+                // The head may be from before or after a merge that joined its block to others.
+                if body.keys.is_some() && body.ids.start <= head.ids().start && head.ids().end <= body.ids.end
+                {
+                    return Ok(StoredBlock::Digest(head, Some(body)));
+                }
+                None
+            }
+            (part, _) => part,
+        };
+        read(part.unwrap_or(BodyPart::Whole)).await.map(StoredBlock::Body)
     }
 
     /// About the size of what [`Self::decode`] will give for a block with this head.
-    pub fn decoded_bytes(head: &Head, kinds: Option<&BTreeSet<String>>) -> usize {
+    pub fn decoded_bytes(head: &Head, wants: Wants) -> usize {
         let contents = &head.contents;
-        let events = if contents.digest_has(kinds) { contents.most_digest_bytes() } else { contents.bytes };
-        events + size_of::<u32>() * head.topology.len()
+        let payloads = match wants.beside(Some(head)) {
+            None => contents.most_digest_bytes(),
+            Some(BodyPart::Keys) => contents.most_digest_bytes() + contents.key_bytes,
+            Some(BodyPart::Events | BodyPart::Whole) => contents.bytes,
+        };
+        payloads + size_of::<u32>() * head.topology.len()
     }
 
     pub fn ids(&self) -> Range<NodeId> {
         match self {
-            StoredBlock::Digest(head) => head.ids(),
-            StoredBlock::Body { ids, .. } => ids.clone(),
+            StoredBlock::Digest(head, _) => head.ids(),
+            StoredBlock::Body(body) => body.ids.clone(),
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
         match self {
-            StoredBlock::Digest(head) => head.memory_bytes(),
-            StoredBlock::Body { frame, .. } => frame.len(),
+            StoredBlock::Digest(head, keys) => head.memory_bytes() + keys.as_ref().map_or(0, Body::byte_len),
+            StoredBlock::Body(body) => body.byte_len(),
         }
     }
 
-    /// A payload for each of its ids. Events of other kinds may be left out.
+    /// A payload for each of its ids. What is not wanted may be left out.
     pub fn decode(&self) -> Result<Payloads> {
-        match self {
-            StoredBlock::Digest(head) => {
-                head.contents.digest(head.topology.len()).ok_or_else(|| broken_links(head.ids().start))
-            }
-            StoredBlock::Body { ids, file, frame } => decode_body(frame)
-                .filter(|payloads| payloads.len() as u64 == ids.end - ids.start)
-                .ok_or_else(|| Fault::Damaged(file.path().into()).into()),
+        let (head, keys) = match self {
+            StoredBlock::Digest(head, keys) => (head, keys),
+            StoredBlock::Body(body) => return Ok(body.decode()?),
+        };
+        let first = head.ids().start;
+        let digest = head.contents.digest(head.topology.len()).ok_or_else(|| broken_links(first))?;
+        match keys {
+            Some(keys) => Ok(keys.add_keys(digest, first)?),
+            None => Ok(digest),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use rootline_protocol::Result;
@@ -11,6 +10,7 @@ use super::block::StoredBlock;
 use super::part::{Encoded, SpanPart};
 use super::path::Question;
 use super::read_ahead::{ReadAhead, Room};
+use super::span::SpanFrames;
 use super::step::{Source, Stay, Step};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
@@ -24,8 +24,7 @@ pub struct Loaded {
 
 pub enum Events {
     Encoded(Encoded),
-    /// With the body, if the digest does not serve.
-    Span(SpanPart, Option<Bytes>),
+    Span(SpanPart, SpanFrames),
     /// They hold the step's nodes, in order.
     Blocks(Vec<StoredBlock>),
     /// The span is missing or damaged, so blocks must stand in.
@@ -44,8 +43,10 @@ pub async fn prepare(
             let part = SpanPart::new(&question, span, &step.depths);
             match part.cached() {
                 Some(encoded) => (encoded.bytes.len(), Some(Events::Encoded(encoded))),
-                None if part.needs_body() => (span.body.extent.len as usize, None),
-                None => (0, Some(Events::Span(part, None))),
+                None => match part.needs().stored_bytes() {
+                    0 => (0, Some(Events::Span(part, SpanFrames::default()))),
+                    bytes => (bytes, None),
+                },
             }
         }
         Source::Stays { bytes, .. } => (*bytes, None),
@@ -80,13 +81,12 @@ async fn read(question: &Arc<Question>, step: &Step, trace: &Trace) -> Result<Ev
             if let Some(encoded) = part.cached() {
                 return Ok(Events::Encoded(encoded));
             }
-            if !part.needs_body() {
-                return Ok(Events::Span(part, None));
-            }
-            let Some(body) = levels::usable(&question.tree, part.read_body(trace).await)? else {
-                return Ok(Events::Unusable);
-            };
-            Ok(part.as_stored(&body).map_or(Events::Span(part, Some(body)), Events::Encoded))
+            let read = part.needs().read(&question.queries, &question.tree, trace).await;
+            let Some(frames) = levels::usable(&question.tree, read)? else { return Ok(Events::Unusable) };
+            Ok(match frames.body.as_ref().and_then(|body| part.as_stored(body)) {
+                Some(encoded) => Events::Encoded(encoded),
+                None => Events::Span(part, frames),
+            })
         }
         Source::Stays { stays, .. } => {
             let blocks =
@@ -99,16 +99,21 @@ async fn read(question: &Arc<Question>, step: &Step, trace: &Trace) -> Result<Ev
 
 /// One block, or several from before a merge joined them.
 async fn read_stay(question: &Question, stay: &Stay, trace: Trace) -> Result<Vec<StoredBlock>> {
-    let (tree, kinds) = (&question.tree, question.selector.filter.kinds.as_ref());
+    let (tree, wants) = (&question.tree, question.selector.wants());
     let (mut blocks, mut end) = (Vec::new(), 0);
     while let Some(run) = stay.ids.0.iter().find(|run| run.end > end) {
         let id = run.start.max(end);
         let mut head = tree.storage.cached_head(tree.id, id);
         // A head that has left the cache is not worth reading again when the body is needed anyway.
-        if head.is_none() && kinds.is_some() {
-            head = Some(Box::pin(tree.head(id, &trace)).await?.ok_or_else(|| broken_links(id))?);
+        if head.is_none() && wants.kinds.is_some() {
+            let with_keys = |block: &_| question.selector.wants_keys_with_head(block);
+            head = Some(
+                Box::pin(tree.head_beside_keys(id, with_keys, &trace))
+                    .await?
+                    .ok_or_else(|| broken_links(id))?,
+            );
         }
-        let block = StoredBlock::read(tree, id, head, kinds, &trace).await?;
+        let block = StoredBlock::read(tree, id, head, wants, &trace).await?;
         end = block.ids().end;
         blocks.push(block);
     }

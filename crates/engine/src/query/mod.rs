@@ -30,6 +30,7 @@ mod reply;
 mod resolve;
 mod segments;
 mod select;
+mod span;
 mod step;
 
 use std::sync::Arc;

@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootline_protocol::{EventFilter, Format, NodeId, Result, Rows, reply};
+use rootline_protocol::{EventFilter, Format, Keys, NodeId, Result, Rows, reply};
 
 use super::block::StoredBlock;
 use super::load::{Events, Loaded};
 use super::path::Question;
 use super::read_ahead::Room;
+use super::span::{SpanFrames, SpanNeeds};
 use super::step::{Source, Stay};
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Budget, Reservation, Trace};
@@ -26,6 +27,7 @@ pub enum PartKey {
         format: Format,
         filter: Arc<EventFilter>,
         matching_only: bool,
+        keys: Keys,
     },
     Segment {
         tree: u64,
@@ -33,6 +35,7 @@ pub enum PartKey {
         last: NodeId,
         format: Format,
         filter: Arc<EventFilter>,
+        keys: Keys,
     },
 }
 
@@ -84,7 +87,9 @@ pub async fn encode(question: Arc<Question>, Loaded { step, events, room }: Load
     let mut memory =
         if bytes > FREE_BYTES { Some(queries.encoding.reserve(bytes as u64).await) } else { None };
     let encoded = match (events, step.source) {
-        (Events::Span(part, body), _) => levels::usable(&question.tree, Box::pin(part.encode(body)).await)?,
+        (Events::Span(part, frames), _) => {
+            levels::usable(&question.tree, Box::pin(part.encode(frames)).await)?
+        }
         (Events::Blocks(blocks), Source::Stays { stays, .. }) => {
             let asked = question.clone();
             let work = move || Ok(encode_rows(&asked, &select(&asked, &stays, step.depths, blocks)?));
@@ -136,8 +141,10 @@ impl SpanPart {
         SpanPart { question: question.clone(), span: span.clone(), depths: depths.clone() }
     }
 
-    pub fn needs_body(&self) -> bool {
-        self.is_sent_as_stored() || self.span.head.needs_body(&self.question.selector.filter)
+    pub fn needs(&self) -> SpanNeeds<'_> {
+        let mut needs = SpanNeeds::of(&self.span, &self.question.selector);
+        needs.body |= self.is_sent_as_stored() || self.is_spliced();
+        needs
     }
 
     pub fn cached(&self) -> Option<Encoded> {
@@ -154,24 +161,22 @@ impl SpanPart {
         Some(Encoded { bytes, matches: None })
     }
 
-    pub async fn read_body(&self, trace: &Trace) -> Outcome<Bytes> {
-        let Question { queries, tree, .. } = &*self.question;
-        let read = |trace| self.span.clone().read_body(tree.storage.store.clone(), trace);
-        Ok(Bytes::clone(&*queries.parts.get_or_load(PartKey::body(&self.span), trace, read).await?))
-    }
-
     fn encoding_bytes(&self) -> usize {
-        let (head, contents) = (&self.span.head, &self.span.head.contents);
-        let events = if self.needs_body() { contents.bytes } else { contents.most_digest_bytes() };
-        COPIES * events + ROW_BYTES * head.depths().len()
+        let (head, selector) = (&self.span.head, &self.question.selector);
+        match self.is_spliced() {
+            true => self.needs().stored_bytes(),
+            false => {
+                COPIES * head.payload_bytes(&selector.filter, selector.keys) + ROW_BYTES * head.depths().len()
+            }
+        }
     }
 
-    async fn encode(self, body: Option<Bytes>) -> Outcome<Encoded> {
+    async fn encode(self, frames: SpanFrames) -> Outcome<Encoded> {
         let (question, key, bytes) = (self.question.clone(), self.key(), self.encoding_bytes() / COPIES);
         let (queries, has_regex) = (question.queries.clone(), question.selector.filter.regex.is_some());
-        let work = move || {
-            let rows = self.rows(body.as_ref()).ok_or_else(|| self.span.damaged())?;
-            Ok(encode_rows(&self.question, &rows))
+        let work = move || match self.is_spliced() {
+            true => self.splice(&frames).ok_or_else(|| self.span.damaged()),
+            false => Ok(encode_rows(&self.question, &self.select(frames.decode(&self.span)?))),
         };
         let encoding = async move { question.selector.compute(&question.queries.runtime, bytes, work).await };
         match key {
@@ -184,25 +189,49 @@ impl SpanPart {
         }
     }
 
-    fn rows(&self, body: Option<&Bytes>) -> Option<Rows> {
-        let (all, selector) = (self.span.head.rows(body)?, &self.question.selector);
-        if self.is_whole() && selector.keeps_all() {
-            return Some(all);
+    fn splice(&self, frames: &SpanFrames) -> Option<Encoded> {
+        let [body, keys] =
+            [&frames.body, &frames.keys].map(|frame| self.span.head.arrow_part(frame.as_ref()?));
+        Some(Encoded { bytes: reply::with_keys(body?, keys?).ok()?, matches: None })
+    }
+
+    fn select(&self, all: Rows) -> Rows {
+        let selector = &self.question.selector;
+        if self.is_whole() && selector.keeps_all() && selector.keys == Keys::All {
+            return all;
         }
         let mut rows = Rows::default();
         for row in self.depths.clone().map(|depth| (depth - self.span.head.depth) as usize) {
             selector.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
         }
-        Some(rows)
+        rows
     }
 
     fn is_whole(&self) -> bool {
         self.depths == self.span.head.depths()
     }
 
-    fn is_sent_as_stored(&self) -> bool {
+    /// Whether the body is the part, keys aside.
+    fn is_as_stored(&self) -> bool {
         let Question { format, selector, .. } = &*self.question;
         self.span.head.is_arrow && *format == Format::Arrow && selector.keeps_all() && self.is_whole()
+    }
+
+    fn is_sent_as_stored(&self) -> bool {
+        let head = &self.span.head;
+        self.is_as_stored()
+            && match self.question.selector.keys {
+                Keys::All => !head.contents.has_keys_apart(),
+                Keys::Matching => !head.contents.has_keys_apart() && !head.has_keys_within(),
+                Keys::None => !head.has_keys_within(),
+            }
+    }
+
+    /// Whether the part is the stored body with the stored keys, neither of them decoded.
+    fn is_spliced(&self) -> bool {
+        self.is_as_stored()
+            && self.question.selector.keys == Keys::All
+            && self.span.head.contents.has_keys_apart()
     }
 
     /// Few paths leave a span at the same node, so only whole ones are cached.
@@ -214,6 +243,7 @@ impl SpanPart {
             format: *format,
             filter: selector.filter.clone(),
             matching_only,
+            keys: selector.keys,
         })
     }
 }

@@ -12,7 +12,7 @@ use super::admission::{Admission, Lane};
 use super::allowance::Allowance;
 use super::pipeline::Pipeline;
 use super::plan::{Plan, plan};
-use super::resolve::{Found, Path, find};
+use super::resolve::{Found, Path, find_for};
 use super::select::Selector;
 use super::step::Step;
 use super::{Queries, reply, segments};
@@ -46,7 +46,8 @@ pub(super) struct Question {
 
 impl Question {
     pub fn path<'a>(&'a self, allowance: &'a Allowance) -> Path<'a> {
-        Path { queries: &self.queries, tree: &self.tree, leaf: &self.leaf, allowance, recall: None }
+        let Question { queries, tree, leaf, selector, .. } = self;
+        Path { queries, tree, leaf, allowance, recall: None, selector: Some(selector) }
     }
 
     /// How much of the forgotten steps is resolved again at once.
@@ -118,9 +119,9 @@ async fn prove(
     let admission = Arc::new(lane.admission());
     tree.renew_manifests(trace);
     levels::read_ahead(&tree, trace);
-    let leaf = find(&tree, leaf, trace).await?;
+    let selector = Selector::of(query);
+    let leaf = find_for(&tree, leaf, Some(&selector), trace).await?;
     let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
-    let selector = Selector::new(query.filter.clone(), query.matching_only);
     let segment_ends = segments::ends(&tree, &leaf, &selector, format, trace).await?;
     let (queries, trace) = (queries.clone(), trace.clone());
     let question =

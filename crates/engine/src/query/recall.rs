@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rootline_protocol::{NodeId, Result};
+use rootline_protocol::{Keys, NodeId, Result};
 
 use crate::base::{Budget, Reservation, Trace};
 use crate::catalog::Tree;
 use crate::format::block::Head;
+use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::levels::{Span, SpanName, Spans};
 use crate::lsm::HeadCache;
@@ -53,10 +54,19 @@ impl Recall {
         self.heads.insert(tree.id, head.clone());
     }
 
-    /// As [`Tree::head`].
-    pub async fn head(&self, tree: &Tree, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
+    /// As [`Tree::head_beside_keys`].
+    pub async fn head(
+        &self,
+        tree: &Tree,
+        id: NodeId,
+        wants_keys: impl Fn(&BlockEntry) -> bool,
+        trace: &Trace,
+    ) -> Result<Option<Arc<Head>>> {
         match self.cached_head(tree, id) {
-            None => Ok(tree.head(id, trace).await?.inspect(|head| self.keep_head(tree, head))),
+            None => Ok(tree
+                .head_beside_keys(id, wants_keys, trace)
+                .await?
+                .inspect(|head| self.keep_head(tree, head))),
             head => Ok(head),
         }
     }
@@ -82,6 +92,7 @@ impl Recall {
         spans: &Spans,
         tree: &Tree,
         rows: &[SpanCopy],
+        keys: Keys,
         trace: &Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
         let kept =
@@ -89,7 +100,7 @@ impl Recall {
         let mut all = rows.iter().map(kept).collect_vec();
         let (positions, unread): (Vec<_>, Vec<_>) =
             rows.iter().cloned().enumerate().filter(|(at, _)| all[*at].is_none()).unzip();
-        for (at, span) in positions.into_iter().zip(spans.open(tree, &unread, trace).await?) {
+        for (at, span) in positions.into_iter().zip(spans.open(tree, &unread, keys, trace).await?) {
             all[at] = span.inspect(|span| drop(self.spans.insert(span.name, span.clone())));
         }
         Ok(all)

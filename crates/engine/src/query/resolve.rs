@@ -5,21 +5,24 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, RemoteHandle, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
-use rootline_protocol::{Code, NodeId, Result};
+use rootline_protocol::{Code, Keys, NodeId, Result};
 
 use super::Queries;
 use super::allowance::Allowance;
 use super::piece::{Nodes, Piece, check_gap_free};
 use super::recall::Recall;
+use super::select::Selector;
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
+use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
+use crate::lsm::BodyPart;
 use crate::skiptree::{Coverage, Descent, Link, Lookup};
 
 /// A node that is known to exist.
@@ -30,11 +33,20 @@ pub struct Found {
 }
 
 pub async fn find(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Found> {
-    let head = tree.head(id, trace).await?;
+    find_for(tree, id, None, trace).await
+}
+
+/// The same for a question that is about to read the node through this selector.
+pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trace: &Trace) -> Result<Found> {
+    let head = tree.head_beside_keys(id, wants_keys(selector), trace).await?;
     let head =
         head.ok_or_else(|| Code::UnknownNode.error(format!("the tree {} has no node {id}", tree.name)))?;
     let depth = head.topology.depth(id).ok_or_else(|| broken_links(id))?;
     Ok(Found { link: Link { depth, id }, head })
+}
+
+fn wants_keys(selector: Option<&Selector>) -> impl Fn(&BlockEntry) -> bool {
+    move |block| selector.is_some_and(|selector| selector.wants_keys_with_head(block))
 }
 
 /// The path to one leaf.
@@ -45,6 +57,8 @@ pub struct Path<'a> {
     pub leaf: &'a Found,
     pub allowance: &'a Allowance,
     pub recall: Option<&'a Recall>,
+    /// That will read the pieces. The keys that it wants are read meanwhile, so that they add no round.
+    pub selector: Option<&'a Selector>,
 }
 
 impl<'a> Path<'a> {
@@ -81,26 +95,30 @@ struct Resolver<'a> {
     anchors: BTreeSet<Link>,
     stays: Vec<Piece>,
     spans: Vec<SpanCopy>,
+    /// Reads of blocks' keys into the cache.
+    keys: Vec<RemoteHandle<()>>,
 }
 
 impl<'a> Resolver<'a> {
     fn new(path: Path<'a>, depths: Range<u32>, trunk_end: Option<Link>, trace: Trace) -> Self {
         let (descent, anchors) = (Descent::new(depths.clone()), BTreeSet::new());
-        Resolver { path, depths, trace, descent, trunk_end, anchors, stays: Vec::new(), spans: Vec::new() }
+        let (stays, spans, keys) = Default::default();
+        Resolver { path, depths, trace, descent, trunk_end, anchors, stays, spans, keys }
     }
 
     async fn run(mut self) -> Result<Vec<Piece>> {
         let (path, mut lookups) = (self.path, FuturesUnordered::new());
         let (mut answer, mut rounds) = (Answer::Block(path.leaf.clone()), self.trace.rounds());
+        let mut found_in = rounds;
         loop {
             match answer {
-                Answer::Block(found) => self.take_block(&found)?,
+                Answer::Block(found) => self.take_block(&found, rounds)?,
                 Answer::Span(node, span) => self.take_span(node, span),
             }
             path.allowance.expect(2 * size_of_val(&self.stays[..])).await?;
             if self.descent.is_done() {
                 drop(lookups);
-                return self.finish().await;
+                return self.finish(found_in).await;
             }
             while lookups.len() < path.tree.storage.settings.lookups_in_flight
                 && let Some(lookup) = self.descent.next()
@@ -111,16 +129,18 @@ impl<'a> Resolver<'a> {
             tokio::task::coop::consume_budget().await;
             let (next, after) = lookups.next().await.ok_or_else(|| broken_links(path.leaf.link.id))?;
             (answer, rounds) = (next?, after);
+            found_in = found_in.max(rounds);
         }
     }
 
-    fn take_block(&mut self, Found { link, head }: &Found) -> Result<()> {
+    fn take_block(&mut self, Found { link, head }: &Found, rounds: u32) -> Result<()> {
         let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
         let depths = entry.depth..link.depth + 1;
         if self.descent.cover(depths.clone()) {
             let node_bytes = (head.contents.bytes / head.topology.len()) as u32;
             let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
             self.stays.push(Piece { depths, nodes });
+            self.read_keys(link.id, head, rounds);
         }
         self.descent.learn_blocks(entry.links());
 
@@ -139,6 +159,21 @@ impl<'a> Resolver<'a> {
         Ok(())
     }
 
+    /// For a head that was cached without them. Only for the first blocks, since the cache must keep them.
+    fn read_keys(&mut self, id: NodeId, head: &Head, rounds: u32) {
+        let Path { tree, selector, .. } = self.path;
+        if head.contents.has_keys_apart()
+            && self.keys.len() < tree.storage.settings.lookups_in_flight
+            && selector.is_some_and(|selector| selector.wants().beside(Some(head)) == Some(BodyPart::Keys))
+        {
+            let (known, trace) = (tree.clone(), self.trace.fork_at(rounds));
+            let read =
+                async move { known.partition_of(id, &trace).await?.body(id, BodyPart::Keys, &trace).await };
+            // Whoever needs them meets any failure again.
+            self.keys.push(tree.storage.runtime.spawn_child(read.map(drop)));
+        }
+    }
+
     fn take_span(&mut self, node: Link, span: Option<Arc<SpanRow>>) {
         self.descent.answer_span(node, span.as_ref().map(|span| span.depths()));
         if let Some(span) = span {
@@ -148,8 +183,8 @@ impl<'a> Resolver<'a> {
     }
 
     /// Long spans get their depths first, since a whole span is cached as it is sent.
-    async fn finish(mut self) -> Result<Vec<Piece>> {
-        let (Path { queries, tree, leaf, recall, .. }, mut coverage) =
+    async fn finish(mut self, rounds: u32) -> Result<Vec<Piece>> {
+        let (Path { queries, tree, leaf, recall, selector, .. }, mut coverage) =
             (self.path, Coverage::new(self.depths.clone()));
         self.spans.sort_by_key(|span| Reverse(span.held.len()));
         let parts = self.spans.iter().flat_map(|span| {
@@ -161,10 +196,13 @@ impl<'a> Resolver<'a> {
         let mut rows = parts.sorted_unstable_by_key(|span| span.used.start).collect_vec();
         rows.dedup_by(|next, span| span.absorb(next));
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
+        let (keys, trace) =
+            (selector.map_or(Keys::None, Selector::keys_with_span), &self.trace.fork_at(rounds));
         let spans = match recall {
-            Some(recall) => Box::pin(recall.open(&queries.spans, tree, &rows, &self.trace)).await?,
-            None => queries.spans.open(tree, &rows, &self.trace).await?,
+            Some(recall) => Box::pin(recall.open(&queries.spans, tree, &rows, keys, trace)).await?,
+            None => queries.spans.open(tree, &rows, keys, trace).await?,
         };
+        join_all(self.keys).await;
         for (depths, span) in rows.into_iter().map(|row| row.used).zip(spans) {
             match span {
                 Some(span) => pieces.push(Piece { depths, nodes: Nodes::Span(span) }),
@@ -188,7 +226,7 @@ impl<'a> Resolver<'a> {
 }
 
 async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer> {
-    let Path { queries, tree, recall, .. } = path;
+    let Path { queries, tree, recall, selector, .. } = path;
     Ok(match lookup {
         Lookup::Span(key) => {
             let span = match recall {
@@ -199,8 +237,8 @@ async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer
         }
         Lookup::Block(link) => {
             let head = match recall {
-                Some(recall) => recall.head(tree, link.id, trace).await?,
-                None => tree.head(link.id, trace).await?,
+                Some(recall) => recall.head(tree, link.id, wants_keys(selector), trace).await?,
+                None => tree.head_beside_keys(link.id, wants_keys(selector), trace).await?,
             };
             Answer::Block(Found { link, head: head.ok_or_else(|| broken_links(link.id))? })
         }

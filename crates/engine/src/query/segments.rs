@@ -102,5 +102,6 @@ fn key(question: &Question, above: Option<Link>, last: Link) -> PartKey {
         last: last.id,
         format: *format,
         filter: Arc::clone(&selector.filter),
+        keys: selector.keys,
     }
 }

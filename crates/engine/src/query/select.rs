@@ -4,16 +4,22 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use memchr::memmem::Finder;
-use rootline_protocol::{EventFilter, NodeId, Payload, Payloads, RawEvent, Rows};
+use rootline_protocol::{EventFilter, Keys, NodeId, PathQuery, Payload, Payloads, RawEvent, Rows};
 use rustc_hash::FxHashSet;
 
+use super::block::Wants;
 use super::matcher::{self, Matcher};
 use crate::base::Runtime;
+use crate::format::file::BlockEntry;
 
 pub struct Selector {
     pub filter: Arc<EventFilter>,
     /// Leaves out the nodes with no matching event.
     pub matching_only: bool,
+    /// The least that serves the question.
+    pub keys: Keys,
+    /// The question is for all keys, so some are read before it is known that a node needs them.
+    is_eager: bool,
     keeps_all_events: bool,
     times: Option<RangeInclusive<i64>>,
     kinds: Option<FxHashSet<Vec<u8>>>,
@@ -28,7 +34,37 @@ impl Selector {
         let text = filter.contains.as_ref().map(|text| Finder::new(text).into_owned());
         let (keeps_all_events, times) = (filter == EventFilter::default(), filter.times());
         let regex = filter.regex.clone().map(Matcher::new);
-        Selector { filter: Arc::new(filter), matching_only, keeps_all_events, times, kinds, text, regex }
+        let (filter, keys, is_eager) = (Arc::new(filter), Keys::All, true);
+        Selector { filter, matching_only, keys, is_eager, keeps_all_events, times, kinds, text, regex }
+            .with_keys(keys)
+    }
+
+    pub fn of(query: &PathQuery) -> Self {
+        Selector::new(query.filter.clone(), query.matching_only).with_keys(query.keys)
+    }
+
+    pub fn with_keys(self, asked: Keys) -> Self {
+        let matches_nothing = self.kinds.as_ref().is_some_and(FxHashSet::is_empty);
+        let keys = match asked {
+            Keys::All if !self.matching_only => Keys::All,
+            Keys::All | Keys::Matching if !matches_nothing => Keys::Matching,
+            _ => Keys::None,
+        };
+        Selector { keys, is_eager: asked == Keys::All, ..self }
+    }
+
+    pub fn wants(&self) -> Wants<'_> {
+        Wants { kinds: self.filter.kinds.as_ref(), keys: self.keys }
+    }
+
+    /// Whether to read a block's keys beside its head, which may then be all that is needed.
+    pub fn wants_keys_with_head(&self, block: &BlockEntry) -> bool {
+        self.is_eager && self.keys != Keys::None && (self.kinds.is_some() || block.may_be_in_digest())
+    }
+
+    /// Which of a span's keys to read with its head.
+    pub fn keys_with_span(&self) -> Keys {
+        if self.keys == Keys::Matching && self.keeps_all_events { Keys::All } else { self.keys }
     }
 
     /// Runs a job that applies this to about `bytes`. With a regular expression, nothing else may apply it.
@@ -44,6 +80,7 @@ impl Selector {
         }
     }
 
+    /// Of the nodes and their events.
     pub fn keeps_all(&self) -> bool {
         self.keeps_all_events() && !self.matching_only
     }
@@ -62,12 +99,16 @@ impl Selector {
         self.push_events(&mut rows.payloads, payload);
     }
 
-    /// Adds the node's key and its matching events.
+    /// Adds the node's matching events, and its key if that is wanted.
     pub fn push_events(&self, payloads: &mut Payloads, payload: Payload) {
-        if payload.as_bytes().is_empty() || self.keeps_all_events() {
-            payloads.push_payload(payload);
-        } else {
-            payloads.push_filtered(payload, |event| self.matches(event));
+        match self.keys {
+            _ if payload.as_bytes().is_empty() => payloads.push_payload(payload),
+            keys if !self.keeps_all_events => {
+                payloads.push_narrowed(payload, keys, |event| self.matches(event))
+            }
+            Keys::All => payloads.push_payload(payload),
+            Keys::Matching if self.keeps(payload) => payloads.push_payload(payload),
+            Keys::Matching | Keys::None => payloads.push_with_key(None, payload),
         }
     }
 

@@ -49,7 +49,7 @@ pub struct Stay {
 impl Step {
     /// Cuts pieces that are in order into steps. Only a span may reach across the end of a segment.
     pub fn of_pieces(question: &Question, pieces: Vec<Piece>) -> Vec<Step> {
-        let (tree, kinds) = (&question.tree, question.selector.filter.kinds.as_ref());
+        let (tree, wants) = (&question.tree, question.selector.wants());
         let block_bytes = tree.storage.settings.block_bytes;
         let (mut steps, mut stays, mut bytes) = (Vec::new(), Vec::new(), 0);
         let cuts = question.segment_ends.iter().map(|link| link.depth + 1);
@@ -77,7 +77,7 @@ impl Step {
             let head = ids.iter().next().and_then(|id| tree.storage.cached_head(tree.id, id));
             // Only a block of one node is larger than `block_bytes`.
             bytes +=
-                head.map_or(block_bytes.max(node_bytes), |head| StoredBlock::decoded_bytes(&head, kinds));
+                head.map_or(block_bytes.max(node_bytes), |head| StoredBlock::decoded_bytes(&head, wants));
             stays.push(Stay { depth: depths.start, ids });
             let stay_follows = matches!(pieces.peek(), Some(Piece { nodes: Nodes::Stay { .. }, .. }));
             let ends_segment = cuts.clone().any(|cut| cut == depths.end);

@@ -10,11 +10,13 @@ mod last_schema;
 mod read;
 mod schema;
 mod sizes;
+mod splice;
 mod write;
 
 pub(crate) use frames::{END_MARKER, message_length};
 pub(crate) use read::Reader;
 pub(crate) use sizes::decoded_size;
+pub(crate) use splice::with_keys;
 pub(crate) use write::{forest_opening, reply_opening, write_batch, write_part};
 
 use crate::Error;

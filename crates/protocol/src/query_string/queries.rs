@@ -5,7 +5,7 @@ use serde_json::{Map, Value};
 use super::{Parameter, Parameters, count, kind_set, list, number, pair};
 use crate::error::{bad_request, quoted};
 use crate::json::Id;
-use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Leaves, OutcomesQuery};
+use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Keys, Leaves, OutcomesQuery};
 use crate::{PathQuery, PathsQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
 
 const FILTER: &[&str] = &["kinds", "contains", "regex", "from_time", "to_time"];
@@ -15,7 +15,7 @@ const PAGE: &[&str] = &["limit", "cursor"];
 impl PathQuery {
     pub fn parse(query: &str) -> Result<Self> {
         let mut given =
-            Parameters::of(query, &[FILTER, &["nodes", "from_depth", "to_depth", "last"]].concat())?;
+            Parameters::of(query, &[FILTER, &["nodes", "from_depth", "to_depth", "last", "keys"]].concat())?;
         let nodes = |text: &str| either(text, [("matching", true), ("all", false)]);
         let query = PathQuery {
             filter: EventFilter::take(&mut given)?,
@@ -23,6 +23,7 @@ impl PathQuery {
             from_depth: given.take("from_depth").read(number)?,
             to_depth: given.take("to_depth").read(number)?,
             last: given.take("last").read(number)?,
+            keys: given.take("keys").read(|text| either(text, Keys::NAMES))?.unwrap_or_default(),
         };
         if query.from_depth.unwrap_or(0) > query.to_depth.unwrap_or(u32::MAX) {
             return Err(bad_request("parameter from_depth: is greater than to_depth"));
@@ -36,18 +37,24 @@ impl PathQuery {
             shown("from_depth", self.from_depth),
             shown("to_depth", self.to_depth),
             shown("last", self.last),
+            shown(
+                "keys",
+                Keys::NAMES[1..].iter().find_map(|&(name, keys)| (keys == self.keys).then_some(name)),
+            ),
         ]))
     }
 }
 
 impl PathsQuery {
-    /// The body's fields other than `ids` and `keys` count as parameters.
+    /// The body's fields other than the list of `ids` or of `keys` count as parameters.
     pub fn parse(query: &str, body: &[u8]) -> Result<Self> {
         let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
         let malformed = |place| move |error| bad_request(format!("{place}: {error}"));
         let mut fields: Map<_, _> = serde_json::from_slice(body).map_err(malformed("the request body"))?;
         fields.retain(|_, value| !value.is_null());
-        let leaves = match (fields.remove("ids"), fields.remove("keys")) {
+        let ids = fields.remove("ids");
+        let is_parameter = ids.is_some() && fields.get("keys").is_some_and(Value::is_string);
+        let leaves = match (ids, if is_parameter { None } else { fields.remove("keys") }) {
             (Some(ids), None) => {
                 let ids: Vec<Id> = serde_json::from_value(ids).map_err(malformed("ids"))?;
                 rules::at_most(ids.len(), limits::UNION_PATHS, "a request", "ids")?;
@@ -249,10 +256,10 @@ fn time(text: &str) -> Result<i64> {
     text.parse().map_err(|_| bad_request(format!("{} is not a signed 64-bit whole number", quoted(text))))
 }
 
-fn either<T>(text: &str, choices: [(&str, T); 2]) -> Result<T> {
-    let (first, second) = (choices[0].0, choices[1].0);
+fn either<T, const N: usize>(text: &str, choices: [(&str, T); N]) -> Result<T> {
+    let names = choices.each_ref().map(|(name, _)| format!("{name:?}"));
     let chosen = choices.into_iter().find_map(|(name, value)| (name == text).then_some(value));
-    chosen.ok_or_else(|| bad_request(format!("{} is neither {first:?} nor {second:?}", quoted(text))))
+    chosen.ok_or_else(|| bad_request(format!("{} is neither {}", quoted(text), names.join(" nor "))))
 }
 
 fn shown(name: &str, value: Option<impl ToString>) -> Option<String> {

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName};
 use rootline_protocol::query_string::*;
-use rootline_protocol::{Code, Error, EventFilter, Format, PathQuery, PathSummary, SearchQuery, StoreCost};
+use rootline_protocol::{
+    Code, Error, EventFilter, Format, Keys, PathQuery, PathSummary, PathsQuery, SearchQuery, StoreCost,
+};
 
 use crate::samples::assert_refused;
 
@@ -28,8 +30,14 @@ fn queries_come_back_unchanged() {
             ..SearchQuery::default()
         };
         assert_eq!(SearchQuery::parse(&search.to_query_string()), Ok(search));
-        let path =
-            PathQuery { filter, matching_only: true, from_depth: Some(3), to_depth: Some(3), last: Some(0) };
+        let path = PathQuery {
+            filter,
+            matching_only: true,
+            from_depth: Some(3),
+            to_depth: Some(3),
+            last: Some(0),
+            keys: Keys::Matching,
+        };
         assert_eq!(PathQuery::parse(&path.to_query_string()), Ok(path));
     }
     for key in ["", "a+b c&d=%41", &"k".repeat(1024)] {
@@ -42,6 +50,15 @@ fn queries_come_back_unchanged() {
 fn query_strings_read_as_browsers_and_scripts_write_them() {
     let filter = |query| PathQuery::parse(query).unwrap().filter;
     assert_eq!(PathQuery::parse(""), Ok(PathQuery::default()));
+    assert_eq!(PathQuery::parse("keys=all"), Ok(PathQuery::default()));
+    assert!(PathQuery::parse("keys=some").unwrap_err().message.contains(r#""matching" nor "none""#));
+    let in_union = |query, body: &str| PathsQuery::parse(query, body.as_bytes()).map(|union| union.path.keys);
+    assert_eq!(in_union("keys=none", r#"{"keys": ["a"]}"#), Ok(Keys::None));
+    assert_eq!(in_union("", r#"{"ids": ["7"], "keys": "matching"}"#), Ok(Keys::Matching));
+    assert!(
+        in_union("", r#"{"keys": "none"}"#).is_err()
+            && in_union("", r#"{"ids": ["7"], "keys": ["a"]}"#).is_err()
+    );
     assert_eq!(filter("kinds=").kinds, kinds(&[]));
     assert_eq!(filter("kinds=a%2Cb,c&").kinds, kinds(&["a", "b", "c"]));
     assert_eq!(filter("contains=a+b%2B%ff").contains.unwrap(), b"a b+\xff");

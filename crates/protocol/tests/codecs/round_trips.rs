@@ -1,7 +1,7 @@
 //! What is encoded decodes to the same, and nothing shorter decodes at all.
 
 use bytes::Bytes;
-use rootline_protocol::{Code, Format, Rows, decode_batch, encode_batch, reply};
+use rootline_protocol::{Code, Event, Format, Rows, decode_batch, encode_batch, reply};
 
 use crate::samples::{FORMATS, batch, joined, reply_of, rows};
 
@@ -55,6 +55,33 @@ fn a_body_cut_at_any_byte_is_refused() {
         let path = Bytes::from(reply_of(format, &[rows(1, 5), rows(2, 5), rows(3, 5)]));
         for length in 0..path.len() {
             assert!(reply::decode(format, path.slice(..length)).is_err(), "{format:?} cut at {length}");
+        }
+    }
+}
+
+#[test]
+fn an_arrow_part_takes_the_keys_of_another() {
+    for nodes in [1, 7, 3000] {
+        for key_every in [1, 3, usize::MAX] {
+            let [whole, events, keys] =
+                [(true, true), (false, true), (true, false)].map(|(has_keys, has_events)| {
+                    let mut rows = Rows {
+                        depths: (0..nodes).collect(),
+                        ids: (0..nodes.into()).collect(),
+                        ..Rows::default()
+                    };
+                    for node in 0..nodes as usize {
+                        let (text, has_key) = ("é".repeat(node % 9), has_keys && (node + 1) % key_every == 0);
+                        let event = Event { kind: "log", time: Some(3), body: text.as_bytes() };
+                        rows.payloads.push(has_key.then_some(&text), has_events.then_some(event));
+                    }
+                    (reply::encode_part(Format::Arrow, &rows), rows)
+                });
+            let spliced = reply::with_keys(events.0.clone(), keys.0.clone()).unwrap();
+            // Headers may be padded differently.
+            assert!(spliced.len().abs_diff(whole.0.len()) <= 8);
+            assert_eq!(reply::decode_arrow_part(spliced), Ok(whole.1));
+            assert!(reply::with_keys(events.0, keys.0.slice(..keys.0.len() - 8)).is_err());
         }
     }
 }

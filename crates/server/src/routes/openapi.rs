@@ -109,6 +109,9 @@ pub struct Narrowing {
     to_depth: Option<u32>,
     /// Keeps the last N nodes of what remains.
     last: Option<u32>,
+    /// Which nodes carry their key: `all` (the default), `matching` (those with a matching event) or `none`.
+    #[param(pattern = "^(all|matching|none)$")]
+    keys: Option<String>,
 }
 
 /// An Arrow IPC stream with one row a node. An append has the columns `id uint64`, `parent uint64?`,

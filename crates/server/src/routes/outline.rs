@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use rootline_protocol::json::Id;
-use rootline_protocol::{Code, PathQuery, Rows};
+use rootline_protocol::{Code, Keys, PathQuery, Rows};
 use serde::Serialize;
 
 use super::call::Call;
@@ -41,7 +41,7 @@ pub struct Outline {
 )]
 pub async fn outline(call: Call) -> Reply<Json<Outline>> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let query = call.parse(PathQuery::parse).await?;
+    let query = PathQuery { keys: Keys::None, ..call.parse(PathQuery::parse).await? };
     if query.to_depth.is_some() || query.last.is_some() {
         return Err(Code::BadRequest.error("an outline takes a filter and from_depth").into());
     }

@@ -70,7 +70,7 @@ export class Seeker {
     const { counts, bucketDepths } = this.matches;
     const bucket = Math.floor((depth - firstDepth) / bucketDepths);
     const range = { from_depth: firstDepth + bucket * bucketDepths, to_depth: depth };
-    const { nodes } = await readPath(tree, leaf, this.#pane.filter, range, signal);
+    const { nodes } = await readPath(tree, leaf, this.#pane.filter, { ...range, keys: "none" }, signal);
     const before = sum(counts.slice(0, bucket)) + sum(nodes.slice(0, -1).map((node) => node.events.length));
     if (depth === this.#pane.marked)
       this.#pane.say(`Match ${number(before + index + 1)} of ${number(sum(counts))}`);

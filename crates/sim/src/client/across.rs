@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::reads::{assert_found_all, assert_same_rows, assert_truly_unknown};
 use super::{Began, Tree, persist};
-use crate::model::Model;
+use crate::model::{Model, with_only};
 
 /// Repeats one search, each time since the last.
 #[derive(Default)]
@@ -206,7 +206,8 @@ impl Tree {
             };
             BTreeSet::from_iter(leaves.into_iter().flat_map(|leaf| model.path(leaf, &query.path).ids))
         });
-        assert_same_rows(&rows, &model.forest(&rows.ids, &query.path.filter, &Selection::default()), what);
+        let expected = model.forest(&rows.ids, &query.path.filter, &Selection::default());
+        assert_same_rows(&rows, &with_only(query.path.keys, expected), what);
         let (all, mut sent) = (BTreeSet::from_iter(rows.ids.iter().copied()), BTreeSet::new());
         assert!(
             least.is_subset(&all) && all.is_subset(&most),

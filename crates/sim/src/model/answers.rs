@@ -1,6 +1,6 @@
 //! The right answer to each query, by a walk along parents.
 
-use rootline_protocol::{CommonAncestor, Event, EventFilter, NodeId, PathQuery, Rows, TreeDescription};
+use rootline_protocol::{CommonAncestor, Event, EventFilter, Keys, NodeId, PathQuery, Rows, TreeDescription};
 
 use super::{Model, Node};
 
@@ -18,6 +18,15 @@ pub fn passes(event: &Event, filter: &EventFilter) -> bool {
         && filter.to_time.is_none_or(|to| event.time.is_some_and(|time| time <= to))
 }
 
+/// The same rows with only these of their keys.
+pub fn with_only(keys: Keys, mut rows: Rows) -> Rows {
+    for payload in std::mem::take(&mut rows.payloads).iter() {
+        let has_key = keys == Keys::All || keys == Keys::Matching && payload.events().next().is_some();
+        rows.payloads.push(payload.key().filter(|_| has_key), payload.events());
+    }
+    rows
+}
+
 impl Model {
     /// From the root to `leaf`.
     pub fn lineage(&self, leaf: NodeId) -> Vec<NodeId> {
@@ -32,7 +41,7 @@ impl Model {
         ids.retain(|&id| depths.contains(&self[id].depth));
         ids.retain(|&id| !query.matching_only || matches(&self[id], &query.filter).next().is_some());
         let skipped = query.last.map_or(0, |last| ids.len().saturating_sub(last as usize));
-        self.rows(&ids[skipped..], &query.filter)
+        with_only(query.keys, self.rows(&ids[skipped..], &query.filter))
     }
 
     pub fn rows(&self, ids: &[NodeId], filter: &EventFilter) -> Rows {

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use rootline_protocol::{Batch, NodeId, Payloads};
 
-pub use answers::matches;
+pub use answers::{matches, with_only};
 
 /// How many nodes were known to be saved at some point in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

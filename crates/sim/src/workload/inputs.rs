@@ -1,6 +1,6 @@
 //! Random nodes and queries, from vocabularies small enough that filters and keys often match.
 
-use rootline_protocol::{Event, EventFilter, Format, NodeId, PathQuery, Payloads, Selection};
+use rootline_protocol::{Event, EventFilter, Format, Keys, NodeId, PathQuery, Payloads, Selection};
 
 use crate::world::Dice;
 
@@ -26,6 +26,17 @@ pub fn payload(dice: &Dice) -> Payloads {
         dice.maybe(0.2, || key(dice)).as_deref(),
         bodies.iter().map(|body| Event { kind: dice.pick(&KINDS), time: time(), body }),
     );
+    payload
+}
+
+/// The same as [`payload`], but some keys are so long that one or two give a block a frame of keys.
+pub fn payload_with_long_keys(dice: &Dice) -> Payloads {
+    let (short, mut payload) = (payload(dice), Payloads::default());
+    let long = dice.maybe(0.15, || match dice.skewed(40) {
+        number if number % 4 == 1 => format!("{number:é>70}"),
+        number => format!("{number:0260x}"),
+    });
+    payload.push(short.get(0).key().or(long.as_deref()), short.get(0).events());
     payload
 }
 
@@ -64,6 +75,7 @@ pub fn path_query(dice: &Dice, depth: u32) -> PathQuery {
         from_depth,
         to_depth: dice.maybe(0.25, || dice.roll(from_depth.unwrap_or(0)..=depth + 2)),
         last: dice.maybe(0.25, || dice.skewed(u64::from(depth) + 3) as u32),
+        keys: dice.pick(&[Keys::All, Keys::All, Keys::Matching, Keys::None]),
     }
 }
 

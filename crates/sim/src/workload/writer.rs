@@ -107,7 +107,7 @@ impl Writer<'_> {
         let id = {
             let mut model = self.tree.model.lock();
             let parent = self.tree.dice().pick(&model.streams()).last();
-            model.add(self.first_id, parent, inputs::payload(self.tree.dice()))
+            model.add(self.first_id, parent, inputs::payload_with_long_keys(self.tree.dice()))
         };
         self.send(id..id + 1).await
     }
@@ -156,7 +156,7 @@ impl Writer<'_> {
                 }
                 _ => model.deepest_saved(),
             };
-            model.add(self.first_id, parent, inputs::payload(dice));
+            model.add(self.first_id, parent, inputs::payload_with_long_keys(dice));
         }
         start..model.next_id(self.first_id)
     }

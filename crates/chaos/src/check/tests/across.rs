@@ -48,7 +48,8 @@ pub fn children(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
 }
 
 pub fn union(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
-    let question = Question::Paths { leaves: vec![105, 201], by_keys: false, filter: Filter::default() };
+    let question =
+        Question::Paths { leaves: vec![105, 201], by_keys: false, filter: Filter::default(), keys: None };
     s.call(
         ask(question),
         ok(Answer::Nodes(nodes(vec![100, 101, 102, 103, 200, 201, 104, 105], None, change))),

@@ -5,7 +5,9 @@ use super::{across, findings};
 use crate::check::Promise::{self, *};
 use crate::check::check;
 use crate::content::UNUSED_KIND;
-use crate::history::{Call, Entry, Filter, Outcome, Problem, Refusal, Reply, SECOND, Totals};
+use crate::history::{
+    Call, Entry, Filter, Keys, Outcome, PathQuery, Problem, Refusal, Reply, SECOND, Totals,
+};
 use crate::rows::Row;
 
 type Plot = fn(&mut Story) -> &mut Story;
@@ -66,6 +68,12 @@ const LIES: &[(Promise, &str, Plot)] = &[
         in_doubt(s).call(path(111), whole(100..112)).call(path(114), unknown_node())
     }),
     (WholeBatches, "half is sealed", |s| in_doubt(s).call(Call::Seal { stream: 100 }, id(112))),
+    (Paths, "a key that was not asked for", |s| {
+        let (leaf, _) = keyed_node();
+        let query = PathQuery { keys: Some(Keys::None), last: Some(1), ..PathQuery::default() };
+        let row = row(leaf, None);
+        s.call(Call::Path { leaf, query }, ok(Reply::Path(path_reply(row.depth as usize + 1, &[row]))))
+    }),
     (NoPhantoms, "never sent", |s| s.call(path(110), whole(100..111))),
     (NoPhantoms, "read before it is sent", |s| in_doubt(s.call(path(110), whole(100..111)))),
     (NoPhantoms, "refused", |s| {

@@ -46,8 +46,14 @@ fn last_counts_what_the_other_narrowings_leave() {
     let has_log = |&id: &u64| Content::of(TREE, id).events.iter().any(|event| event.kind == "log");
     let rows: Vec<_> = (101..=107).filter(has_log).map(|id| row(id, Some("log"))).collect();
     let filter = Filter { kinds: Some(vec!["log".into()]), ..Filter::default() };
-    let query =
-        PathQuery { filter, matching_only: true, from_depth: Some(1), to_depth: Some(7), last: Some(2) };
+    let query = PathQuery {
+        filter,
+        matching_only: true,
+        from_depth: Some(1),
+        to_depth: Some(7),
+        last: Some(2),
+        keys: None,
+    };
     let reply = path_reply(10, &rows[rows.len() - 2..]);
     allowed(|s| s.call(Call::Path { leaf: 109, query }, Outcome::Ok(Reply::Path(reply))));
 }

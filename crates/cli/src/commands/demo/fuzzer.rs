@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rootline_client::{Client, Writer};
-use rootline_protocol::{CountsQuery, Event, EventFilter, GroupBy, NodeId, PathQuery};
+use rootline_protocol::{CountsQuery, Event, EventFilter, GroupBy, Keys, NodeId, PathQuery};
 
 use super::replicas::Replicas;
 
@@ -58,8 +58,10 @@ impl Fuzzer {
     /// Branches off each bug's shortest reproduction, which shows from where on it is bound to crash. That may find a
     /// shorter one, whose turn is next.
     async fn narrow_down(&mut self, client: &Client, tree: &str) -> Result<()> {
-        let (ending, mut done) =
-            (PathQuery { last: Some(RERUN_STATES), ..PathQuery::default() }, HashSet::new());
+        let (ending, mut done) = (
+            PathQuery { last: Some(RERUN_STATES), keys: Keys::None, ..PathQuery::default() },
+            HashSet::new(),
+        );
         loop {
             let (bugs, mut starts) = (client.counts(tree, &crashes_by_message()).await?.groups, Vec::new());
             for bug in bugs.iter().filter(|bug| done.insert(bug.shallowest)) {

@@ -9,7 +9,7 @@ use std::io;
 use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
 use rootline_local::{Cluster, Config};
-use rootline_protocol::{EventFilter, Group, OutcomesQuery, PathQuery};
+use rootline_protocol::{EventFilter, Group, Keys, OutcomesQuery, PathQuery};
 
 use self::fuzzer::{WORKERS, crashes_by_message, fuzz};
 use super::counts::print_groups;
@@ -84,7 +84,13 @@ async fn explain(client: &Client, tree: &str, number: u32, bug: &Group) -> Resul
     let (message, crash) = (bug.body.as_deref().unwrap_or_default(), bug.shallowest);
     let events_of = async |kinds: &[&str]| {
         let filter = EventFilter::of_kinds(kinds.iter().copied());
-        client.path(tree, crash, &PathQuery { filter, matching_only: true, ..PathQuery::default() }).await
+        client
+            .path(
+                tree,
+                crash,
+                &PathQuery { filter, matching_only: true, keys: Keys::None, ..PathQuery::default() },
+            )
+            .await
     };
     print(format!(
         "\nBug {number}: {message}. Its shortest reproduction has {}.",

@@ -50,7 +50,7 @@ impl Job {
             let (nodes, work) = (nodes.clone(), drafts.iter().map(|draft| draft.weight as usize).sum());
             self.write_spans(level, work, move |file| {
                 let (mut copies, mut frames, mut written) = (Copies::default(), Vec::new(), Vec::new());
-                for Draft { number, depths, source, .. } in drafts {
+                for Draft { number, cell, depths, source, .. } in drafts {
                     let Some(nodes) = nodes(&source).filter(|nodes| nodes.ids.len() == depths.len()) else {
                         continue;
                     };
@@ -58,7 +58,6 @@ impl Job {
                     for (parent, rows) in nodes.cut(depths.start, largest) {
                         let (count, last) = (rows.len(), rows.len() - 1);
                         let is_arrow = level + 1 == STORED_LEVELS || stored.is_long(STORED_LEVELS - 1, count);
-                        frames.push(span::encode(parent, &rows, is_arrow));
                         let weight = rows.payloads.byte_len() + Rows::ROW_BYTES * count;
                         written.push((
                             number,
@@ -66,12 +65,21 @@ impl Job {
                             rows.ids[last],
                             weight as u32,
                         ));
+                        frames.push((cell, span::encode(parent, rows, is_arrow)));
                     }
                 }
                 let (extents, bytes) = span_file::encode(stored.numbers[level], &frames);
                 for ((number, held, last_id, weight), extents) in written.into_iter().zip(extents) {
-                    let [head, body] = extents.map(|extent| Place { file, extent });
-                    let copy = SpanCopy { used: held.clone(), held, last_id, head, body, weight };
+                    let [head, body] = [extents.head, extents.body].map(|extent| Place { file, extent });
+                    let copy = SpanCopy {
+                        used: held.clone(),
+                        held,
+                        last_id,
+                        head,
+                        keys: extents.keys,
+                        body,
+                        weight,
+                    };
                     copies.entry(number).or_default().push(copy);
                 }
                 (copies, bytes)

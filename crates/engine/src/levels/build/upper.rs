@@ -1,21 +1,22 @@
 //! Builds a level from the one below: each span joins the spans of one path through one cell.
 //!
 //! A row lists the copies of the spans that it joins. Only if those are many and short are they copied into
-//! one. If that would be too large, their heads alone are, so that a query for rare kinds still makes one read.
+//! one. If that would be too large, their heads and keys alone are, so that a query for rare kinds still makes one read.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{NodeId, Payloads, Result};
+use rootline_protocol::{Keys, NodeId, Payloads, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::copy::{Copies, Draft, Nodes};
 use super::forks::Forks;
 use super::{Job, even_parts};
 use crate::base::wire::unframe;
-use crate::format::span::SpanHead;
+use crate::format::file::Extent;
+use crate::format::span::{self, KeyFrames, SpanHead};
 use crate::format::span_file;
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::levels::usable;
@@ -95,8 +96,7 @@ impl Job {
         let mut copies = Copies::default();
         for drafts in even_parts(forks.parts.iter().enumerate().map(draft).collect(), 2 * room, held) {
             let _memory = self.memory.reserve(drafts.iter().map(held).sum()).await;
-            let places =
-                drafts.iter().flat_map(|draft| &draft.source).flat_map(|copy| [copy.head, copy.body]);
+            let places = drafts.iter().flat_map(|draft| &draft.source).flat_map(SpanCopy::places);
             let frames = self.read(places.collect()).await?;
             copies.extend(self.copy(level, drafts, move |parts| concatenate(parts, &frames)).await?);
         }
@@ -107,25 +107,37 @@ impl Job {
     }
 
     async fn copy_heads_together(&self, level: usize, mut rows: Vec<&mut SpanRow>) -> Result<()> {
-        let (bytes, number) = (|head: &Place| u64::from(head.extent.len), self.stored.numbers[level]);
-        let heads = rows.iter().flat_map(|row| &row.copies).map(|copy| copy.head);
-        let (mut seen, mut moved) = (FxHashSet::default(), FxHashMap::default());
-        let heads = heads.filter(|&head| seen.insert(head)).collect();
-        for heads in even_parts(heads, self.tree.storage.settings.file_bytes as u64, bytes) {
-            let _memory = self.memory.reserve(2 * heads.iter().map(bytes).sum::<u64>()).await;
-            let mut read = self.read(heads.clone()).await?;
+        let front = |copy: &SpanCopy| copy.places().filter(|&place| place != copy.body).collect_vec();
+        let bytes =
+            |(_, copy): &(usize, SpanCopy)| front(copy).iter().map(|at| u64::from(at.extent.len)).sum();
+        let (mut seen, mut moved, number) =
+            (FxHashSet::default(), FxHashMap::default(), self.stored.numbers[level]);
+        let copies = rows
+            .iter()
+            .enumerate()
+            .flat_map(|(at, row)| row.copies.iter().map(move |copy| (at, copy.clone())));
+        let copies = copies.filter(|(_, copy)| seen.insert(copy.head)).collect();
+        for copies in even_parts(copies, self.tree.storage.settings.file_bytes as u64, bytes) {
+            let _memory = self.memory.reserve(2 * copies.iter().map(bytes).sum::<u64>()).await;
+            let read = self.read(copies.iter().flat_map(|(_, copy)| front(copy)).collect()).await?;
             let encode = move |file| {
-                let found =
-                    heads.into_iter().filter_map(|head| Some((head, [read.remove(&head)?, Bytes::new()])));
+                let found = copies.into_iter().filter_map(|(row, SpanCopy { head, keys, .. })| {
+                    let frame = |extent: Extent| match extent.len {
+                        0 => Some(Bytes::new()),
+                        _ => read.get(&Place { extent, ..head }).cloned(),
+                    };
+                    let keys = KeyFrames { of_digest: frame(keys.of_digest)?, all: frame(keys.all)? };
+                    Some((head, (row, span::Frames { head: frame(head.extent)?, keys, body: Bytes::new() })))
+                });
                 let (heads, frames): (Vec<_>, Vec<_>) = found.unzip();
                 let (extents, bytes) = span_file::encode(number, &frames);
-                let places = extents.into_iter().map(|[extent, _]| Place { file, extent });
+                let places = extents.into_iter().map(|at| (Place { file, extent: at.head }, at.keys));
                 (heads.into_iter().zip(places).collect_vec(), bytes)
             };
             moved.extend(self.write_spans(level, 0, encode).await?);
         }
         for copy in rows.iter_mut().flat_map(|row| &mut row.copies) {
-            copy.head = moved.get(&copy.head).copied().unwrap_or(copy.head);
+            (copy.head, copy.keys) = moved.get(&copy.head).copied().unwrap_or((copy.head, copy.keys));
         }
         Ok(())
     }
@@ -189,9 +201,10 @@ fn weight(copies: &[SpanCopy]) -> u64 {
 fn concatenate(parts: &[SpanCopy], frames: &Frames) -> Option<Nodes> {
     let payloads = Payloads::with_capacity(0, weight(parts) as usize);
     let mut nodes = Nodes { parent: None, ids: Vec::new(), payloads };
-    for SpanCopy { used, held, head, body, .. } in parts {
+    for copy @ SpanCopy { used, held, head, body, .. } in parts {
         let head = SpanHead::decode(frames.get(head)?).filter(|head| head.depths() == *held)?;
-        let rows = head.rows(Some(frames.get(body)?))?;
+        let keys = copy.keys(Keys::All).map_or(Some(None), |keys| frames.get(&keys).map(Some))?;
+        let rows = head.rows(Some(frames.get(body)?), keys)?;
         let used = (used.start - held.start) as usize..(used.end - held.start) as usize;
         if nodes.ids.is_empty() {
             nodes.parent = used.start.checked_sub(1).map_or(head.parent, |above| Some(rows.ids[above]));

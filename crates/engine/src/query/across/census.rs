@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::ready;
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, NodeId, Result};
+use rootline_protocol::{EventFilter, Keys, NodeId, Result};
 
 use super::hits::Hits;
 use super::scan::{Scan, Wanted};
@@ -48,7 +48,7 @@ impl Census {
         snapshot: &Snapshot,
         filter: &EventFilter,
     ) -> Result<Option<Census>> {
-        let scan = Scan::new(survey, Selector::new(filter.clone(), true), Wanted::All);
+        let scan = Scan::new(survey, Selector::new(filter.clone(), true).with_keys(Keys::None), Wanted::All);
         let (sources, stored) =
             (blocks_with(&survey.tree, snapshot, filter.kinds.as_ref(), None), survey.tree.stored_levels());
         let (mut parts, mut all) =

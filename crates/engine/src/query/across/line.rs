@@ -47,7 +47,7 @@ impl Line {
     pub async fn to(survey: &Arc<Survey>, leaf: &Found, is_for_subtree: bool) -> Result<Arc<Line>> {
         let (mut depths, mut runs) = (0..leaf.link.depth + 1, Vec::new());
         while !depths.is_empty() {
-            for piece in survey.last_pieces(leaf, &mut depths).await?.iter().rev() {
+            for piece in survey.last_pieces(leaf, &mut depths, None).await?.iter().rev() {
                 let (ids, mut depth) = (ids_of(piece)?, piece.depths.end);
                 survey.keep(ids.0.len() * size_of::<Link>(), "ask a node with more memory")?;
                 for run in ids.0.iter().rev() {

@@ -1,10 +1,8 @@
 //! Resolves the pieces of many paths side by side, and reads the nodes of one piece.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rootline_protocol::{Code, Payloads, Result, Rows};
 
 use super::survey::Survey;
@@ -12,11 +10,11 @@ use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
 use crate::levels::{self, Span};
 use crate::query::allowance::Allowance;
-use crate::query::block::StoredBlock;
-use crate::query::part::PartKey;
+use crate::query::block::{StoredBlock, Wants};
 use crate::query::piece::{Nodes, Piece};
 use crate::query::resolve::{Found, Path, find};
 use crate::query::select::Selector;
+use crate::query::span::SpanNeeds;
 use crate::skiptree::IdRuns;
 
 /// Less than this is not reserved.
@@ -34,11 +32,17 @@ pub fn ids_of(piece: &Piece) -> Result<IdRuns> {
 
 impl Survey {
     /// The pieces at the deepest of these depths, which are all of them unless that takes too much memory. They are
-    /// taken off `depths`.
-    pub async fn last_pieces(&self, leaf: &Found, depths: &mut Range<u32>) -> Result<Vec<Piece>> {
+    /// taken off `depths`. `selector` is that of [`Path`].
+    pub async fn last_pieces(
+        &self,
+        leaf: &Found,
+        depths: &mut Range<u32>,
+        selector: Option<&Selector>,
+    ) -> Result<Vec<Piece>> {
         let resolve = async |paths, depths: Range<u32>| {
             let allowance = Allowance::new(&self.admission, paths, depths.len());
-            Box::pin(self.path(leaf, &allowance).resolve(depths, &Trace::default())).await
+            Box::pin(Path { selector, ..self.path(leaf, &allowance) }.resolve(depths, &Trace::default()))
+                .await
         };
         let turn = self.path_turns.acquire().await;
         let mut pieces = resolve(self.paths_at_once, depths.clone()).await;
@@ -52,7 +56,14 @@ impl Survey {
     }
 
     fn path<'a>(&'a self, leaf: &'a Found, allowance: &'a Allowance) -> Path<'a> {
-        Path { queries: &self.queries, tree: &self.tree, leaf, allowance, recall: self.recall() }
+        Path {
+            queries: &self.queries,
+            tree: &self.tree,
+            leaf,
+            allowance,
+            recall: self.recall(),
+            selector: None,
+        }
     }
 
     /// The selected nodes of a piece, with their parents.
@@ -81,23 +92,17 @@ impl Survey {
         depths: Range<u32>,
         selector: &Arc<Selector>,
     ) -> Outcome<Rows> {
-        let (head, needs_body) = (&span.head, span.head.needs_body(&selector.filter));
-        let bytes = head.decoded_bytes(&selector.filter);
+        let bytes = span.head.decoded_bytes(&selector.filter, selector.keys);
         self.admission.work(bytes).await?;
         let _memory = if bytes > FREE_BYTES {
             Some(self.queries.encoding.reserve(2 * bytes as u64).await)
         } else {
             None
         };
-        let read = |trace| span.clone().read_body(self.tree.storage.store.clone(), trace);
-        let body: Option<Arc<Bytes>> = match needs_body {
-            true => Some(self.queries.parts.get_or_load(PartKey::body(span), &Trace::default(), read).await?),
-            false => None,
-        };
+        let frames = SpanNeeds::of(span, selector).read(&self.queries, &self.tree, &Trace::default()).await?;
         let (span, for_job) = (span.clone(), selector.clone());
         let select = move || {
-            let (all, mut rows) =
-                (span.head.rows(body.as_deref()).ok_or_else(|| span.damaged())?, Rows::default());
+            let (all, mut rows) = (frames.decode(&span)?, Rows::default());
             for row in depths.map(|depth| (depth - span.head.depth) as usize) {
                 let parent = row.checked_sub(1).map_or(span.head.parent, |above| Some(all.ids[above]));
                 for_job.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
@@ -110,7 +115,7 @@ impl Survey {
 
     async fn rows_of_stay(&self, piece: &Piece, selector: &Arc<Selector>) -> Result<Rows> {
         let (ids, depths, for_job) = (ids_of(piece)?, piece.depths.clone(), selector.clone());
-        let payloads = self.payloads(&ids, selector.filter.kinds.as_ref()).await?;
+        let payloads = self.payloads(&ids, selector.wants()).await?;
         let mut parent = depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
         let bytes = payloads.byte_len();
         let select = move || {
@@ -124,19 +129,19 @@ impl Survey {
         Ok(selector.compute(&self.queries.runtime, bytes, select).await)
     }
 
-    /// One for each of these ids, which are in one block or were. Events of other `kinds` may be left out.
-    pub async fn payloads(&self, ids: &IdRuns, kinds: Option<&BTreeSet<String>>) -> Result<Payloads> {
+    /// One for each of these ids, which are in one block or were. What is not wanted may be left out.
+    pub async fn payloads(&self, ids: &IdRuns, wants: Wants<'_>) -> Result<Payloads> {
         let (mut payloads, count) = (Payloads::default(), ids.len());
         while let Some(id) = ids.nth(payloads.len() as u32) {
             let head = self.head(id).await?;
-            let bytes = StoredBlock::decoded_bytes(&head, kinds);
+            let bytes = StoredBlock::decoded_bytes(&head, wants);
             self.admission.work(bytes).await?;
             let _memory = if bytes > FREE_BYTES {
                 Some(self.queries.encoding.reserve(2 * bytes as u64).await)
             } else {
                 None
             };
-            let block = StoredBlock::read(&self.tree, id, Some(head), kinds, &Trace::default()).await?;
+            let block = StoredBlock::read(&self.tree, id, Some(head), wants, &Trace::default()).await?;
             let rest = ids.slice(payloads.len() as u32..count);
             let copy = move || {
                 let (held, all) = (block.ids(), block.decode()?);

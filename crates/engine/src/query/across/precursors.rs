@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, NodeId, Result};
+use rootline_protocol::{EventFilter, Keys, NodeId, Result};
 
 use super::census::{Census, shared_links};
 use super::hits::Hits;
@@ -20,6 +20,7 @@ use super::pieces::ids_of;
 use super::survey::Survey;
 use crate::base::fault::broken_links;
 use crate::levels::SpanName;
+use crate::query::block::Wants;
 use crate::query::piece::{Nodes, Piece};
 use crate::query::recall::Recall;
 use crate::query::resolve::Found;
@@ -57,7 +58,7 @@ impl Precursors {
         Precursors {
             survey: survey.clone(),
             kinds: subjects.kinds.as_ref().zip(filter.kinds.as_ref()).map(|(a, b)| a | b),
-            selector: Arc::new(Selector::new(filter, true)),
+            selector: Arc::new(Selector::new(filter, true).with_keys(Keys::None)),
             subjects: Arc::new(Selector::new(subjects.clone(), true)),
             within,
             census: None,
@@ -82,7 +83,10 @@ impl Precursors {
             Some(_) => {
                 let own = self
                     .survey
-                    .payloads(&stay.slice(stay.len() - 1..stay.len()), self.kinds.as_ref())
+                    .payloads(
+                        &stay.slice(stay.len() - 1..stay.len()),
+                        Wants { kinds: self.kinds.as_ref(), keys: Keys::None },
+                    )
                     .await?;
                 let (theirs, subjects, bytes) =
                     (self.selector.clone(), self.subjects.clone(), own.byte_len());
@@ -149,7 +153,7 @@ impl Precursors {
     async fn deepest(&self, node: Link, mut depths: Range<u32>) -> Result<Option<u32>> {
         let leaf = Found { link: node, head: self.survey.head(node.id).await? };
         while !depths.is_empty() {
-            let pieces = self.survey.last_pieces(&leaf, &mut depths).await?;
+            let pieces = self.survey.last_pieces(&leaf, &mut depths, None).await?;
             let in_pieces = stream::iter(pieces.into_iter().rev()).map(|piece| self.deepest_in(piece));
             let mut in_pieces = in_pieces.buffered(PIECES_IN_FLIGHT);
             while let Some(deepest) = in_pieces.try_next().await? {
@@ -201,7 +205,7 @@ impl Precursors {
 
     async fn in_block(&self, ids: Range<NodeId>) -> Result<Arc<[NodeId]>> {
         let block = IdRuns(std::iter::once(ids.clone()).collect());
-        let payloads = self.survey.payloads(&block, self.selector.filter.kinds.as_ref()).await?;
+        let payloads = self.survey.payloads(&block, self.selector.wants()).await?;
         Ok(ids
             .zip(payloads.iter())
             .filter(|(_, payload)| self.selector.keeps(*payload))

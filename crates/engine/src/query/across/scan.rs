@@ -19,7 +19,7 @@ use crate::base::fault::{Fault, broken_links};
 use crate::base::{Budget, Runtime, Trace, chunks};
 use crate::format::excerpt::Excerpt;
 use crate::format::file::Extent;
-use crate::lsm::{FileBlocks, StampedHead};
+use crate::lsm::{Body, FileBlocks, StampedHead};
 use crate::query::block::StoredBlock;
 use crate::query::read_ahead::Room;
 use crate::query::select::Selector;
@@ -157,10 +157,7 @@ impl Scan {
 
     async fn narrow(self: &Arc<Self>, mut heads: Vec<StampedHead>) -> Result<Vec<StampedHead>> {
         let kinds = self.selector.filter.kinds.as_ref();
-        let is_wanted = |kind: &str| kinds.is_none_or(|kinds| kinds.contains(kind));
-        heads.retain(|block| {
-            !self.selector.matching_only || block.head.contents.kinds().any(|kind| is_wanted(kind.name))
-        });
+        heads.retain(|block| !self.selector.matching_only || block.head.contents.has_any(kinds));
         match &self.wanted {
             Wanted::All => Ok(heads),
             &Wanted::ChildrenOf(parent) => {
@@ -188,8 +185,7 @@ impl Scan {
 
     fn decoded_bytes(&self, block: &StampedHead) -> usize {
         let bare_rows = if self.selector.matching_only { 0 } else { block.head.topology.len() };
-        StoredBlock::decoded_bytes(&block.head, self.selector.filter.kinds.as_ref())
-            + Rows::ROW_BYTES * bare_rows
+        StoredBlock::decoded_bytes(&block.head, self.selector.wants()) + Rows::ROW_BYTES * bare_rows
     }
 
     async fn finish<T, F>(self: Arc<Self>, mut group: Group, take: impl Fn(Vec<Hits>) -> F) -> Result<T>
@@ -249,26 +245,27 @@ impl Scan {
     }
 
     async fn read_events(&self, blocks: &FileBlocks, heads: &[StampedHead]) -> Result<Vec<StoredBlock>> {
-        let needs_body =
-            |block: &StampedHead| !block.head.contents.digest_has(self.selector.filter.kinds.as_ref());
-        let is_here = |block: &StampedHead| needs_body(block) && block.file == blocks.file;
-        let extents = heads.iter().filter(|block| is_here(block)).map(|block| block.body);
-        let mut frames = match blocks.frames(extents.collect()).await {
-            Err(Fault::Other(error)) => return Err(error),
-            frames => frames.unwrap_or_default().into_iter(),
+        let wants = self.selector.wants();
+        let frames_of = |block: &StampedHead| match wants.beside(Some(&block.head)) {
+            Some(part) if block.file == blocks.file => part.frames(&block.entry),
+            _ => [None, None],
         };
-        // What a merge has moved is read block by block.
-        let read = |block: &StampedHead| {
+        let extents = heads.iter().flat_map(frames_of).flatten().sorted().dedup().collect_vec();
+        let frames = match blocks.frames(extents.clone()).await {
+            Err(Fault::Other(error)) => return Err(error),
+            frames => frames.unwrap_or_default(),
+        };
+        let read = async |block: &StampedHead| {
             let (head, file) = (block.head.clone(), block.file);
-            let (frame, needs_body) = (is_here(block).then(|| frames.next()).flatten(), needs_body(block));
-            async move {
-                match frame {
-                    Some(frame) => Ok(StoredBlock::Body { ids: head.ids(), file, frame }),
-                    None if !needs_body => Ok(StoredBlock::Digest(head)),
-                    None => {
-                        StoredBlock::read(&self.survey.tree, head.ids().start, None, None, &Trace::default())
-                            .await
-                    }
+            let frame = |extent: Option<Extent>| frames.get(extents.binary_search(&extent?).ok()?).cloned();
+            let [keys, events] = frames_of(block).map(frame);
+            match (Body { ids: head.ids(), file, keys, events }) {
+                body if body.events.is_some() => Ok(StoredBlock::Body(body)),
+                body if body.keys.is_some() => Ok(StoredBlock::Digest(head, Some(body))),
+                // Nothing is needed, or a merge has moved it.
+                body => {
+                    StoredBlock::read(&self.survey.tree, body.ids.start, Some(head), wants, &Trace::default())
+                        .await
                 }
             }
         };

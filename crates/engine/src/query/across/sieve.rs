@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rangemap::RangeSet;
-use rootline_protocol::{Code, EventFilter, NodeId, Result, Selection, limits};
+use rootline_protocol::{Code, EventFilter, Keys, NodeId, Result, Selection, limits};
 use tokio::sync::OnceCell;
 
 use super::census::{self, Census};
@@ -110,7 +110,8 @@ impl Sieve {
                 precursors.census = Census::take(&survey, snapshot, &filter).await?;
             }
         }
-        let scan = Scan::new(&survey, Selector::new(self.filter.clone(), true), Wanted::All);
+        let scan =
+            Scan::new(&survey, Selector::new(self.filter.clone(), true).with_keys(Keys::None), Wanted::All);
         let (sources, sieve) = (blocks_with(&survey.tree, snapshot, kinds.as_ref(), named), Arc::new(self));
         // What lies far above a hit is shared with others, but a near precursor must be sought for each.
         let looks_near = sieve.precursors.iter().any(|(precursors, _)| precursors.within.is_some());

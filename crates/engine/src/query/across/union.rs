@@ -23,7 +23,7 @@ use crate::catalog::Tree;
 use crate::format::rows::Term;
 use crate::query::Queries;
 use crate::query::piece::{Nodes, Piece};
-use crate::query::resolve::find;
+use crate::query::resolve::find_for;
 use crate::query::select::Selector;
 use crate::skiptree::Link;
 
@@ -47,7 +47,7 @@ pub async fn union(
         Leaves::Keys(keys) => nodes_with(&tree, keys).await?,
     };
     survey.begin_to_recall();
-    let selector = Arc::new(Selector::new(query.path.filter.clone(), query.path.matching_only));
+    let selector = Arc::new(Selector::of(&query.path));
     let resolve = |leaf| {
         queries.runtime.spawn_child(pieces(survey.clone(), leaf, query.path.clone(), selector.clone()))
     };
@@ -91,7 +91,7 @@ pub async fn union(
 fn weight(piece: &Piece, selector: &Selector) -> usize {
     match &piece.nodes {
         Nodes::Stay { node_bytes, .. } => STAY_BYTES.max(*node_bytes as usize * piece.depths.len()),
-        Nodes::Span(span) => span.head.decoded_bytes(&selector.filter),
+        Nodes::Span(span) => span.head.decoded_bytes(&selector.filter, selector.keys),
     }
 }
 
@@ -134,7 +134,7 @@ async fn pieces(
     query: PathQuery,
     selector: Arc<Selector>,
 ) -> Result<Vec<Piece>> {
-    let leaf = find(&survey.tree, leaf, &Trace::default()).await?;
+    let leaf = find_for(&survey.tree, leaf, Some(&selector), &Trace::default()).await?;
     survey.keep_head(&leaf.head);
     let mut depths: Range<u32> =
         query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
@@ -143,7 +143,7 @@ async fn pieces(
         depths.start = depths.start.max(depths.end.saturating_sub(last));
     }
     while !depths.is_empty() && matches_left != Some(0) {
-        for mut piece in survey.last_pieces(&leaf, &mut depths).await?.into_iter().rev() {
+        for mut piece in survey.last_pieces(&leaf, &mut depths, Some(&selector)).await?.into_iter().rev() {
             match &mut matches_left {
                 Some(0) => break,
                 Some(left) => {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{NodeId, Payloads, Result};
+use rootline_protocol::{Keys, NodeId, Payloads, Result};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -50,17 +50,16 @@ pub async fn read(tree: &Arc<Tree>, rows: impl Iterator<Item = &SpanRow>) -> Res
         rows.iter().flat_map(|row| &row.copies).sorted_unstable_by_key(|copy| at(copy)).collect_vec();
     copies.dedup_by_key(|copy| at(copy));
     let check = async |copies: &[&SpanCopy]| {
-        let places = copies.iter().flat_map(|copy| [copy.head, copy.body]).sorted_unstable().dedup();
+        let places = copies.iter().flat_map(|copy| copy.places()).sorted_unstable().dedup();
         let (frames, folder) = (read_frames(tree, &places.collect_vec()).await?, Folder::Levels(tree.id));
         let check = move |copy: SpanCopy| {
-            let checked = match [copy.head, copy.body].map(|place| &frames[&place]) {
-                [Ok(head), Ok(body)] => check(&copy, head, body).ok_or_else(|| {
+            let fault = |place| Some((place, frames[&place].clone().err()?));
+            let faults = copy.places().filter_map(fault).collect_vec();
+            let checked = match faults.is_empty() {
+                true => check(&copy, |place| frames[&place].as_ref().ok()).ok_or_else(|| {
                     vec![(copy.body, Fault::Damaged(folder.data(copy.body.file).path().into()))]
                 }),
-                read => {
-                    let faults = [copy.head, copy.body].into_iter().zip(read);
-                    Err(faults.filter_map(|(place, read)| Some((place, read.clone().err()?))).collect())
-                }
+                false => Err(faults),
             };
             (at(&copy), checked)
         };
@@ -113,14 +112,15 @@ async fn read_frames(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place, O
     Ok(frames)
 }
 
-fn check(copy: &SpanCopy, head: &[u8], body: &Bytes) -> Option<Checked> {
-    let head = SpanHead::decode(head)?;
-    let (ids, nodes) = (head.ids()?, head.rows(Some(body))?);
+fn check<'a>(copy: &SpanCopy, frame: impl Fn(Place) -> Option<&'a Bytes>) -> Option<Checked> {
+    let (head, keys) = (SpanHead::decode(frame(copy.head)?)?, |keys| copy.keys(keys).and_then(&frame));
+    let (ids, nodes) = (head.ids()?, head.rows(frame(copy.body), keys(Keys::All))?);
     let is_right = nodes.depths.iter().copied().eq(copy.held.clone())
         && head.depths() == copy.held
         && [head.id_at(copy.held.end - 1), nodes.ids.last().copied()] == [Some(copy.last_id); 2]
         && ids.iter().eq(nodes.ids.iter().copied())
-        && head_describes(&head, &nodes.payloads);
+        && head.contents.has_keys_apart() == keys(Keys::All).is_some()
+        && head_describes(&head, keys(Keys::Matching), &nodes.payloads);
     let (parents, mut sums) = ([head.parent].into_iter().chain(ids.iter().map(Some)), vec![Sum::default()]);
     for ((id, parent), payload) in ids.iter().zip(parents).zip(nodes.payloads.iter()) {
         sums.push(
@@ -132,13 +132,15 @@ fn check(copy: &SpanCopy, head: &[u8], body: &Bytes) -> Option<Checked> {
     is_right.then_some((ids, sums))
 }
 
-/// Whether the head has the body's kinds and their counts, and the digest all events of the kinds that it claims.
-fn head_describes(head: &SpanHead, payloads: &Payloads) -> bool {
+/// Whether the head has the body's kinds and their counts, and the digest all events of the kinds that it claims,
+/// with their nodes' `keys`.
+fn head_describes(head: &SpanHead, keys: Option<&Bytes>, payloads: &Payloads) -> bool {
     let kinds = head.contents.kinds().map(|kind| (kind.name.as_bytes(), (kind.events, kind.in_digest)));
     let (mut kinds, mut digest, mut is_listed): (BTreeMap<_, _>, _, _) =
         (kinds.collect(), Payloads::default(), true);
+    let needed = if keys.is_some() { Keys::Matching } else { Keys::All };
     for payload in payloads.iter() {
-        digest.push_filtered(payload, |event| match kinds.get_mut(event.kind) {
+        digest.push_narrowed(payload, needed, |event| match kinds.get_mut(event.kind) {
             Some((unseen, in_digest)) => {
                 *unseen = unseen.wrapping_sub(1);
                 *in_digest
@@ -148,7 +150,11 @@ fn head_describes(head: &SpanHead, payloads: &Payloads) -> bool {
     }
     is_listed
         && kinds.values().all(|(unseen, _)| *unseen == 0)
-        && head.rows(None).is_some_and(|rows| rows.payloads == digest)
+        && head.rows(None, keys).is_some_and(|rows| {
+            let mut stored = Payloads::default();
+            rows.payloads.iter().for_each(|payload| stored.push_narrowed(payload, needed, |_| true));
+            stored == digest
+        })
 }
 
 /// The sum that each list of ids has in the blocks. An id that is in none adds nothing.

@@ -1,0 +1,221 @@
+//! Keys lie apart from events: they are stored once, and read only by the queries that return them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rootline_engine::Settings;
+use rootline_protocol::{Event, EventFilter, Format, Keys, NodeId, PathQuery, Payloads, StoreCost};
+use rootline_sim::Tree;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::{Mishap, Request, World};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::kit::*;
+
+const BLOCK_NODES: usize = 64;
+const NODES: usize = 200 * BLOCK_NODES;
+const FAULT_EVERY: u64 = 97;
+
+fn settings() -> Settings {
+    Settings {
+        block_nodes: BLOCK_NODES,
+        block_bytes: 64 << 10,
+        file_bytes: 64 << 10,
+        slot_bytes: 64 << 10,
+        stored_levels: [6, 8, 10, 13],
+        largest_span_bytes: 4 << 20,
+        memory_bytes: 4 << 30,
+        most_cache_bytes: 64 << 20,
+        ..Settings::tiny()
+    }
+}
+
+/// The bytes that its hex digits spell. They do not compress, so they can be found in files.
+fn key(id: NodeId) -> u128 {
+    xxh3_128(&id.to_le_bytes())
+}
+
+/// Appends one batch. Each node has a key and maybe a `log`, and a few a `fault`.
+async fn write(tree: &Tree, pen: &mut Pen, nodes: usize, has_logs: bool) {
+    let start = tree.model.lock().next_id(pen.stream);
+    for id in start..start + nodes as u64 {
+        let kinds =
+            has_logs.then_some("log").into_iter().chain(id.is_multiple_of(FAULT_EVERY).then_some("fault"));
+        let (mut payload, body) = (Payloads::default(), id.to_string());
+        let events = kinds.map(|kind| Event { kind, time: None, body: body.as_bytes() });
+        payload.push(Some(&format!("{:032x}", key(id))), events);
+        pen.tip = Some(tree.model.lock().add(pen.stream, pen.tip, payload));
+    }
+    pen.send(start..start + nodes as u64).await;
+}
+
+async fn keyed_trunk(world: &Arc<World>, settings: Settings) -> (Arc<Tree>, Pen) {
+    let (cluster, tree) = scene_with(world, [1, 1, 1], settings).await;
+    let mut pen = Pen::open(&tree, "query-0").await;
+    for _ in 0..NODES / BLOCK_NODES {
+        write(&tree, &mut pen, BLOCK_NODES, true).await;
+        wait(0.05).await;
+    }
+    fall_silent(&cluster).await;
+    (tree, pen)
+}
+
+/// The places of the pen's keys in these bytes, and their nodes.
+fn keys_in(bytes: &[u8], pen: &Pen) -> Vec<(usize, NodeId)> {
+    let nodes: BTreeMap<_, _> = (pen.stream..=pen.leaf()).map(|id| (key(id).to_be_bytes(), id)).collect();
+    bytes
+        .array_windows::<16>()
+        .enumerate()
+        .filter_map(|(at, window)| Some((at, *nodes.get(window)?)))
+        .collect()
+}
+
+fn object(world: &World, name: &str) -> Vec<u8> {
+    world.store.bucket.lock().get(name).unwrap().1.into()
+}
+
+fn faults(keys: Keys) -> PathQuery {
+    PathQuery { filter: EventFilter::of_kinds(["fault"]), keys, ..PathQuery::default() }
+}
+
+struct Reading {
+    cost: StoreCost,
+    /// For each request, the nodes whose keys it got. Those in Arrow messages are not seen.
+    of_spans: Vec<Vec<NodeId>>,
+    of_runs: Vec<Vec<NodeId>>,
+    ends_with_spans: bool,
+}
+
+async fn read_cold(tree: &Tree, pen: &Pen, query: &PathQuery) -> Reading {
+    tree.cluster.restart("query-0").await;
+    let (world, mut cost) = (tree.world(), StoreCost::default());
+    let ask =
+        async { cost = tree.narrowed_path("query-0", pen.leaf(), query, Format::Arrow).await.unwrap().cost };
+    let requests = world.store.requests_during(ask).await;
+    let keys = |(name, start, end): (&str, u64, u64)| {
+        let bytes = object(world, name);
+        keys_in(&bytes[start as usize..bytes.len().min(end as usize)], pen)
+            .into_iter()
+            .map(|(_, id)| id)
+            .collect()
+    };
+    let [of_spans, of_runs] = [Object::Spans, Object::Data].map(|sort| {
+        let reads = requests.iter().filter(|read| read.is_from("query-0") && read.reads(sort));
+        let ranges =
+            reads.filter_map(|read| read.range.as_ref().map(|at| (read.key.as_ref(), at.start, at.end)));
+        BTreeSet::from_iter(ranges).into_iter().map(keys).collect()
+    });
+    let last = requests
+        .iter()
+        .rfind(|read| read.is_from("query-0") && (read.reads(Object::Spans) || read.reads(Object::Data)));
+    Reading { cost, of_spans, of_runs, ends_with_spans: last.is_some_and(|read| read.reads(Object::Spans)) }
+}
+
+#[test]
+fn a_run_holds_each_key_once_and_as_16_bytes() {
+    stories(0..2, |world| async move {
+        let (tree, pen) = keyed_trunk(&world, settings()).await;
+        let runs =
+            world.stored(Object::Data).iter().flat_map(|name| object(&world, name)).collect::<Vec<_>>();
+        assert_eq!(keys_in(&runs, &pen).len(), NODES);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
+    story(|world| async move {
+        let (tree, pen) = keyed_trunk(&world, settings()).await;
+        world.store.faults.lock().latency_ms = 0;
+        let none = read_cold(&tree, &pen, &faults(Keys::None)).await;
+        let matching = read_cold(&tree, &pen, &faults(Keys::Matching)).await;
+        let only_matches =
+            read_cold(&tree, &pen, &PathQuery { matching_only: true, ..faults(Keys::All) }).await;
+        let all = read_cold(&tree, &pen, &faults(Keys::All)).await;
+        let all_events =
+            read_cold(&tree, &pen, &PathQuery { keys: Keys::None, ..PathQuery::default() }).await;
+        for Reading { of_spans, of_runs, .. } in [&none, &all_events] {
+            assert_eq!([of_spans.concat(), of_runs.concat()].concat(), [0; 0]);
+        }
+        assert!(all.cost.bytes >= none.cost.bytes + 16 * NODES as u64);
+        let is_fault = |id: &NodeId| id.is_multiple_of(FAULT_EVERY);
+        assert!(matching.of_runs.iter().all(|block| block.is_empty() || block.iter().any(is_fault)));
+        for Reading { of_spans, .. } in [&matching, &only_matches] {
+            assert!(!of_spans.concat().is_empty() && of_spans.concat().iter().all(is_fault));
+        }
+        // Spans' heads are the last round of a path without keys.
+        for Reading { of_spans, ends_with_spans, .. } in [&none, &all, &only_matches] {
+            assert!(*ends_with_spans && of_spans.len() <= none.of_spans.len());
+        }
+    });
+}
+
+#[test]
+fn every_choice_of_keys_is_right_from_whole_spans_and_from_heads_brought_together() {
+    for largest_span_bytes in [4 << 20, 16 << 10] {
+        stories(0..2, |world| async move {
+            let (tree, pen) = keyed_trunk(&world, Settings { largest_span_bytes, ..settings() }).await;
+            let logs = EventFilter { contains: Some(b"77".into()), ..EventFilter::of_kinds(["log"]) };
+            for filter in [EventFilter::default(), EventFilter::of_kinds(["fault"]), logs] {
+                for (_, keys) in Keys::NAMES {
+                    let query = PathQuery { filter: filter.clone(), keys, ..PathQuery::default() };
+                    for format in [Format::Arrow, Format::Compact, Format::Json] {
+                        tree.narrowed_path("query-0", pen.leaf(), &query, format).await.unwrap();
+                    }
+                }
+            }
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn damaged_keys_of_a_span_change_no_path_and_are_repaired() {
+    stories(0..2, |world| async move {
+        let (tree, pen) = keyed_trunk(&world, settings()).await;
+        let mut damaged = world.stored(Object::Spans);
+        damaged.retain(|name| {
+            let places = keys_in(&object(&world, name), &pen);
+            world.store.bucket.lock().damage(name, |bytes| places.iter().for_each(|&(at, _)| bytes[at] ^= 1));
+            !places.is_empty()
+        });
+        assert!(!damaged.is_empty());
+        for (_, keys) in Keys::NAMES {
+            read_cold(&tree, &pen, &faults(keys)).await;
+            // Its heads are cached now.
+            tree.narrowed_path("query-0", pen.leaf(), &faults(Keys::All), Format::Arrow).await.unwrap();
+        }
+        let found = tree.cluster.verify("main").await.unwrap().level_problems;
+        assert!(damaged.iter().any(|name| found.iter().any(|line| line.contains(name))), "{found:?}");
+        tree.cluster.repair("main").await.unwrap();
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_cached_head_finds_its_keys_in_the_block_that_a_merge_has_joined_it_to() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings()).await;
+        let merges = world.store.trap_all(Mishap::Error, |request: &Request| request.writes(Object::Data));
+        let mut pen = Pen::open(&tree, "query-0").await;
+        for _ in 0..6 {
+            write(&tree, &mut pen, 10, true).await;
+        }
+        tree.narrowed_path("query-0", pen.leaf(), &faults(Keys::None), Format::Json).await.unwrap();
+        merges.release();
+        fall_silent(&cluster).await;
+        tree.narrowed_path("query-0", pen.leaf(), &faults(Keys::All), Format::Json).await.unwrap();
+    });
+}
+
+#[test]
+fn nodes_with_only_keys_can_be_sent_again() {
+    story(|world| async move {
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings()).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        write(&tree, &mut pen, 40, false).await;
+        pen.send(pen.stream + 3..pen.leaf()).await;
+        assert_intact(&tree).await;
+    });
+}
