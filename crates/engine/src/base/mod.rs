@@ -24,6 +24,6 @@ pub use budget::{Budget, Reservation};
 pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub(crate) use settings::Shares;
-pub use settings::{Settings, TableSettings};
+pub use settings::{Settings, TableSettings, Tiers};
 pub use stage::{Rank, Stage};
 pub use trace::Trace;

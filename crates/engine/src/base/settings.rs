@@ -117,13 +117,22 @@ pub struct TableSettings {
     pub whole_file_bytes: u64,
     /// A cold lookup reads a whole list, of about 30 bytes an entry.
     pub list_entries: usize,
-    /// So many young runs of one size tier are merged, and each tier's runs are so many times the last one's.
-    pub tier_runs: usize,
-    pub tier_growth: u64,
-    /// Each level may hold this many times the rows of the one before.
-    pub level_growth: u64,
-    /// How many files or lists of one level the root names. At least 4.
+    /// For runs that do not fill a file, and for the others.
+    pub small: Tiers,
+    pub large: Tiers,
+    /// How many files or lists of one run the root names.
     pub root_segments: usize,
+    /// A job that has written this much leaves the rest of its merge to the next.
+    pub merge_bytes: u64,
+    /// Longer runs have no filters.
+    pub filtered_rows: u64,
+}
+
+/// So many `runs` of one size tier are merged, and each tier's runs are `growth` times the last one's.
+#[derive(Clone, Copy, Debug)]
+pub struct Tiers {
+    pub runs: usize,
+    pub growth: u64,
 }
 
 /// How a role divides [`Settings::memory_bytes`]. What is left over is slack for the allocator.
@@ -166,10 +175,11 @@ impl Settings {
                 file_rows: 1 << 17,
                 whole_file_bytes: 128 << 10,
                 list_entries: 8192,
-                tier_runs: 4,
-                tier_growth: 4,
-                level_growth: 8,
+                small: Tiers { runs: 4, growth: 4 },
+                large: Tiers { runs: 2, growth: 8 },
                 root_segments: 32,
+                merge_bytes: 256 * MIB,
+                filtered_rows: u64::MAX,
             },
             commit_interval: Duration::from_millis(Settings::DEFAULT_COMMIT_INTERVAL_MS),
             slot_bytes: 8 << 20,
@@ -227,10 +237,9 @@ impl Settings {
                 file_rows: 16,
                 whole_file_bytes: 256,
                 list_entries: 8,
-                tier_runs: 4,
-                tier_growth: 4,
-                level_growth: 8,
                 root_segments: 4,
+                merge_bytes: 16 << 10,
+                ..Settings::for_memory(0).table
             },
             slot_bytes: 2048,
             idle_after: Duration::from_secs(10),

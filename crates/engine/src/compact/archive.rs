@@ -29,8 +29,8 @@ impl Archived {
         let (run, archive) = (manifest.runs.remove(0), &mut manifest.archive);
         archive.end = run.slots.end;
         archive.totals.add(&self.totals);
-        archive.pointers.add_run(self.pointers.clone(), &settings.table);
-        archive.rows.add_run(self.rows.clone(), &settings.table);
+        archive.pointers.add_run(self.pointers.clone());
+        archive.rows.add_run(self.rows.clone());
         // Runs that filled up behind inherited ones have had to wait for them.
         if run.slots.end <= manifest.inherited_below {
             let last_full = manifest.runs.iter().rfind(|run| run.is_full(settings));
@@ -103,5 +103,5 @@ async fn copy<R: Row>(
         files.extend(writer.run(std::mem::replace(&mut waiting, rest)).await?);
     }
     files.extend(writer.run(waiting).await?);
-    Ok((writer.long_run(files).await?, sum))
+    Ok((writer.long_run::<R>(files).await?, sum))
 }

@@ -51,18 +51,18 @@ impl Root for Manifest {
 
     fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {
         let replaced = match (work, output) {
-            (_, Output::Merged(merged)) => return merged.publish(self, settings),
+            (_, Output::Merged(merged)) => return merged.publish(self),
             (_, Output::Archived(archived)) => return archived.publish(self, settings),
             (Work::Pointers(merge), Output::Pointers(merged)) => {
-                self.archive.pointers.publish(merge, merged, &settings.table);
+                self.archive.pointers.publish(merge, merged);
                 &merged.replaced
             }
             (Work::Rows(merge), Output::Rows(merged)) => {
-                self.archive.rows.publish(merge, merged, &settings.table);
+                self.archive.rows.publish(merge, merged);
                 &merged.replaced
             }
             (Work::Kinds(merge), Output::Kinds(merged)) => {
-                self.kinds.publish(merge, merged, &settings.table);
+                self.kinds.publish(merge, merged);
                 &merged.replaced
             }
             _ => unreachable!("a job's output is of its work's kind"),

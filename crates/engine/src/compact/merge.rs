@@ -56,10 +56,10 @@ pub struct Merged {
 }
 
 impl Merged {
-    pub fn publish(&self, manifest: &mut Manifest, settings: &Settings) {
+    pub fn publish(&self, manifest: &mut Manifest) {
         manifest.replace_runs(self.run.clone());
         if let Some(log) = &self.log {
-            log.publish(manifest, settings);
+            log.publish(manifest);
             manifest.floor = self.run.slots.end;
         }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::base::{Runtime, Settings, TableSettings};
+use crate::base::{Runtime, Settings};
 use crate::format::manifest::{Manifest, Run, Work};
 use crate::lsm::{Slot, View};
 
@@ -46,9 +46,9 @@ pub fn upkeep(manifest: &Manifest, held_from: u64, settings: &Settings) -> Optio
     if manifest.closed {
         return None;
     }
-    (archive_oldest(manifest).filter(|_| has_old_run))
+    (archive_oldest(manifest, settings).filter(|_| has_old_run))
         .or_else(|| run_merge(manifest, held_from, settings).map(Work::Merge))
-        .or_else(|| archive_oldest(manifest).filter(|_| is_stuck()))
+        .or_else(|| archive_oldest(manifest, settings).filter(|_| is_stuck()))
         .or_else(|| table_merge(manifest, settings).filter(|_| manifest.jobs.claims.len() < MOST_CLAIMS))
 }
 
@@ -99,9 +99,10 @@ pub fn last_fill(manifest: &Manifest) -> Duration {
 }
 
 /// Runs are archived in order, so a small one goes if a full one is behind it.
-fn archive_oldest(manifest: &Manifest) -> Option<Work> {
+fn archive_oldest(manifest: &Manifest, settings: &Settings) -> Option<Work> {
     let (oldest, archive) = (manifest.runs.first()?, &manifest.archive);
-    let has_room = archive.pointers.backlog().max(archive.rows.backlog()) < MOST_TABLE_BACKLOG;
+    let has_room = archive.pointers.backlog(&settings.table).max(archive.rows.backlog(&settings.table))
+        < MOST_TABLE_BACKLOG;
     (has_room && !manifest.is_claimed(&oldest.slots)).then(|| Work::Archive(oldest.slots.clone()))
 }
 
@@ -115,13 +116,9 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
             Work::Merge(_) | Work::Archive(_) => {}
         }
     }
-    // Lookups ask every run, so they are kept few.
-    let eager = TableSettings { tier_runs: 2, tier_growth: 8, ..settings.table };
-    // Pointers are few, and every path needs them.
-    let flat = TableSettings { tier_growth: 64, level_growth: 64, ..eager };
     (manifest.kinds.next_merge(of_kinds, &settings.table).map(Work::Kinds))
-        .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &flat).map(Work::Pointers))
-        .or_else(|| manifest.archive.rows.next_merge(of_rows, &eager).map(Work::Rows))
+        .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &settings.table).map(Work::Pointers))
+        .or_else(|| manifest.archive.rows.next_merge(of_rows, &settings.table).map(Work::Rows))
 }
 
 /// Whether the log would make only a small run.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use rootline_protocol::Result;
 
-use crate::base::Settings;
 use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
@@ -53,10 +52,10 @@ impl LogSummary {
         Ok(summary)
     }
 
-    pub fn publish(&self, manifest: &mut Manifest, settings: &Settings) {
+    pub fn publish(&self, manifest: &mut Manifest) {
         manifest.tally.add_nodes(&self.nodes);
         manifest.tally.kinds.clone_from(&self.few_kinds);
-        manifest.kinds.add_run(self.many_kinds.clone(), &settings.table);
+        manifest.kinds.add_run(self.many_kinds.clone());
         manifest.streams = manifest.streams.max(self.streams);
         manifest.epoch = self.epoch;
         manifest.jobs.discard_slots(self.commits.iter().copied());

@@ -9,8 +9,8 @@ use super::record::Record;
 use super::rows::{self, Term};
 use super::table::{Row, Table};
 use super::tally::Sum;
-use crate::base::id;
 use crate::base::wire::{Reader, Writer};
+use crate::base::{TableSettings, Tiers, id};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Archive {
@@ -134,6 +134,12 @@ impl Row for Pointer {
         }
         Some(rows)
     }
+
+    /// Pointers are few, and every path needs them.
+    fn settings(usual: &TableSettings) -> TableSettings {
+        let flat = Tiers { runs: 2, growth: 64 };
+        TableSettings { small: flat, large: flat, ..*usual }
+    }
 }
 
 impl Row for rows::Row {
@@ -153,5 +159,18 @@ impl Row for rows::Row {
 
     fn decode(page: &[u8]) -> Option<Vec<Self>> {
         Some(rows::decode_steps(page))
+    }
+
+    /// With a key on every node these are the most that a tree rewrites, so large runs are many. Each then takes
+    /// little room in the root, and no lookup reads much of it: its filters would never stay in a cache.
+    fn settings(usual: &TableSettings) -> TableSettings {
+        TableSettings {
+            small: Tiers { runs: 2, growth: 8 },
+            large: Tiers { runs: 8, growth: 8 },
+            root_segments: usual.root_segments.min(4),
+            list_entries: usual.list_entries.min(512),
+            filtered_rows: 64 * usual.file_rows as u64,
+            ..*usual
+        }
     }
 }

@@ -140,6 +140,7 @@ pub struct NodeList(pub Vec<Link>);
 
 impl Record for LevelsManifest {
     const MAGIC: [u8; 4] = *b"RLLM";
+    const VERSION: u16 = 4;
 }
 
 impl Versioned for LevelsManifest {

@@ -87,7 +87,7 @@ impl Manifest {
     pub fn backlog_percent(&self, settings: &Settings) -> usize {
         let runs = &self.runs[self.runs.partition_point(|run| run.slots.end <= self.inherited_below)..];
         let files: usize = runs.iter().map(|run| run.files.len()).sum();
-        let runs = runs.len().max(self.kinds.young.len() + self.kinds.ripe.len());
+        let runs = runs.len().max(self.kinds.runs.len());
         (100 * runs / settings.backlog_runs).max(100 * files / settings.backlog_files)
     }
 

@@ -12,11 +12,12 @@ use std::fmt::Debug;
 use bytes::Bytes;
 use itertools::Itertools;
 use sbbf_rs_safe::Filter;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::file::{Extent, Prelude};
-use super::{VERSION, after_header};
+use super::{LATEST, after_header};
+use crate::base::TableSettings;
 use crate::base::id::mix;
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 
@@ -43,29 +44,86 @@ pub trait Row: Clone + Debug + PartialEq + Send + Sync + 'static {
     fn memory_bytes(&self) -> usize {
         size_of::<Self>()
     }
+
+    /// How a table of these differs from the `usual` one.
+    fn settings(usual: &TableSettings) -> TableSettings {
+        *usual
+    }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(bound = "")]
+/// Segments that are in order and do not overlap.
+pub type Run<K> = Vec<Segment<K>>;
+
+#[derive(Clone, Debug, PartialEq)]
 pub struct Table<R: Row> {
-    /// Small runs of files, which merge with one another.
-    pub young: Vec<Vec<Segment<R::Key>>>,
-    /// The segments of runs that grew large enough to move into the first level. They may overlap.
-    pub ripe: Vec<Segment<R::Key>>,
-    /// Each is one run, and may hold several times the rows of the one before.
-    pub levels: Vec<Vec<Segment<R::Key>>>,
+    /// None is empty.
+    pub runs: Vec<Run<R::Key>>,
+    pub merging: Vec<Merging<R::Key>>,
+}
+
+/// A merge that takes several jobs. All the keys of its output are before those that are left in its inputs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Merging<K> {
+    pub inputs: Vec<Run<K>>,
+    pub output: Run<K>,
+}
+
+impl<K> Merging<K> {
+    pub fn runs(&self) -> impl Iterator<Item = &Run<K>> {
+        self.inputs.iter().chain([&self.output])
+    }
 }
 
 impl<R: Row> Default for Table<R> {
     fn default() -> Self {
-        Table { young: Vec::new(), ripe: Vec::new(), levels: Vec::new() }
+        Table { runs: Vec::new(), merging: Vec::new() }
     }
 }
 
 impl<R: Row> Table<R> {
+    pub fn all_runs(&self) -> impl Iterator<Item = &Run<R::Key>> {
+        self.runs.iter().chain(self.merging.iter().flat_map(Merging::runs))
+    }
+
     /// What the root names.
     pub fn segments(&self) -> impl Iterator<Item = &Segment<R::Key>> {
-        self.young.iter().chain([&self.ripe]).chain(&self.levels).flatten()
+        self.all_runs().flatten()
+    }
+}
+
+/// It starts with a list of one empty run, which no table of format 3 does.
+impl<R: Row> Serialize for Table<R> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (vec![Run::<R::Key>::new()], &self.runs, &self.merging).serialize(serializer)
+    }
+}
+
+impl<'de, R: Row> Deserialize<'de> for Table<R> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, Table::default())
+    }
+}
+
+impl<'de, R: Row> Visitor<'de> for Table<R> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a table")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self, A::Error> {
+        fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+            fields.next_element()?.ok_or_else(|| serde::de::Error::custom("a table has three fields"))
+        }
+        let young: Vec<Run<R::Key>> = next(&mut fields)?;
+        if young == [[]] {
+            return Ok(Table { runs: next(&mut fields)?, merging: next(&mut fields)? });
+        }
+        // Format 3 had young runs, segments that may overlap, and a run for each level.
+        let (ripe, levels): (Run<R::Key>, Vec<Run<R::Key>>) = (next(&mut fields)?, next(&mut fields)?);
+        let ripe = ripe.chunk_by(|a, b| a.last < b.first).map(<[_]>::to_vec);
+        let runs = young.into_iter().chain(ripe).chain(levels).filter(|run| !run.is_empty());
+        Ok(Table { runs: runs.collect(), merging: Vec::new() })
     }
 }
 
@@ -97,31 +155,46 @@ impl<K> Segment<K> {
 /// A merge, as a claim describes it. It has the segments that it names to itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Merge {
-    /// Whole young runs become one.
-    Young { files: Vec<u64> },
-    /// Rows move into `level`, from the level before it or from ripe files.
-    Down { level: usize, sources: Vec<u64>, targets: Vec<u64> },
-    /// Neighbours become one list, which keeps the root small. No row moves.
-    Group { level: usize, segments: Vec<u64> },
+    /// Whole runs become one, or a merge that has begun goes on.
+    Runs {
+        segments: Vec<u64>,
+    },
+    /// Only format 3 claimed these two. Their holders are gone, so they are revoked.
+    Down {
+        level: usize,
+        sources: Vec<u64>,
+        targets: Vec<u64>,
+    },
+    Group {
+        level: usize,
+        segments: Vec<u64>,
+    },
     /// The `damaged` files and lists leave a segment, or are that segment. Their rows are lost.
-    Prune { segment: u64, damaged: Vec<u64> },
+    Prune {
+        segment: u64,
+        damaged: Vec<u64>,
+    },
 }
 
 impl Merge {
     pub fn inputs(&self) -> impl Iterator<Item = u64> {
         let (some, others) = match self {
-            Merge::Young { files: names } | Merge::Group { segments: names, .. } => (&names[..], &[][..]),
+            Merge::Runs { segments: names } | Merge::Group { segments: names, .. } => (&names[..], &[][..]),
             Merge::Down { sources, targets, .. } => (&sources[..], &targets[..]),
             Merge::Prune { segment, .. } => (std::slice::from_ref(segment), &[][..]),
         };
         some.iter().chain(others).copied()
+    }
+
+    pub fn takes<K>(&self, run: &Run<K>) -> bool {
+        run.first().is_some_and(|first| self.inputs().contains(&first.name))
     }
 }
 
 pub struct FileIndex<K> {
     pub first_keys: Vec<K>,
     pub pages: Vec<Extent>,
-    filter: Filter,
+    filter: Option<Filter>,
 }
 
 impl<K: DeserializeOwned> FileIndex<K> {
@@ -129,16 +202,19 @@ impl<K: DeserializeOwned> FileIndex<K> {
         let fields = unframe(after_label(file.get(..index_end as usize)?, FILE_MAGIC)?)?;
         let ((lengths, filter), keys): ((Vec<u32>, &[u8]), _) = postcard::take_from_bytes(fields).ok()?;
         let first_keys: Vec<K> = postcard::from_bytes(&decompress(keys)?).ok()?;
-        let (pages, filter) = (extents(index_end, &lengths), Filter::from_bytes(filter)?);
+        let filter = if filter.is_empty() { None } else { Some(Filter::from_bytes(filter)?) };
+        let pages = extents(index_end, &lengths);
         (first_keys.len() == pages.len()).then_some(FileIndex { first_keys, pages, filter })
     }
 
     pub fn may_hold(&self, hash: Option<u64>) -> bool {
-        hash.is_none_or(|hash| self.filter.contains_hash(mix(hash)))
+        hash.zip(self.filter.as_ref()).is_none_or(|(hash, filter)| filter.contains_hash(mix(hash)))
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.first_keys[..]) + size_of_val(&self.pages[..]) + self.filter.as_bytes().len()
+        size_of_val(&self.first_keys[..])
+            + size_of_val(&self.pages[..])
+            + self.filter.as_ref().map_or(0, |filter| filter.as_bytes().len())
     }
 }
 
@@ -152,7 +228,12 @@ fn extents(mut start: u32, lengths: &[u32]) -> Vec<Extent> {
 }
 
 /// `rows` must be in order, and not empty.
-pub fn encode_file<R: Row>(name: u64, rows: &[R], page_rows: usize) -> (Segment<R::Key>, Bytes) {
+pub fn encode_file<R: Row>(
+    name: u64,
+    rows: &[R],
+    page_rows: usize,
+    has_filter: bool,
+) -> (Segment<R::Key>, Bytes) {
     let encode_page = |rows: &[R]| {
         let mut page = Vec::with_capacity(size_of_val(rows));
         R::encode(rows, &mut page);
@@ -162,6 +243,17 @@ pub fn encode_file<R: Row>(name: u64, rows: &[R], page_rows: usize) -> (Segment<
     let lengths = pages.iter().map(|page| page.len() as u32).collect_vec();
     let first_keys = rows.iter().step_by(page_rows).map(R::key).collect_vec();
 
+    let filter = has_filter.then(|| filter_of(rows));
+    let mut index = plain(&(lengths, filter.as_ref().map_or(&[][..], Filter::as_bytes)));
+    index.extend(compress(&plain(&first_keys)));
+    let mut file = [label(FILE_MAGIC, &first_keys[0]), frame(index)].concat();
+    let body = Body::Rows { index_end: file.len() as u32 };
+    file.extend(pages.concat());
+    let (first, last, bytes) = (rows[0].key(), rows[rows.len() - 1].key(), file.len() as u64);
+    (Segment { name, first, last, rows: rows.len() as u64, bytes, files: 1, body }, file.into())
+}
+
+fn filter_of<R: Row>(rows: &[R]) -> Filter {
     // A hash of the key's start repeats only in neighbours.
     let of_kind = |kind: usize| rows.iter().filter_map(move |row| row.hashes()[kind]).dedup();
     let hashes = of_kind(0).chain(of_kind(1)).collect_vec();
@@ -169,14 +261,7 @@ pub fn encode_file<R: Row>(name: u64, rows: &[R], page_rows: usize) -> (Segment<
     for hash in hashes {
         filter.insert_hash(mix(hash));
     }
-
-    let mut index = plain(&(lengths, filter.as_bytes()));
-    index.extend(compress(&plain(&first_keys)));
-    let mut file = [label(FILE_MAGIC, &first_keys[0]), frame(index)].concat();
-    let body = Body::Rows { index_end: file.len() as u32 };
-    file.extend(pages.concat());
-    let (first, last, bytes) = (rows[0].key(), rows[rows.len() - 1].key(), file.len() as u64);
-    (Segment { name, first, last, rows: rows.len() as u64, bytes, files: 1, body }, file.into())
+    filter
 }
 
 pub fn decode_page<R: Row>(page: &[u8]) -> Option<Vec<R>> {
@@ -251,14 +336,14 @@ impl Label {
 }
 
 fn label(magic: [u8; 4], first_key: &impl Serialize) -> Vec<u8> {
-    let mut label = [&magic[..], &VERSION.to_le_bytes()].concat();
+    let mut label = [&magic[..], &LATEST.to_le_bytes()].concat();
     label.field(&plain(first_key));
     frame(label)
 }
 
 /// The key in the label, and what follows the label.
 fn split_label(object: &[u8], magic: [u8; 4]) -> Option<(&[u8], &[u8])> {
-    let mut reader = Reader(after_header(object, magic, VERSION)?);
+    let mut reader = Reader(after_header(object, magic, LATEST)?);
     let (key, _checksum) = (reader.field()?, reader.bytes(size_of::<u32>())?);
     unframe(&object[..object.len() - reader.0.len()]).map(|_| (key, reader.0))
 }
@@ -280,7 +365,7 @@ mod tests {
     #[test]
     fn no_flipped_bit_gives_a_table_another_label() {
         let key = SpanKey { cell: 7, node: Link { depth: 3, id: 9 } };
-        let (segment, file) = encode_file(0, &[SpanRow::hole(key, Vec::new())], 4);
+        let (segment, file) = encode_file(0, &[SpanRow::hole(key, Vec::new())], 4, true);
         for object in [file, encode_list(1, &[segment]).1] {
             let sound = Label::read(&object);
             assert_eq!(sound, Some(Label::Table(plain(&key))));

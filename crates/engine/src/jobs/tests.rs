@@ -93,14 +93,14 @@ impl Root for Numbers {
         crate::base::Stage::RunMerge
     }
 
-    fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {
+    fn publish(&mut self, work: &Work, output: &Output, _: &Settings) {
         match (work, output) {
             (Work::Add(batch), Output::Run(run)) => {
                 self.added.insert(*batch);
-                self.table.add_run(run.clone(), &settings.table);
+                self.table.add_run(run.clone());
             }
             (Work::Merge(merge), Output::Merged(merged)) => {
-                self.table.publish(merge, merged, &settings.table);
+                self.table.publish(merge, merged);
                 self.jobs.discard_files(merged.replaced.iter().copied());
             }
             _ => unreachable!(),
@@ -125,7 +125,7 @@ impl Numbers {
         let is_open = |batch: &u64| {
             !self.added.contains(batch) && claims.iter().all(|claim| claim.work != Work::Add(*batch))
         };
-        let add = || (0..BATCHES).find(is_open).filter(|_| self.table.backlog() < 24).map(Work::Add);
+        let add = || (0..BATCHES).find(is_open).filter(|_| self.table.backlog(settings) < 24).map(Work::Add);
         let has_room = claims.iter().filter(|claim| claim.holder == holder).count() < 3;
         has_room.then(|| self.table.next_merge(merges, settings).map(Work::Merge).or_else(add))?
     }
@@ -151,19 +151,22 @@ async fn run_job(files: Files, table: Table<Number>, claim: Claim<Work>) -> Resu
     Ok(output)
 }
 
-async fn work(files: Files, holder: u64) {
+/// Says whether it saw a merge between two of its jobs.
+async fn work(files: Files, holder: u64) -> bool {
+    let mut has_split = false;
     let (storage, settings) = (&files.storage, &files.storage.settings.table);
     let mut worker = Worker::<Numbers>::new(storage.clone(), FOLDER, holder);
     loop {
         let root: Numbers = storage.store.load(&FOLDER.manifest(), &Trace::default()).await.unwrap();
-        assert!(root.table.levels.iter().all(|run| run.is_sorted_by(|a, b| a.last < b.first)));
+        assert!(root.table.all_runs().all(|run| run.is_sorted_by(|a, b| a.last < b.first)));
+        has_split |= !root.table.merging.is_empty();
         let is_clean = worker.collect(&root);
         let is_slow = |_: &Claim<Work>, seen| seen > Duration::from_millis(80);
         let start = |root: &Numbers, claim| run_job(files.clone(), root.table.clone(), claim);
         let changed =
             worker.update(&root, is_slow, |root| root.next_work(holder, settings), start).await.unwrap();
         if changed.is_none() && is_clean && worker.is_idle() && root.jobs.claims.is_empty() {
-            return;
+            return has_split;
         }
         worker.wait(Duration::from_millis(20)).await;
     }
@@ -172,19 +175,23 @@ async fn work(files: Files, holder: u64) {
 #[tokio::test(start_paused = true)]
 async fn workers_that_revoke_each_other_keep_every_row_and_leave_no_other_file() {
     let bucket = Arc::new(InMemory::new());
+    let tiny = Settings::tiny();
+    let settings = Settings { table: TableSettings { merge_bytes: 2048, ..tiny.table }, ..tiny };
     let node = |seed| Files {
         is_lossy: false,
-        storage: Storage::new(&testing::environment(bucket.clone(), seed), Settings::tiny(), Role::Compact),
+        storage: Storage::new(&testing::environment(bucket.clone(), seed), settings.clone(), Role::Compact),
         folder: FOLDER,
     };
-    try_join_all((0..3).map(|holder| tokio::spawn(work(node(holder), holder)))).await.unwrap();
+    let splits = try_join_all((0..3).map(|holder| tokio::spawn(work(node(holder), holder)))).await.unwrap();
+    assert!(splits.contains(&true));
     tokio::spawn(check(node(9))).await.unwrap();
 }
 
 async fn check(files: Files) {
     let trace = Trace::default();
     let Numbers { table, jobs, .. } = files.storage.store.load(&FOLDER.manifest(), &trace).await.unwrap();
-    assert!(table.levels.len() >= 3 && table.levels.iter().all(|run| run.len() <= 4) && table.backlog() < 16);
+    assert!(table.merging.is_empty() && table.runs.len() < 12 && table.runs.iter().all(|run| run.len() <= 4));
+    assert!(table.segments().any(|top| top.files > 8 * 8), "no list names lists");
     assert!(jobs.next > 2 * BATCHES && jobs.overflowed == 0);
 
     let keys: BTreeSet<u64> = (0..BATCHES).flat_map(batch).collect();

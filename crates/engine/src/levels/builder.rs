@@ -261,7 +261,7 @@ impl Root for LevelsManifest {
         }
     }
 
-    fn publish(&mut self, work: &Work, output: &Output, settings: &Settings) {
+    fn publish(&mut self, work: &Work, output: &Output, _: &Settings) {
         match (work, output) {
             (Work::Window(window), _) => self.take(window),
             (Work::Lists { level, files }, _) => {
@@ -269,7 +269,7 @@ impl Root for LevelsManifest {
                 self.jobs.discard_files(files.iter().copied());
             }
             (Work::Merge { level, merge }, Output::Merged(merged)) => {
-                self.levels[*level].table.publish(merge, merged, &settings.table);
+                self.levels[*level].table.publish(merge, merged);
                 self.jobs.discard_files(merged.replaced.iter().copied());
             }
             (Work::Merge { .. }, _) => unreachable!("a merge builds no span"),
@@ -281,7 +281,7 @@ impl Root for LevelsManifest {
         }
         if let Output::Built(built) | Output::Repaired(built, _) = output {
             for (level, added) in self.levels.iter_mut().zip(built.iter()) {
-                level.table.add_run(added.run.clone(), &settings.table);
+                level.table.add_run(added.run.clone());
                 level.waiting.extend(added.waiting.iter().cloned());
                 level.waiting.sort_by_key(|list| list.file);
                 level.span_files += added.span_files;

@@ -71,7 +71,7 @@ pub async fn rows(
     let find = async {
         let mut manifest = tree.levels_manifest.recent(trace).await?;
         let get = async |table: &Table<SpanRow>, files: &Files| match reach {
-            Reach::Recent => table.recent().get(files, &keys, trace).await,
+            Reach::Recent => table.recent(&tree.storage.settings.table).get(files, &keys, trace).await,
             Reach::All => table.get(files, &keys, trace).await,
         };
         loop {

@@ -115,7 +115,7 @@ impl Schedule<'_> {
         let is_behind = |level: usize| {
             let stored = &manifest.levels[level];
             self.due_lists(manifest, level).len() > 1
-                || stored.waiting.len().max(stored.table.backlog()) >= MOST_WAITING
+                || stored.waiting.len().max(stored.table.backlog(&self.settings.table)) >= MOST_WAITING
         };
         let free = (0..self.runs.len()).map(|partition| self.free_runs(manifest, partition)).collect_vec();
         let bytes = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();

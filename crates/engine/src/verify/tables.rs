@@ -45,8 +45,9 @@ async fn sum_table<R: Row>(
     let read = async |file: &Segment<R::Key>| {
         Outcome::Ok((file.name, files.all_rows::<R>(file).await?.iter().map(sum_of).sum()))
     };
-    // From the deepest level up, since the young files are the first to be replaced.
-    let unread = segments.iter().rev().filter(|file| !sums.contains_key(&file.name));
+    // The oldest first, since the young files are the first to be replaced.
+    let unread =
+        segments.iter().sorted_by_key(|file| file.name).filter(|file| !sums.contains_key(&file.name));
     let mut reads = stream::iter(unread.map(read).collect_vec()).buffer_unordered(FILES_IN_FLIGHT);
     while let Some((name, sum)) = reads.try_next().await? {
         sums.insert(name, sum);

@@ -92,7 +92,7 @@ pub fn random_settings(dice: &Dice) -> Settings {
         largest_span_bytes: dice.pick(&[400, 2000, 16 << 10, 16 << 10]),
         table: dice.pick(&[
             TableSettings { file_rows: 2, ..tiny },
-            tiny,
+            TableSettings { merge_bytes: 2048, ..tiny },
             tiny,
             Settings::for_memory(0).table,
         ]),

@@ -135,10 +135,12 @@ fn a_second_backup_copies_only_what_is_new_and_deletes_what_was_replaced() {
         let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
         zigzag(&mut pens, 400).await;
         fall_silent(&tree.cluster).await;
+        // Until a log has been silent for some seconds, its readers probe far past its end.
+        wait(7.0).await;
         let (first, _) = back_up(&tree).await.unwrap();
         let again =
             world.store.requests_during(async { assert_eq!(back_up(&tree).await.unwrap().0.files, 0) }).await;
-        assert!(again.len() < first.files as usize * 2, "{} requests for {first:?}", again.len());
+        assert!(again.len() < first.files as usize, "{} requests for {first:?}", again.len());
 
         zigzag(&mut pens, 30).await;
         fall_silent(&tree.cluster).await;

@@ -118,6 +118,8 @@ impl Job {
             .filter_map(|(row, key)| Some((key.filter(|_| row.is_none())?, row)));
         let (keys, rows): (Vec<_>, Vec<_>) = sought.unzip();
         if !keys.is_empty() {
+            // A repair needs the latest row of each key, which may be in any run.
+            let reach = if self.damaged.is_empty() { reach } else { Reach::All };
             let found = read::rows(&self.tree, level, &keys, reach, &Trace::default()).await?;
             let own = self.rows[level].lock();
             for (row, found, key) in izip!(rows, found, keys) {

@@ -1,11 +1,14 @@
 //! An LSM tree of small sorted rows, whose whole state is one small value in a root record.
 //!
 //! ```text
-//! young    [a......z] [a......z] [a......z]          tiered: a few small runs, merged whole
-//! ripe     [a.f][g.m][n.s][t.z]                      waiting to move down, a file at a time
-//! level 0  [a][b][c][d]...                           files, named by the root
-//! level 1  {a-c}{d-f}{g-i}...                        lists of files, once a level has too many for the root
+//! runs      [a......z] [a......z]                  small ones, of one file
+//!           [a.f][g.m][n.s][t.z]                   files, named by the root
+//!           {a-m}{n-z}                             lists of files, once they are too many for the root
+//! merging   {a-k}  <──  {l-z} {l-z} {l-z}          a long merge between two of its jobs: output and inputs
 //! ```
+//!
+//! Runs of about one size form a **tier**, and become one run when they are enough. Two make a levelled table, in
+//! which lookups are cheap. Eight rewrite each row once in a tier, and not five times. [`Row::settings`] chooses.
 //!
 //! A lookup asks every run side by side: a list if the run has them, then a file's index and filter, then a
 //! page. `plan` picks merges, `merge` does and publishes them, `write` makes files and `read` finds rows.
@@ -13,10 +16,8 @@
 //! What always holds:
 //! - Rows are never changed or deleted, so it does not matter which run holds one. Those with equal keys
 //!   become one where they meet.
-//! - In a level, a segment **owns** the keys from its first up to the next segment's first, and the first
-//!   segment also owns all before. A merge adds rows only to segments that it has claimed and that own them,
-//!   so merges that share no segment can be published in any order.
-//! - A list is a node of a copy-on-write B-tree, so no list and no root grows with the table.
+//! - A job has whole runs to itself, so jobs can be published in any order.
+//! - A list is a node of a copy-on-write B-tree, so no list and no run's part of the root grows with the table.
 
 mod merge;
 mod plan;
@@ -30,9 +31,13 @@ pub use merge::Merged;
 pub use write::Writer;
 
 use super::Storage;
+use crate::base::TableSettings;
 use crate::base::fault::Outcome;
 use crate::format::names::Folder;
-pub use crate::format::table::{Merge, Row, Segment, Table};
+pub use crate::format::table::{Merge, Row, Run, Segment, Table};
+
+/// The rows of so many files count as recent.
+const RECENT_FILES: u64 = 8;
 
 /// Where the files of a table are. The tables of one root share its folder.
 #[derive(Clone)]
@@ -66,23 +71,20 @@ impl<R: Row> Table<R> {
         self.segments().map(|segment| segment.files).sum()
     }
 
-    /// About how many runs wait above the levels. It stays under 24 while merges keep up. Each costs every
-    /// lookup a filter and the root some bytes, so whoever adds runs should wait when it is far more.
-    pub fn backlog(&self) -> usize {
-        let ripe_files: u64 = self.ripe.iter().map(|segment| segment.files).sum();
-        self.young.len() + (ripe_files as usize).div_ceil(plan::RIPE_FILES)
+    /// The smallest runs, which as a rule hold the rows that were added last. Age does not make them more.
+    pub fn recent(&self, settings: &TableSettings) -> Table<R> {
+        let mut room = RECENT_FILES * settings.file_rows as u64;
+        let has_room = |run: &&Run<R::Key>| {
+            let had_room = room > 0;
+            room = room.saturating_sub(rows_of(*run));
+            had_room
+        };
+        let runs = self.all_runs().sorted_by_key(|run| rows_of(*run)).take_while(has_room);
+        Table { runs: runs.cloned().collect(), merging: Vec::new() }
     }
 
-    /// The part that holds the rows that were added last. Its size is bounded, and so are its filters.
-    pub fn recent(&self) -> Table<R> {
-        let levels = self.levels.iter().take(1).cloned().collect();
-        Table { young: self.young.clone(), ripe: self.ripe.clone(), levels }
-    }
-
-    /// Each is in order, and its segments do not overlap.
-    fn runs(&self) -> impl Iterator<Item = &[Segment<R::Key>]> {
-        let ripe = self.ripe.chunk_by(|a, b| a.last < b.first);
-        self.young.iter().map(Vec::as_slice).chain(ripe).chain(self.levels.iter().map(Vec::as_slice))
+    pub fn add_run(&mut self, run: Run<R::Key>) {
+        self.runs.extend(Some(run).filter(|run| !run.is_empty()));
     }
 }
 
@@ -101,7 +103,7 @@ fn in_order<R: Row>(runs: impl Iterator<Item = impl Iterator<Item = R>>) -> impl
     })
 }
 
-/// The position of the segment that owns `key`.
+/// The position of the last segment that starts at or before `key`, or else of the first.
 fn owner<K: Ord>(run: &[Segment<K>], key: &K) -> usize {
     run.partition_point(|segment| segment.first <= *key).saturating_sub(1)
 }

@@ -3,191 +3,85 @@
 use itertools::Itertools;
 use rustc_hash::FxHashSet;
 
-use super::{Merge, Row, Segment, Table, owner, rows_of};
+use super::{Merge, Row, Run, Table, rows_of};
 use crate::base::TableSettings;
 
-/// A merge that has fallen behind takes up to this many young runs.
-const MOST_YOUNG_INPUTS: usize = 32;
-/// A run of this many full files is ripe. One merge moves up to as many down, unless the table is behind.
-pub const RIPE_FILES: usize = 4;
-/// A table is behind once so many files wait to move down. A merge may then move all their rows...
-const WAITING_FILES: u64 = 16;
-/// ...as far as they fit in this much memory.
-const MOST_MOVED_BYTES: usize = 48 << 20;
-/// The segments that become one list.
-const GROUPED: usize = 4;
-/// Bounds a merge whose rows are spread thinly over the level below. Rows that are left stay where they were.
-pub const MOST_REWRITES: usize = 64;
-/// Of the files that a merge rewrites at once: two full ones, or more that are smaller.
-pub const REWRITTEN_ROWS: usize = 1 << 18;
+/// A tier that has fallen behind merges up to so many runs at once, which saves their rows a later merge.
+const MOST_SMALL_INPUTS: usize = 32;
+const MOST_LARGE_INPUTS: usize = 16;
 
-pub fn ripe_rows(settings: &TableSettings) -> u64 {
-    (RIPE_FILES * settings.file_rows) as u64
+/// Runs of about one size.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Tier {
+    /// They do not fill a file. The least of these is `None`.
+    Small(Option<u32>),
+    Large(u32),
 }
 
-/// The rows that a level may keep.
-fn room_in(level: usize, settings: &TableSettings) -> u64 {
-    ripe_rows(settings).saturating_mul(settings.level_growth.saturating_pow(level as u32 + 1))
-}
-
-/// How many of the first segments have no more than `rows` together.
-pub fn fitting<'a, K: 'a>(segments: impl IntoIterator<Item = &'a Segment<K>>, rows: u64) -> usize {
-    let mut sum = 0;
-    let fits = |segment: &&Segment<K>| {
-        sum += segment.rows;
-        rows > 0 && sum <= rows
-    };
-    segments.into_iter().take_while(fits).count()
-}
-
-struct Planner<'a, R: Row> {
-    table: &'a Table<R>,
-    claimed: Vec<&'a Merge>,
-    busy: FxHashSet<u64>,
-    settings: &'a TableSettings,
+impl Tier {
+    fn of<K>(run: &Run<K>, settings: &TableSettings) -> Tier {
+        let (rows, file_rows) = (rows_of(run), settings.file_rows as u64);
+        match (rows / file_rows).checked_ilog(settings.large.growth) {
+            Some(tier) => Tier::Large(tier),
+            None => Tier::Small((rows / (file_rows / 16).max(1)).checked_ilog(settings.small.growth)),
+        }
+    }
 }
 
 impl<R: Row> Table<R> {
-    /// A merge that is due, and that shares no input with the `claimed` ones.
+    /// A merge that is due, and that shares no input with the `claimed` ones. Small runs go first, as they come
+    /// fastest, and a merge that has begun goes before a new one.
     pub fn next_merge<'a>(
-        &'a self,
+        &self,
         claimed: impl IntoIterator<Item = &'a Merge>,
-        settings: &'a TableSettings,
+        settings: &TableSettings,
     ) -> Option<Merge> {
-        let claimed = claimed.into_iter().collect_vec();
-        let busy = claimed.iter().flat_map(|merge| merge.inputs()).collect();
-        let planner = Planner { table: self, claimed, busy, settings };
-        // Deep levels go first, so that a backlog gathers at the top, where it shows and makes merges cheaper.
-        (planner.young())
-            .or_else(|| (0..self.levels.len()).find_map(|level| planner.group(level)))
-            .or_else(|| (0..self.levels.len()).rev().find_map(|level| planner.out_of(level)))
-            .or_else(|| planner.ripe())
-    }
+        let settings = &R::settings(settings);
+        let busy: FxHashSet<u64> = claimed.into_iter().flat_map(Merge::inputs).collect();
+        let is_free = |run: &&Run<R::Key>| run.iter().all(|segment| !busy.contains(&segment.name));
+        let free = self.runs.iter().filter(is_free).sorted_by_key(|run| rows_of(*run)).collect_vec();
+        let tier = |run: &Run<R::Key>| Tier::of(run, settings);
+        let (small, large) = free.split_at(free.partition_point(|run| tier(run) < Tier::Large(0)));
 
-    /// How many rows one merge may move down in whole segments, which is none unless the table is behind. Merges
-    /// into the same segments go one after another, so only larger ones catch up.
-    pub(super) fn catch_up_rows(&self, settings: &TableSettings) -> u64 {
-        let excess = |(level, run)| rows_of(run).saturating_sub(room_in(level, settings));
-        let excess: u64 = self.levels.iter().enumerate().map(excess).sum();
-        let ripe: u64 = self.ripe.iter().map(|segment| segment.files).sum();
-        let waiting = ripe + excess / settings.file_rows as u64;
-        if waiting < WAITING_FILES {
-            return 0;
-        }
-        (waiting * settings.file_rows as u64).min((MOST_MOVED_BYTES / size_of::<R>()) as u64)
-    }
-
-    /// About the most that the merge holds at once.
-    pub fn merge_memory_bytes(&self, merge: &Merge, settings: &TableSettings) -> u64 {
-        let rows = match merge {
-            Merge::Young { files } => 2 * rows_of(self.segments().filter(|file| files.contains(&file.name))),
-            Merge::Down { .. } => {
-                2 * ripe_rows(settings).max(self.catch_up_rows(settings))
-                    + 2 * REWRITTEN_ROWS.min(MOST_REWRITES * settings.file_rows) as u64
-            }
-            Merge::Group { .. } | Merge::Prune { .. } => (GROUPED * settings.list_entries) as u64,
+        let of_small = || {
+            let full =
+                small.chunk_by(|a, b| tier(a) == tier(b)).find(|runs| runs.len() >= settings.small.runs)?;
+            let with_smaller = small.iter().copied().take_while(|run| tier(run) <= tier(full[0]));
+            Some(with_smaller.take(MOST_SMALL_INPUTS).collect_vec())
         };
-        rows * size_of::<R>() as u64
+        let begun = || {
+            self.merging
+                .iter()
+                .map(|merging| merging.runs().collect_vec())
+                .find(|runs| runs.iter().all(is_free))
+        };
+        let of_large = || {
+            let full =
+                large.chunk_by(|a, b| tier(a) == tier(b)).find(|runs| runs.len() >= settings.large.runs)?;
+            Some(full[..full.len().min(MOST_LARGE_INPUTS)].to_vec())
+        };
+        let runs = of_small().or_else(begun).or_else(of_large)?;
+        Some(Merge::Runs { segments: runs.into_iter().flatten().map(|segment| segment.name).collect() })
+    }
+
+    /// The small runs, and those of the fullest tier above them. They stay under 24 while merges keep up. Each costs
+    /// every lookup a read and the root some bytes, so whoever adds runs should wait when they are far more.
+    pub fn backlog(&self, settings: &TableSettings) -> usize {
+        let tiers = self.runs.iter().map(|run| Tier::of(run, &R::settings(settings)));
+        let (small, large): (Vec<_>, Vec<_>) = tiers.partition(|tier| *tier < Tier::Large(0));
+        small.len() + large.into_iter().counts().into_values().max().unwrap_or(0)
+    }
+
+    /// About the most that the merge holds at once: what it has read of each run, and those rows once more in order.
+    pub fn merge_memory_bytes(&self, merge: &Merge, settings: &TableSettings) -> u64 {
+        let runs = self.all_runs().filter(|run| merge.takes(run)).collect_vec();
+        let most = rows_ahead::<R>(runs.len(), settings) + settings.file_rows as u64;
+        2 * runs.into_iter().map(|run| rows_of(run).min(most)).sum::<u64>() * size_of::<R>() as u64
     }
 }
 
-impl<R: Row> Planner<'_, R> {
-    fn are_free(&self, segments: &[Segment<R::Key>]) -> bool {
-        segments.iter().all(|segment| !self.busy.contains(&segment.name))
-    }
-
-    /// The lowest tier that is full, with the smaller runs taken along.
-    fn young(&self) -> Option<Merge> {
-        let &TableSettings { file_rows, tier_runs, tier_growth, .. } = self.settings;
-        let smallest = (file_rows as u64 / 16).max(1);
-        let tier = |rows: u64| (rows / smallest).checked_ilog(tier_growth);
-        let free = self.table.young.iter().filter(|run| self.are_free(run));
-        let runs = free.map(|run| (rows_of(run), run)).sorted_by_key(|(rows, _)| *rows).collect_vec();
-        let full = runs.windows(tier_runs).find(|some| tier(some[0].0) == tier(some[tier_runs - 1].0))?;
-        let mut rows = 0;
-        let inputs = runs.iter().take(MOST_YOUNG_INPUTS).take_while(|(more, _)| {
-            let had_room = rows < ripe_rows(self.settings);
-            rows += more;
-            had_room && tier(*more) <= tier(full[0].0)
-        });
-        Some(Merge::Young { files: inputs.flat_map(|(_, run)| names(run)).collect() })
-    }
-
-    /// The neighbours with the fewest files, if the level has too many segments for the root.
-    fn group(&self, level: usize) -> Option<Merge> {
-        let run = &self.table.levels[level];
-        let is_grouping = |merge: &&&Merge| matches!(merge, Merge::Group { level: at, .. } if *at == level);
-        let leaving = (GROUPED - 1) * self.claimed.iter().filter(is_grouping).count();
-        if run.len() <= self.settings.root_segments + leaving {
-            return None;
-        }
-        let free = run.windows(GROUPED).filter(|some| self.are_free(some));
-        let fewest = free.min_by_key(|some| some.iter().map(|segment| segment.files).sum::<u64>())?;
-        Some(Merge::Group { level, segments: names(fewest) })
-    }
-
-    /// Moves down the part of an overfull level that has gone longest without a merge.
-    fn out_of(&self, level: usize) -> Option<Merge> {
-        let (run, ripe_rows) = (&self.table.levels[level], ripe_rows(self.settings));
-        let is_leaving = |merge: &&&Merge| matches!(merge, Merge::Down { level: to, .. } if *to == level + 1);
-        let leaving = ripe_rows * self.claimed.iter().filter(is_leaving).count() as u64;
-        if rows_of(run) <= room_in(level, self.settings).saturating_add(leaving) {
-            return None;
-        }
-        (0..run.len()).sorted_by_key(|&at| run[at].name).find_map(|at| {
-            let is_free_file = |next: &&Segment<_>| !next.is_list() && !self.busy.contains(&next.name);
-            let files = run[at..].iter().take(RIPE_FILES).take_while(is_free_file).count();
-            let free = run[at..].iter().take_while(|next| !self.busy.contains(&next.name));
-            let down = |count: usize| self.down(level + 1, run[at..at + count.max(1)].iter().collect());
-            down(files.max(fitting(free, self.table.catch_up_rows(self.settings)))).or_else(|| down(files))
-        })
-    }
-
-    /// The oldest ripe segment that can move. A file takes others along whose rows go to much the same place.
-    fn ripe(&self) -> Option<Merge> {
-        let free = self.table.ripe.iter().filter(|file| !self.busy.contains(&file.name)).collect_vec();
-        free.iter().enumerate().find_map(|(at, &oldest)| {
-            let is_beside = |other: &&Segment<R::Key>| {
-                !oldest.is_list()
-                    && !other.is_list()
-                    && other.first <= oldest.last
-                    && oldest.first <= other.last
-            };
-            let together = free[at..].iter().copied().filter(is_beside).take(RIPE_FILES).collect();
-            (self.catch_up(&free[at..]))
-                .or_else(|| self.down(0, together))
-                .or_else(|| self.down(0, vec![oldest]))
-        })
-    }
-
-    /// The first of these ripe segments, with the others that it would keep waiting, as far as they fit.
-    fn catch_up(&self, ripe: &[&Segment<R::Key>]) -> Option<Merge> {
-        let run = self.table.levels.first()?;
-        let targets = |segment: &Segment<R::Key>| (owner(run, &segment.first), owner(run, &segment.last));
-        let (first, last) = targets(ripe[0]);
-        let waiting = ripe.iter().copied().filter(|other| {
-            let theirs = targets(other);
-            first <= theirs.0 && theirs.1 <= last
-        });
-        let count = fitting(waiting.clone(), self.table.catch_up_rows(self.settings));
-        self.down(0, waiting.take(count).collect())
-    }
-
-    fn down(&self, level: usize, sources: Vec<&Segment<R::Key>>) -> Option<Merge> {
-        let first = sources.iter().map(|source| &source.first).min()?;
-        let last = sources.iter().map(|source| &source.last).max()?;
-        let run = self.table.levels.get(level).map_or(&[][..], Vec::as_slice);
-        let targets = run.get(owner(run, first)..=owner(run, last)).unwrap_or_default();
-        // An empty level has no segment to claim, so it takes one merge at a time.
-        let is_filling = |merge: &&Merge| matches!(merge, Merge::Down { level: to, .. } if *to == level);
-        let is_free = self.are_free(targets)
-            && sources.iter().all(|source| !self.busy.contains(&source.name))
-            && !(run.is_empty() && self.claimed.iter().any(is_filling));
-        let sources = sources.iter().map(|source| source.name).collect();
-        is_free.then(|| Merge::Down { level, sources, targets: names(targets) })
-    }
-}
-
-fn names<K>(segments: &[Segment<K>]) -> Vec<u64> {
-    segments.iter().map(|segment| segment.name).collect()
+/// How far a merge reads ahead in each of its inputs. A job may have to store that much again, so it is a small
+/// part of what the job writes.
+pub(super) fn rows_ahead<R>(inputs: usize, settings: &TableSettings) -> u64 {
+    (settings.merge_bytes / 16 / (inputs.max(1) * size_of::<R>()) as u64).max(1)
 }

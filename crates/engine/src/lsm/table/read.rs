@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 
-use super::{Files, Row, Segment, Table, in_order, owner};
+use super::{Files, Row, Run, Segment, Table, in_order, owner};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::file::Extent;
@@ -42,7 +42,7 @@ impl<R: Row> Table<R> {
         trace: &Trace,
     ) -> Outcome<Vec<Option<R>>> {
         let sought = keys.iter().enumerate().sorted_by(|a, b| a.1.0.cmp(&b.1.0)).collect_vec();
-        let lookups = self.runs().map(|run| files.get_in::<R>(run, &sought, trace.fork())).collect_vec();
+        let lookups = self.all_runs().map(|run| files.get_in::<R>(run, &sought, trace.fork())).collect_vec();
         let mut rows = vec![None::<R>; keys.len()];
         for (place, row) in try_join_all(lookups).await?.into_iter().flatten() {
             match &mut rows[place] {
@@ -56,7 +56,7 @@ impl<R: Row> Table<R> {
     /// Reads the indexes of the runs that are one file, which every lookup asks.
     pub async fn open_young(&self, files: &Files, trace: &Trace) -> Outcome<()> {
         let lone =
-            self.young.iter().filter_map(|run| run.iter().exactly_one().ok().filter(|file| !file.is_list()));
+            self.runs.iter().filter_map(|run| run.iter().exactly_one().ok().filter(|file| !file.is_list()));
         let open = async |file| files.open(file, &trace.fork()).await;
         try_join_all(lone.map(open).collect_vec()).await.map(drop)
     }
@@ -76,7 +76,7 @@ impl<R: Row> Table<R> {
             let read = |(file, page): (Arc<Opened<_>>, _)| files.page::<R>(file, page, trace.fork());
             Outcome::Ok((try_join_all(scan.pages.into_iter().map(read).collect_vec()).await?, scan.rest))
         };
-        let runs = try_join_all(self.runs().map(|run| in_run(run, trace.fork())).collect_vec()).await?;
+        let runs = try_join_all(self.all_runs().map(|run| in_run(run, trace.fork())).collect_vec()).await?;
         let rest = runs.iter().filter_map(|(_, rest)| rest.clone()).min();
         let is_before_end =
             |row: &R| row.key() <= *range.end() && rest.as_ref().is_none_or(|rest| row.key() < *rest);
@@ -117,8 +117,8 @@ impl<R: Row> Table<R> {
 
     /// The segment in the root that is or lists the object with this name and first key.
     pub async fn top_of(&self, files: &Files, name: u64, key: &R::Key) -> Outcome<Option<u64>> {
-        let around = |run: &[Segment<R::Key>]| run.get(owner(run, key)).cloned();
-        let mut segments = self.runs().filter_map(around).map(|top| (top.name, top)).collect_vec();
+        let around = |run: &Run<R::Key>| run.get(owner(run, key)).cloned();
+        let mut segments = self.all_runs().filter_map(around).map(|top| (top.name, top)).collect_vec();
         while let Some((top, segment)) = segments.pop() {
             if segment.name == name {
                 return Ok(Some(top));

@@ -7,16 +7,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_protocol::Result;
-use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use super::{Files, Row, Segment, Table, plan, rows_of};
+use super::{Files, Row, Run};
 use crate::base::TableSettings;
 use crate::format::names::{self, FILES_IN_FLIGHT};
 use crate::format::table::{encode_file, encode_list};
-
-/// As many merges can move one run down at once.
-const LONG_RUN_SEGMENTS: usize = 4 * plan::RIPE_FILES;
 
 /// Numbers a job's files from zero and leaves few gaps, so that those of a revoked job can be found.
 pub struct Writer {
@@ -76,50 +72,43 @@ impl Writer {
         Ok(value)
     }
 
-    /// Writes rows, whose keys must rise, as a run for [`Table::add_run`].
-    pub async fn run<R: Row>(&self, rows: Vec<R>) -> Result<Vec<Segment<R::Key>>> {
+    /// Writes rows, whose keys must rise, as a run for [`super::Table::add_run`].
+    pub async fn run<R: Row>(&self, rows: Vec<R>) -> Result<Run<R::Key>> {
+        self.long_run::<R>(self.files_of(rows, true).await?).await
+    }
+
+    pub(super) async fn files_of<R: Row>(&self, rows: Vec<R>, has_filters: bool) -> Result<Run<R::Key>> {
         debug_assert!(rows.is_sorted_by(|a, b| a.key() < b.key()));
-        let TableSettings { page_rows, file_rows, .. } = self.files.storage.settings.table;
+        let TableSettings { page_rows, file_rows, .. } = self.settings::<R>();
         let (count, rows) = (rows.len(), Arc::new(rows));
         let write = |part: std::ops::Range<usize>| {
-            let rows = rows.clone();
-            self.file(size_of_val(&rows[part.clone()]), move |name| encode_file(name, &rows[part], page_rows))
+            let (rows, bytes) = (rows.clone(), size_of_val(&rows[part.clone()]));
+            self.file(bytes, move |name| encode_file(name, &rows[part], page_rows, has_filters))
         };
         try_join_all(even_parts(count, file_rows).map(write)).await
     }
 
-    /// The files of several calls of [`Self::run`], with rising keys, as one run that a root has room for.
-    pub async fn long_run<K>(&self, files: Vec<Segment<K>>) -> Result<Vec<Segment<K>>>
-    where
-        K: Clone + Serialize + Send + 'static,
-    {
-        let parts =
-            files.chunks(files.len().div_ceil(LONG_RUN_SEGMENTS).max(1)).map(<[_]>::to_vec).collect_vec();
-        Ok(try_join_all(parts.into_iter().map(|part| self.lists(part))).await?.concat())
+    /// Segments with rising keys, as one run that a root has room for.
+    pub async fn long_run<R: Row>(&self, mut run: Run<R::Key>) -> Result<Run<R::Key>> {
+        while run.len() > self.settings::<R>().root_segments {
+            run = self.lists::<R>(run).await?;
+        }
+        Ok(run)
     }
 
     /// The fewest segments that stand for these.
-    pub(super) async fn lists<K>(&self, entries: Vec<Segment<K>>) -> Result<Vec<Segment<K>>>
-    where
-        K: Clone + Serialize + Send + 'static,
-    {
+    pub(super) async fn lists<R: Row>(&self, entries: Run<R::Key>) -> Result<Run<R::Key>> {
         if entries.len() <= 1 {
             return Ok(entries);
         }
-        let parts = even_parts(entries.len(), self.files.storage.settings.table.list_entries);
+        let parts = even_parts(entries.len(), self.settings::<R>().list_entries);
         let parts = parts.map(|part| entries[part].to_vec()).collect_vec();
         let write = |part: Vec<_>| self.file(size_of_val(&part[..]), move |name| encode_list(name, &part));
         try_join_all(parts.into_iter().map(write)).await
     }
-}
 
-impl<R: Row> Table<R> {
-    pub fn add_run(&mut self, run: Vec<Segment<R::Key>>, settings: &TableSettings) {
-        if rows_of(&run) >= plan::ripe_rows(settings) {
-            self.ripe.extend(run);
-        } else if !run.is_empty() {
-            self.young.push(run);
-        }
+    fn settings<R: Row>(&self) -> TableSettings {
+        R::settings(&self.files.storage.settings.table)
     }
 }
 
