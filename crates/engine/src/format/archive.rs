@@ -154,11 +154,11 @@ impl Row for rows::Row {
     }
 
     fn encode(rows: &[Self], page: &mut Vec<u8>) {
-        rows::encode_steps(rows, page);
+        rows::encode_rows(rows, page);
     }
 
     fn decode(page: &[u8]) -> Option<Vec<Self>> {
-        Some(rows::decode_steps(page))
+        Some(rows::decode_rows(page))
     }
 
     /// With a key on every node these are the most that a tree rewrites, so large runs are many. Each then takes

@@ -11,7 +11,8 @@
 //!
 //! A [`Children`] row is the one exception.
 //!
-//! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text.
+//! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text. But every node may have a key,
+//! so a key's row has only the first number, and says no more than that the node is worth a look.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -24,6 +25,7 @@ use crate::base::wire::{compress, decompress, frame, unframe};
 use crate::skiptree::{Link, Topology};
 
 pub type Row = [u64; 3];
+const ROW_BYTES: usize = size_of::<Row>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Term([u64; 2]);
@@ -37,7 +39,13 @@ impl Term {
         Term::hashed(1, salt, kind)
     }
 
+    /// Other keys may have it too.
     pub fn key(salt: u64, key: &str) -> Term {
+        Term([Term::whole_key(salt, key).0[0], 0])
+    }
+
+    /// Formats 1 to 3 wrote this one.
+    pub fn whole_key(salt: u64, key: &str) -> Term {
         Term::hashed(2, salt, key)
     }
 
@@ -134,31 +142,82 @@ pub fn sum_row(row: &Row) -> Sum {
 }
 
 pub fn encode_page(rows: &[Row]) -> Vec<u8> {
-    let mut plain = Vec::with_capacity(size_of_val(rows));
-    encode_steps(rows, &mut plain);
+    let mut plain = Vec::new();
+    encode_rows(rows, &mut plain);
     frame(compress(&plain))
 }
 
 pub fn decode_page(page: &[u8]) -> Option<Vec<Row>> {
-    Some(decode_steps(&decompress(unframe(page)?)?))
+    Some(decode_rows(&decompress(unframe(page)?)?))
 }
 
-/// Stores each number as its difference from the one in the row before.
-pub fn encode_steps(rows: &[Row], plain: &mut Vec<u8>) {
-    let mut previous = Row::default();
-    for row in rows {
-        plain.extend(
-            row.iter().zip(previous).flat_map(|(now, before)| now.wrapping_sub(before).to_le_bytes()),
-        );
-        previous = *row;
+/// A row's first number that differs from the row before's is stored as the difference, those before it as 0, and
+/// the rest as they are. Then come the rows' first bytes, their second bytes and so on, so that the bytes that
+/// never change compress to nothing. One more byte tells the page from an earlier format's.
+pub fn encode_rows(rows: &[Row], plain: &mut Vec<u8>) {
+    let step = |(row, before): (&Row, &Row)| {
+        std::array::from_fn(|at| {
+            if row[..at] == before[..at] { row[at].wrapping_sub(before[at]) } else { row[at] }
+        })
+    };
+    let steps: Vec<Row> = rows.iter().zip([Row::default()].iter().chain(rows)).map(step).collect();
+    plain.reserve(size_of_val(rows) + 1);
+    for byte in 0..ROW_BYTES {
+        plain.extend(steps.iter().map(|step| (step[byte / 8] >> (byte % 8 * 8)) as u8));
     }
+    plain.push(0);
 }
 
-pub fn decode_steps(plain: &[u8]) -> Vec<Row> {
+pub fn decode_rows(plain: &[u8]) -> Vec<Row> {
+    let count = plain.len() / ROW_BYTES;
+    if plain.len() % ROW_BYTES != 1 {
+        return decode_differences(plain);
+    }
+    let mut rows = vec![Row::default(); count];
+    for byte in 0..ROW_BYTES {
+        let of_rows = rows.iter_mut().zip(&plain[byte * count..]);
+        of_rows.for_each(|(row, &value)| row[byte / 8] |= u64::from(value) << (byte % 8 * 8));
+    }
+    let mut before = Row::default();
+    for row in &mut rows {
+        let [a, b, _] = *row;
+        let add = |at: usize, is_step: bool| if is_step { before[at] } else { 0 }.wrapping_add(row[at]);
+        before = [add(0, true), add(1, a == 0), add(2, a == 0 && b == 0)];
+        *row = before;
+    }
+    rows
+}
+
+/// Formats 1 to 3 stored each number as its difference from the one in the row before.
+fn decode_differences(plain: &[u8]) -> Vec<Row> {
     let mut row = Row::default();
     let rows = plain.as_chunks::<8>().0.as_chunks::<3>().0.iter().map(|steps| {
         row = std::array::from_fn(|column| row[column].wrapping_add(u64::from_le_bytes(steps[column])));
         row
     });
     rows.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+    use crate::base::id;
+
+    /// A page of a run of 450,000 nodes of 500 streams.
+    #[test]
+    fn a_page_comes_back_whole_and_a_keys_row_takes_under_eleven_bytes() {
+        let id = |node: u64| {
+            id::new(3, 70_000 + (node % 500) as u32, (mix(node % 500) % 1_000_000 + node / 500) as u32)
+        };
+        let keys =
+            (0..450_000).map(|node| Term::key(7, &node.to_string()).row(id(node))).sorted().collect_vec();
+        let others = [[0, 0, 0], [0, 0, 9], [1, 5, 8], [1, 5, 8], [1, 6, 2], [2, 0, u64::MAX], [u64::MAX; 3]];
+        for rows in [&keys[5000..6024], &others, &[]] {
+            assert_eq!(decode_page(&encode_page(rows)).unwrap(), rows);
+        }
+        let bytes = encode_page(&keys[5000..6024]).len();
+        assert!(bytes < 11 * 1024, "{bytes}");
+    }
 }

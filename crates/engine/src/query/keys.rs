@@ -1,49 +1,115 @@
-//! Finds the nodes that have a key, through the index rows.
+//! Finds the nodes that have a key. Index rows name those whose key has its hash, and their blocks say which they are.
 
+use std::collections::BTreeSet;
+use std::future::pending;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use rootline_protocol::{Code, NodeId, Result, limits};
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use rootline_protocol::{Code, Keys, NodeId, Result, limits};
 
 use super::Queries;
+use super::admission::Admission;
+use super::block::{StoredBlock, Wants};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::rows::{Row, Term};
+use crate::lsm::BodyPart;
 
 /// A key is light if no partition has this many nodes with it.
 const FEW_ROWS: usize = 256;
 /// A scan takes up to its limit from each of a partition's files, of which there are about this many.
 const FILES: usize = 16;
+/// About what a block's keys take.
+const BLOCK_BYTES: usize = 32 << 10;
 
 pub async fn find_key(queries: &Queries, tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<NodeId>> {
-    let (term, admission) = (Term::key(tree.salt, key), queries.scans.admission());
-    let range = &term.rows_from(0);
+    let (admission, beside) = (queries.scans.admission(), trace.fork());
+    let find = async {
+        tree.prove_all(trace).await?;
+        nodes_with(&tree, key, limits::KEY_MATCHES, &admission, trace).await
+    };
+    let warm_the_caches = async {
+        let _found_again = nodes_with(&tree, key, 1, &admission, &beside).await;
+        pending().await
+    };
+    let found = tokio::select! {
+        biased;
+        found = find => found?,
+        never = warm_the_caches => never,
+    };
+    found.ok_or_else(|| Code::TooLarge.error(format!("over {} nodes have this key", limits::KEY_MATCHES)))
+}
+
+/// In order, from the views at hand. `None` if they are more than `most`.
+pub(super) async fn nodes_with(
+    tree: &Tree,
+    key: &str,
+    most: usize,
+    admission: &Admission,
+    trace: &Trace,
+) -> Result<Option<Vec<NodeId>>> {
+    let named_by = async |term| named_by(tree, term, most, admission, &trace.fork()).await;
+    let (mut ids, likely) =
+        try_join(named_by(Term::whole_key(tree.salt, key)), named_by(Term::key(tree.salt, key))).await?;
+    if ids.len() + likely.len() > most {
+        return Ok(None);
+    }
+    let block_nodes = tree.storage.settings.block_nodes as u64;
+    let neighbours = likely.chunk_by(|a, b| a / block_nodes == b / block_nodes);
+    let at_once =
+        neighbours.clone().count().clamp(1, (admission.most_bytes() / BLOCK_BYTES).clamp(1, FEW_ROWS));
+    admission.hold(size_of_val(&likely[..]) + at_once * BLOCK_BYTES).await?;
+    let check = |ids| those_with(tree, key, ids, trace.fork());
+    ids.extend(stream::iter(neighbours).map(check).buffered(at_once).boxed().try_concat().await?);
+    ids.sort_unstable();
+    ids.shrink_to_fit();
+    Ok(Some(ids))
+}
+
+/// The nodes in the term's rows, in order. It stops once they are more than `most`.
+async fn named_by(
+    tree: &Tree,
+    term: Term,
+    most: usize,
+    admission: &Admission,
+    trace: &Trace,
+) -> Result<Vec<NodeId>> {
     let first_rows = |number| {
         let (partition, trace) = (tree.partition(number), trace.fork());
-        async move {
-            // The first scan only warms the cache while the proof is under way.
-            let beside = trace.fork();
-            let (proof, _) = tokio::join!(partition.prove(&trace), partition.rows(range, 1, &beside));
-            proof?;
-            Result::<_>::Ok((partition.rows(range, FEW_ROWS, &trace).await?, partition))
-        }
+        async move { Result::<_>::Ok((partition.rows(&term.rows_from(0), FEW_ROWS, &trace).await?, partition)) }
     };
     let (mut ids, many_rows) = (Vec::new(), FEW_ROWS.max(admission.most_bytes() / FILES / size_of::<Row>()));
     for (mut rows, partition) in try_join_all((0..tree.partition_count()).map(first_rows)).await? {
         let mut limit = FEW_ROWS;
         loop {
             ids.extend(rows.iter().map(|&[_, _, id]| id));
-            if ids.len() > limits::KEY_MATCHES {
-                return Err(Code::TooLarge.error(format!("over {} nodes have this key", limits::KEY_MATCHES)));
-            }
-            let Some(&[_, _, last]) = rows.get(limit - 1) else { break };
+            let Some(&[_, _, last]) = rows.get(limit - 1).filter(|_| ids.len() <= most) else { break };
             limit = many_rows.min(8 * limit);
             admission.hold(size_of_val(&ids[..]) + FILES * limit * size_of::<Row>()).await?;
             tokio::task::yield_now().await;
             rows = partition.rows(&term.rows_from(last + 1), limit, trace).await?;
         }
     }
-    ids.sort();
-    ids.shrink_to_fit();
+    ids.sort_unstable();
     Ok(ids)
+}
+
+/// Those of `ids`, which are in order, that have the key.
+async fn those_with(tree: &Tree, key: &str, mut ids: &[NodeId], trace: Trace) -> Result<Vec<NodeId>> {
+    let mut found = Vec::new();
+    while let Some(&first) = ids.first() {
+        let (partition, beside) = (tree.partition_of(first, &trace).await?, trace.fork());
+        // The keys mostly lie apart, so they are read beside the head.
+        let (head, _) =
+            try_join(partition.head(first, &trace), partition.body(first, BodyPart::Keys, &beside)).await?;
+        let wants = Wants { kinds: Some(&BTreeSet::new()), keys: Keys::All };
+        let block = StoredBlock::read(tree, first, head, wants, &trace).await?;
+        let (nodes, payloads) = (block.ids(), block.decode()?);
+        let has_key = |id: &&NodeId| payloads.get((**id - nodes.start) as usize).key() == Some(key);
+        let inside;
+        (inside, ids) = ids.split_at(ids.partition_point(|id| nodes.contains(id)));
+        found.extend(inside.iter().filter(has_key));
+    }
+    Ok(found)
 }

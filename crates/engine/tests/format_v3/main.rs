@@ -15,7 +15,7 @@ use answers::check_answers;
 use cluster::Cluster;
 use model::{Model, TREE, TRUNK, UNMERGED_BATCHES};
 use rootline_engine::{Settings, VerifyOptions, inspect, verify};
-use rootline_protocol::Role;
+use rootline_protocol::{Batch, Code, Format, Leaves, PathQuery, PathsQuery, Payloads, Role};
 use tokio::time::sleep;
 
 const UNTIL_SETTLED: Duration = Duration::from_secs(60);
@@ -81,12 +81,47 @@ async fn writing_and_compaction_go_on_where_they_stopped() {
     cluster.start_with(Role::Compact, settings()).await;
     node.append(TREE, model.batches[0].clone()).await.unwrap();
     node.append(TREE, model.add(TRUNK[0], &[Some(30), Some(model.leaves()[0])])).await.unwrap();
+    // Enough for new rows to meet the old in every table, and for new nodes to have old keys.
+    for _ in 0..60 {
+        node.append(TREE, model.add(TRUNK[0], &[Some(model.leaves()[0])])).await.unwrap();
+        sleep(Duration::from_millis(400)).await;
+    }
     sleep(UNTIL_SETTLED).await;
     check_answers(&cluster.start(Role::Query).await, &model).await;
     assert_eq!(
         verify(cluster.environment(), TREE, VerifyOptions::default()).await.unwrap().problems,
         [""; 0]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_with_one_hash_are_told_apart() {
+    // With this tree's salt, their hashes have the same first 62 bits.
+    let twins = ["05143b1d844ec5d4", "093850d3795ea623"];
+    let cluster = Cluster::from_files().await;
+    let node = cluster.start(Role::Ingest).await;
+    let first_id = node.open_stream(TREE).await.unwrap().value;
+    let append = async |first_id, keys: &[&str]| {
+        let mut payloads = Payloads::default();
+        keys.iter().for_each(|key| payloads.push(Some(key), []));
+        node.append(TREE, Batch { first_id, parents: vec![None; keys.len()], payloads }).await.unwrap();
+    };
+    append(first_id, &twins[..1]).await;
+    assert_eq!(node.find_key(TREE, twins[1]).await.unwrap(), [0; 0]);
+    let union = PathsQuery { leaves: Leaves::Keys(vec![twins[1].into()]), path: PathQuery::default() };
+    assert_eq!(
+        node.paths(TREE, union, Format::Json).await.err().map(|error| error.code),
+        Some(Code::UnknownNode)
+    );
+
+    append(first_id + 1, &twins.repeat(10)).await;
+    cluster.start_with(Role::Compact, settings()).await;
+    for _in_the_log_and_then_merged in 0..2 {
+        let of_second = Vec::from_iter((first_id + 2..=first_id + 20).step_by(2));
+        assert_eq!(node.find_key(TREE, twins[1]).await.unwrap(), of_second);
+        assert_eq!(node.find_key(TREE, twins[0]).await.unwrap().len(), 11);
+        sleep(UNTIL_SETTLED).await;
+    }
 }
 
 /// The limits here stand for a tree with more runs and files than a manifest of format 3 may have.

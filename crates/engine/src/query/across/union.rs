@@ -20,11 +20,10 @@ use super::survey::Survey;
 use crate::base::fault::broken_links;
 use crate::base::{Trace, chunks};
 use crate::catalog::Tree;
-use crate::format::rows::Term;
-use crate::query::Queries;
 use crate::query::piece::{Nodes, Piece};
 use crate::query::resolve::find_for;
 use crate::query::select::Selector;
+use crate::query::{Queries, keys};
 use crate::skiptree::Link;
 
 const KEYS_IN_FLIGHT: usize = 256;
@@ -44,7 +43,7 @@ pub async fn union(
     tree.renew_manifests(&Trace::default());
     let leaves = match &query.leaves {
         Leaves::Ids(ids) => ids.iter().copied().collect(),
-        Leaves::Keys(keys) => nodes_with(&tree, keys).await?,
+        Leaves::Keys(keys) => nodes_with(&survey, keys).await?,
     };
     survey.begin_to_recall();
     let selector = Arc::new(Selector::of(&query.path));
@@ -95,33 +94,29 @@ fn weight(piece: &Piece, selector: &Selector) -> usize {
     }
 }
 
-async fn nodes_with(tree: &Arc<Tree>, keys: &[String]) -> Result<BTreeSet<NodeId>> {
+async fn nodes_with(survey: &Arc<Survey>, keys: &[String]) -> Result<BTreeSet<NodeId>> {
+    let tree = &survey.tree;
     tree.prove_all(&Trace::default()).await?;
     let look_up = |key: &String| {
-        let (range, tree) = (Term::key(tree.salt, key).rows_from(0), tree.clone());
-        tree.storage.runtime.clone().spawn_child(async move {
-            let (partitions, trace) = (
-                (0..tree.partition_count()).map(|number| tree.partition(number)).collect_vec(),
-                Trace::default(),
-            );
-            try_join_all(
-                partitions.iter().map(|partition| partition.rows(&range, limits::UNION_PATHS + 1, &trace)),
-            )
-            .await
+        let (key, survey) = (key.clone(), survey.clone());
+        tree.storage.runtime.spawn_child(async move {
+            keys::nodes_with(&survey.tree, &key, limits::UNION_PATHS, &survey.admission, &Trace::default())
+                .await
         })
     };
+    let too_many = || Code::TooLarge.error(format!("over {} nodes have these keys", limits::UNION_PATHS));
     let (mut found, mut ids) =
         (stream::iter(keys).map(look_up).buffered(KEYS_IN_FLIGHT).boxed(), BTreeSet::new());
     for key in keys {
-        let rows = found.try_next().await?.unwrap_or_default().concat();
-        if rows.is_empty() {
+        let nodes = found.try_next().await?.flatten().ok_or_else(too_many)?;
+        if nodes.is_empty() {
             return Err(
                 Code::UnknownNode.error(format!("the tree {} has no node with the key {key:?}", tree.name))
             );
         }
-        ids.extend(rows.into_iter().map(|[_, _, id]| id));
+        ids.extend(nodes);
         if ids.len() > limits::UNION_PATHS {
-            return Err(Code::TooLarge.error(format!("over {} nodes have these keys", limits::UNION_PATHS)));
+            return Err(too_many());
         }
     }
     Ok(ids)
