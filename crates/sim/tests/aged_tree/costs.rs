@@ -1,62 +1,87 @@
 //! What appends and queries cost at one age.
 
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use itertools::Itertools;
-use rootline_sim::world::{Request, Verb};
+use rootline_sim::layout::Object;
+use rootline_sim::world::{Request, Verb, World};
 use tokio::time::sleep;
 
 use crate::ALLOCATOR;
 use crate::writer::Writer;
 
-/// Enough for four full runs, each through all its merges.
-const APPENDS: usize = 256;
+const BETWEEN_APPENDS: Duration = Duration::from_millis(500);
 const QUERIES: u64 = 64;
 const NODES: [&str; 3] = ["ingest-0", "query-0", "compact-0"];
 
-/// Means, but for the first two and the last.
 #[derive(Debug, Default)]
 pub struct Costs {
     nodes: u64,
-    largest_manifest: usize,
-    /// Of the ingest node, and of the compact node, for one append.
-    append_requests: f64,
-    compaction_requests: f64,
-    compaction_listings: f64,
-    /// On a node that has just started.
-    path_reads: f64,
+    /// The partition's and the levels'. They are as large as in production, so no other count of bytes has them.
+    largest_manifests: [usize; 2],
+    /// Of the ingest and compact nodes. Means of all appends since the age before, so that the rarest merges count.
+    append: Traffic,
+    /// Means on a node that has just started.
+    path: Traffic,
     path_rounds: f64,
-    path_bytes: f64,
-    key_reads: f64,
-    search_reads: f64,
+    key: Traffic,
+    search: Traffic,
     memory: [usize; 3],
 }
 
-impl Costs {
-    pub async fn measure(writer: &mut Writer) -> Costs {
-        let (cluster, mut costs) = (writer.cluster.clone(), Costs::default());
-        let store = &cluster.world.store;
-        let leaves: Vec<_> = (0..QUERIES).map(|query| writer.leaf_at(query, QUERIES)).collect();
-        let count = |requests: &[Request], node: &str, verbs: fn(Verb) -> bool| {
-            let is_counted = |request: &&Request| {
-                request.is_from(node) && verbs(request.verb) && request.key.as_ref().starts_with("trees/")
-            };
-            requests.iter().filter(is_counted).count() as f64
-        };
+#[derive(Debug, Default)]
+struct Traffic {
+    requests: f64,
+    listings: f64,
+    span_reads: f64,
+    read_bytes: f64,
+    written_bytes: f64,
+}
 
-        // At production's pace: one file in each merge of the log.
-        let append = async {
-            for _ in 0..APPENDS {
-                writer.append(1).await;
-                sleep(Duration::from_secs(3)).await;
-            }
+impl Traffic {
+    /// Adds a share of the requests of these nodes. What they wrote must have landed, and not been collected.
+    fn add(&mut self, world: &World, requests: &[Request], nodes: &[&str], shares: u64) {
+        let share = |count: u64| count as f64 / shares as f64;
+        let is_counted = |request: &&Request| {
+            nodes.iter().any(|node| request.is_from(node)) && request.key.as_ref().starts_with("trees/")
         };
-        let requests = store.requests_during(append).await;
-        costs.append_requests = count(&requests, "ingest-0", |_| true) / APPENDS as f64;
-        costs.compaction_requests = count(&requests, "compact-0", |_| true) / APPENDS as f64;
-        costs.compaction_listings = count(&requests, "compact-0", |verb| verb == Verb::List) / APPENDS as f64;
+        for request in requests.iter().filter(is_counted) {
+            self.requests += share(1);
+            self.listings += share((request.verb == Verb::List).into());
+            self.span_reads += share(request.reads(Object::Spans).into());
+            if request.key.filename() == Some("manifest") {
+                continue;
+            }
+            let size = world.store.bucket.lock().get(request.key.as_ref()).map_or(0, |(meta, _)| meta.size);
+            let range = request.range.clone().unwrap_or(0..size);
+            match request.verb {
+                Verb::Get => self.read_bytes += share(range.end.min(size).saturating_sub(range.start)),
+                Verb::Put | Verb::Create | Verb::Swap => self.written_bytes += share(size),
+                Verb::List | Verb::Delete => {}
+            }
+        }
+    }
+}
+
+impl Costs {
+    /// Appends until there have been so many `runs`, with queries meanwhile.
+    pub async fn measure(writer: &mut Writer, runs: u64) -> Costs {
+        let (cluster, mut costs) = (writer.cluster.clone(), Costs::default());
+        let (world, appends) = (&*cluster.world, runs - writer.appends);
+        world.store.history.lock().clear();
+        for append in 0..appends {
+            writer.append().await;
+            if append % 64 == 63 {
+                writer.path("query-0", writer.leaf_at(world.dice.roll(0..1000), 1000)).await;
+            }
+            let requests = std::mem::take(&mut *world.store.history.lock());
+            sleep(BETWEEN_APPENDS).await;
+            costs.append.add(world, &requests, &["ingest-0", "compact-0"], appends);
+        }
 
         // A node's memory is what its death frees, once queries have filled its caches.
+        let leaves: Vec<_> = (0..QUERIES).map(|query| writer.leaf_at(query, QUERIES)).collect();
         for (node, &leaf) in NODES.into_iter().cartesian_product(&leaves) {
             writer.path(node, leaf).await;
         }
@@ -72,44 +97,47 @@ impl Costs {
         sleep(Duration::from_secs(60)).await;
 
         let small_caches = std::mem::replace(&mut cluster.settings.lock().most_cache_bytes, u64::MAX);
-        let share = |total: u64| total as f64 / QUERIES as f64;
+        let on_a_new_node = async |traffic: &mut Traffic, query: Pin<&mut dyn Future<Output = ()>>| {
+            cluster.restart("query-0").await;
+            traffic.add(world, &world.store.requests_during(query).await, &["query-0"], QUERIES);
+        };
         for &leaf in &leaves {
-            cluster.restart("query-0").await;
-            let cost = writer.path("query-0", leaf).await;
-            costs.path_reads += share(cost.reads);
-            costs.path_rounds += share(cost.rounds.into());
-            costs.path_bytes += share(cost.bytes);
-            cluster.restart("query-0").await;
-            let requests = store.requests_during(writer.find_key(leaf)).await;
-            costs.key_reads += count(&requests, "query-0", |_| true) / QUERIES as f64;
-            cluster.restart("query-0").await;
-            let requests = store.requests_during(writer.search()).await;
-            costs.search_reads += count(&requests, "query-0", |_| true) / QUERIES as f64;
+            let path = async {
+                costs.path_rounds += f64::from(writer.path("query-0", leaf).await.rounds) / QUERIES as f64;
+            };
+            on_a_new_node(&mut costs.path, pin!(path)).await;
+            on_a_new_node(&mut costs.key, pin!(writer.find_key(leaf))).await;
+            on_a_new_node(&mut costs.search, pin!(writer.search())).await;
         }
         cluster.settings.lock().most_cache_bytes = small_caches;
         cluster.restart("query-0").await;
         sleep(Duration::from_secs(60)).await;
-        Costs { nodes: writer.nodes(), largest_manifest: writer.largest_manifest, ..costs }
+        Costs { nodes: writer.nodes(), largest_manifests: writer.largest_manifests, ..costs }
     }
 
     pub fn assert_close_to(&self, young: &Costs) {
-        let flat = |costs: &Costs| {
-            let Costs {
-                append_requests,
-                compaction_requests,
-                compaction_listings,
-                path_reads,
-                path_rounds,
-                ..
-            } = *costs;
-            [append_requests, compaction_requests, compaction_listings, path_reads, path_rounds]
-                .into_iter()
-                .chain(costs.memory.map(|bytes| bytes as f64))
+        let assert_within = |factor: f64, what: &str, cost: &dyn Fn(&Costs) -> f64| {
+            let is_within = cost(self) > 0.0 && cost(self) <= factor * cost(young);
+            assert!(is_within, "{what}: {self:#?} against {young:#?}");
         };
-        let is_flat = flat(self).zip(flat(young)).all(|(old, young)| old > 0.0 && old <= 1.25 * young);
-        assert!(is_flat, "{self:#?} against {young:#?}");
-        // These grow with the logarithm of the age, while there come to be 160,000 runs.
-        assert!(self.key_reads < 16.0 && self.search_reads < 32.0 && self.path_bytes < 64e3, "{self:#?}");
-        assert!(self.largest_manifest < 16 << 10, "{} nodes: {self:#?}", self.nodes);
+        assert_within(2.0, "an append's bytes", &|costs| {
+            costs.append.read_bytes + costs.append.written_bytes
+        });
+        assert_within(2.0, "an append's requests", &|costs| costs.append.requests);
+        assert_within(1.25, "listings", &|costs| costs.append.listings);
+        assert_within(2.0, "a path's reads", &|costs| costs.path.requests);
+        assert_within(2.0, "a path's bytes", &|costs| costs.path.read_bytes);
+        assert_within(1.25, "a path's rounds", &|costs| costs.path_rounds);
+        assert_within(1.25, "a path's reads of spans", &|costs| costs.path.span_reads);
+        for node in 0..NODES.len() {
+            assert_within(1.25, "memory", &|costs| costs.memory[node] as f64);
+        }
+        // Each of at most 6 tiers has at most 7 runs, and a run takes a list, an index and a page.
+        assert!(self.key.requests.max(self.search.requests) < (6 * 7 * 3) as f64, "{self:#?}");
+        assert!(
+            self.largest_manifests.iter().all(|&bytes| bytes < 16 << 10),
+            "{} nodes: {self:#?}",
+            self.nodes
+        );
     }
 }

@@ -1,5 +1,6 @@
-//! One partition gets the runs and files that it has after an hour, a day, a month and a year of 1.5M
-//! nodes/s over eight partitions. A file here is one node in place of 16 MiB, and the code is production's.
+//! One partition of a tree with a key on every node grows 30 and then 365 times as old as it is after a day.
+//! The code is production's, and so are the tiers of its tables. A run here is 128 nodes, and a day 256 runs in
+//! place of 35,000. So the tables have fewer tiers on that day, and each further one weighs more.
 //!
 //!     cargo test --release -p rootline-sim --test aged_tree -- --ignored --nocapture
 
@@ -21,25 +22,32 @@ use writer::{TREE, Writer};
 #[global_allocator]
 static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 
-/// In hours.
-const AGES: [(&str, u64); 4] = [("hour", 1), ("day", 24), ("month", 720), ("year", 8760)];
-/// 5.6 MB/s, in files of 16 MiB.
-const FILES_AN_HOUR: u64 = 1210;
+/// In days.
+const AGES: [(&str, u64); 4] = [("day", 1), ("week", 7), ("month", 30), ("year", 365)];
+const RUNS_A_DAY: u64 = 256;
 
 fn settings() -> Settings {
     let production = Settings::for_memory(256 << 20);
     Settings {
-        block_nodes: 1,
-        file_bytes: 1,
-        smallest_tier_bytes: 40,
-        // In production a run has nine times the pointers: one for each of 500 streams besides each file's.
+        // Each append fills the log, and becomes a full run.
+        block_nodes: 16,
+        file_bytes: 16 << 10,
+        log_bytes: 4096,
+        full_run_bytes: 4096,
+        recent_run_bytes: 16 << 10,
+        anchor_spacing: 16,
+        stored_levels: [4, 6, 8, 9],
         table: TableSettings {
-            file_rows: production.table.file_rows / 9,
-            whole_file_bytes: production.table.whole_file_bytes / 9,
+            page_rows: 16,
+            file_rows: 128,
+            whole_file_bytes: 256,
+            list_entries: 64,
+            merge_bytes: 256 << 10,
             ..production.table
         },
-        // So that an hour fills them, as it does in production.
+        // So that a day fills them, as it does in production.
         most_cache_bytes: 128 << 10,
+        orphan_search_objects: 200,
         ..production
     }
 }
@@ -50,7 +58,7 @@ fn aged_tree() {
 }
 
 #[test]
-#[ignore = "takes 8 minutes and 7 GB"]
+#[ignore = "takes a quarter of an hour"]
 fn aged_tree_for_a_year() {
     age_through(&AGES);
 }
@@ -64,9 +72,8 @@ fn age_through(ages: &[(&str, u64)]) {
 async fn grow(world: Arc<World>, ages: &[(&str, u64)]) -> Vec<Costs> {
     let cluster = Cluster::start(&world, settings(), [1, 1, 1]).await;
     let (mut writer, mut costs) = (Writer::start(&cluster).await, Vec::new());
-    for (name, hours) in ages {
-        writer.add_full_runs(hours * FILES_AN_HOUR).await;
-        costs.push(Costs::measure(&mut writer).await);
+    for (name, days) in ages {
+        costs.push(Costs::measure(&mut writer, days * RUNS_A_DAY).await);
         println!("after one {name}: {:.1?}", costs[costs.len() - 1]);
     }
     fall_silent(&cluster).await;

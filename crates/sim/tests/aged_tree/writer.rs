@@ -1,4 +1,4 @@
-//! Appends short lineages under one root, and knows the answer to every query about them.
+//! Appends lineages under one root, and knows the answer to every query about them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +8,13 @@ use rootline_protocol::{Batch, Event, EventFilter, Format, NodeId, PathQuery, Pa
 use rootline_protocol::{SearchQuery, StoreCost, reply};
 use rootline_sim::{Cluster, persist};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_128;
 
 pub const TREE: &str = "aged";
-/// What two rounds of merging make of the runs from the log.
-const FULL_RUN_FILES: u64 = 64;
-const LINEAGE_NODES: u64 = 8;
-/// Every run has a node with a key and a crash.
-const NODES_A_CRASH: u64 = 64;
+/// The first of them has a crash.
+const RUN_NODES: u64 = 128;
+/// Enough for spans in every stored level.
+const LINEAGE_NODES: u64 = 2048;
 /// Streams take turns at being replaced, after this many nodes each.
 const STREAM_NODES: u64 = 1 << 16;
 const STREAMS: usize = 4;
@@ -24,9 +24,9 @@ pub struct Writer {
     root: NodeId,
     /// The first id and the number of nodes of each. The last few are in use.
     streams: Vec<(NodeId, u64)>,
-    appends: usize,
-    pub largest_manifest: usize,
-    manifest: String,
+    pub appends: u64,
+    pub largest_manifests: [usize; 2],
+    manifests: [String; 2],
 }
 
 impl Writer {
@@ -36,14 +36,14 @@ impl Writer {
             node.create_tree(TREE, Some(1)).await?;
             node.incarnation(TREE).await
         };
-        let manifest = format!("trees/{:016x}/0/manifest", cluster.call("ingest-0", create).await.unwrap());
+        let incarnation = cluster.call("ingest-0", create).await.unwrap();
         let mut writer = Writer {
             cluster: cluster.clone(),
             root: 0,
             streams: Vec::new(),
             appends: 0,
-            largest_manifest: 0,
-            manifest,
+            largest_manifests: [0; 2],
+            manifests: ["0", "levels"].map(|folder| format!("trees/{incarnation:016x}/{folder}/manifest")),
         };
         writer.root = writer.open().await;
         let mut payloads = Payloads::default();
@@ -59,47 +59,35 @@ impl Writer {
         1 + self.streams.iter().map(|(_, nodes)| nodes).sum::<u64>()
     }
 
-    /// Skips the merges that lead to full runs, with one slot for each. Queries go on meanwhile.
-    pub async fn add_full_runs(&mut self, up_to_files: u64) {
-        for run in 0..up_to_files.saturating_sub(self.nodes()).div_ceil(FULL_RUN_FILES) {
-            self.append(FULL_RUN_FILES).await;
-            sleep(Duration::from_millis(200)).await;
-            if run % 16 == 0 {
-                self.path("query-0", self.leaf_at(self.cluster.world.dice.roll(0..=1000), 1000)).await;
-            }
-            self.cluster.world.store.history.lock().clear();
-        }
-    }
-
-    pub async fn append(&mut self, nodes: u64) {
-        self.appends += 1;
-        let turn = self.streams.len() - 1 - self.appends % STREAMS;
+    pub async fn append(&mut self) {
+        let turn = self.streams.len() - 1 - self.appends as usize % STREAMS;
         if self.streams[turn].1 >= STREAM_NODES {
             self.streams.push((self.open().await, 0));
-            return Box::pin(self.append(nodes)).await;
+            return Box::pin(self.append()).await;
         }
         let (first, saved) = self.streams[turn];
         let mut batch = Batch { first_id: first + saved, ..Batch::default() };
-        for number in saved..saved + nodes {
-            batch.parents.push(Some(if number % LINEAGE_NODES == 0 {
-                self.root
-            } else {
-                first + number - 1
-            }));
-            let key = (number % NODES_A_CRASH == 0).then(|| (first + number).to_string());
-            let crash = key.as_ref().map(|_| Event { kind: "crash", time: None, body: b"" });
-            batch.payloads.push(key.as_deref(), crash);
+        for number in saved..saved + RUN_NODES {
+            let id = first + number;
+            batch.parents.push(Some(if number % LINEAGE_NODES == 0 { self.root } else { id - 1 }));
+            let kind = if number == saved { "crash" } else { "step" };
+            batch
+                .payloads
+                .push(Some(&key_of(id)), [Event { kind, time: None, body: &hash(!id).to_le_bytes() }]);
         }
         self.send(batch).await;
-        self.streams[turn].1 += nodes;
-        let manifest = self.cluster.world.store.bucket.lock().get(&self.manifest);
-        self.largest_manifest = self.largest_manifest.max(manifest.map_or(0, |(_, bytes)| bytes.len()));
+        self.streams[turn].1 += RUN_NODES;
+        self.appends += 1;
+        for (manifest, largest) in self.manifests.iter().zip(&mut self.largest_manifests) {
+            let stored = self.cluster.world.store.bucket.lock().get(manifest);
+            *largest = stored.map_or(0, |(_, bytes)| bytes.len()).max(*largest);
+        }
     }
 
     /// The end of a lineage, about `part` in `whole` of the way through the streams.
     pub fn leaf_at(&self, part: u64, whole: u64) -> NodeId {
-        let mut lineages_before =
-            (self.nodes() / LINEAGE_NODES).saturating_sub(2 * STREAMS as u64) * part / whole;
+        let lineages: u64 = self.streams.iter().map(|(_, nodes)| nodes / LINEAGE_NODES).sum();
+        let mut lineages_before = lineages * part / whole;
         for &(first, nodes) in &self.streams {
             match lineages_before.checked_sub(nodes / LINEAGE_NODES) {
                 Some(left) => lineages_before = left,
@@ -120,11 +108,9 @@ impl Writer {
         cost
     }
 
-    /// Finds the last crash before `leaf` by its key.
-    pub async fn find_key(&self, leaf: NodeId) {
-        let id = self.crash_before(leaf);
+    pub async fn find_key(&self, id: NodeId) {
         let found =
-            self.cluster.call("query-0", |node| async move { node.find_key(TREE, &id.to_string()).await });
+            self.cluster.call("query-0", |node| async move { node.find_key(TREE, &key_of(id)).await });
         assert_eq!(found.await.unwrap(), [id]);
     }
 
@@ -137,12 +123,6 @@ impl Writer {
         assert_eq!(page.await.unwrap().rows.ids, [id]);
     }
 
-    fn crash_before(&self, leaf: NodeId) -> NodeId {
-        let (first, _) =
-            self.streams.iter().find(|(first, nodes)| (*first..first + nodes).contains(&leaf)).unwrap();
-        leaf - (leaf - first) % NODES_A_CRASH
-    }
-
     async fn open(&self) -> NodeId {
         let open = || self.cluster.call("ingest-0", |node| async move { node.open_stream(TREE).await });
         persist(open).await.unwrap().value
@@ -152,4 +132,12 @@ impl Writer {
     async fn send(&self, batch: Batch) {
         self.cluster.call("ingest-0", |node| async move { node.append(TREE, batch).await }).await.unwrap();
     }
+}
+
+fn hash(id: NodeId) -> u128 {
+    xxh3_128(&id.to_le_bytes())
+}
+
+fn key_of(id: NodeId) -> String {
+    format!("{:032x}", hash(id))
 }
