@@ -59,6 +59,11 @@ impl LevelsManifest {
             .count()
     }
 
+    /// The member with the newest job that is building spans.
+    pub fn last_builder(&self) -> Option<u64> {
+        self.jobs.claims.iter().rfind(|claim| claim.work.built_level().is_some()).map(|claim| claim.holder)
+    }
+
     /// Records that the marks of these slots of each partition need no more work.
     pub fn take(&mut self, window: &[Range<u64>]) {
         self.taken.resize(self.taken.len().max(window.len()), Default::default());

@@ -84,7 +84,8 @@ impl Builder {
         let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
         let (mut search, mut floors, mut changed) =
             (Search::new(storage.clone(), Folder::Levels(tree.id)), 0, Instant::now());
-        let (mut yielding_since, mut has_offered) = (None::<Instant>, false);
+        let (mut yielding_since, mut has_offered, mut last_builder) = (None::<Instant>, false, None);
+        let mut quiet_before = Duration::ZERO;
         loop {
             let Survey { views, manifest, runs, is_far_behind } = match self.survey(tree).await {
                 // Long jobs outlive a short outage.
@@ -107,8 +108,14 @@ impl Builder {
                 continue;
             }
             let now = views.iter().map(|view| view.manifest.floor).sum();
-            if std::mem::replace(&mut floors, now) != now {
-                changed = Instant::now();
+            match std::mem::replace(&mut floors, now) {
+                // A member that has just come has not seen the last run arrive.
+                0 => {
+                    let newest = views.iter().map(|view| view.manifest.floor_ms()).max().unwrap_or(0);
+                    (changed, quiet_before) = (Instant::now(), storage.runtime.age(newest));
+                }
+                before if before != now => (changed, quiet_before) = (Instant::now(), Duration::ZERO),
+                _ => {}
             }
 
             let schedule = Schedule {
@@ -116,7 +123,8 @@ impl Builder {
                 member: me,
                 runs: &runs,
                 window_bytes: self.memory.bytes(),
-                is_quiet: is_far_behind || changed.elapsed() >= storage.settings.window_interval,
+                is_quiet: is_far_behind
+                    || quiet_before + changed.elapsed() >= storage.settings.window_interval,
             };
             let is_settled = worker.collect(&manifest) && worker.is_idle() && schedule.is_done(&manifest);
             if search.is_over(&*manifest, is_settled) {
@@ -130,7 +138,12 @@ impl Builder {
                 // A new member may be in the manifest before it is in the roster.
                 seen >= storage.settings.housekeeping_interval && !roster.serves(claim.holder)
             };
-            // A job is left to members with fewer, unless those have not come for it in a whole window.
+            // A job is left to members with fewer, and by the one that had the last to members with none, unless
+            // those have not come for it in a whole window.
+            last_builder = manifest.last_builder().or(last_builder);
+            let own = |manifest: &LevelsManifest| {
+                manifest.builds_of(me).max((last_builder == Some(me) && !is_small).into())
+            };
             let has_yielded = AtomicBool::new(false);
             let is_overdue =
                 yielding_since.is_some_and(|since| since.elapsed() >= storage.settings.window_interval);
@@ -138,7 +151,8 @@ impl Builder {
                 // The others would revoke the claims of one that they do not see.
                 let work = schedule.next(manifest).filter(|_| roster.serves(me) && manifest.has_begun())?;
                 let mut peers = roster.serving().iter().filter(|member| member.role == Role::Compact);
-                let is_busier = peers.any(|peer| manifest.builds_of(peer.id) < manifest.builds_of(me));
+                let is_busier =
+                    peers.any(|peer| peer.id != me && manifest.builds_of(peer.id) < own(manifest));
                 let yields = work.built_level().is_some() && is_busier && !is_overdue;
                 has_yielded.store(yields, Relaxed);
                 (!yields).then_some(work)
@@ -146,6 +160,7 @@ impl Builder {
             let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
             match worker.update(&manifest, is_lost, next, start).await {
                 Ok(swapped) => {
+                    last_builder = swapped.as_ref().and_then(LevelsManifest::last_builder).or(last_builder);
                     swapped.into_iter().for_each(|manifest| tree.levels_manifest.install(manifest))
                 }
                 Err(error) if error.is_retryable() && !worker.is_idle() => {}
