@@ -114,7 +114,9 @@ fn a_frozen_compactors_manifest_cannot_replace_a_newer_one() {
 #[test]
 fn a_query_outlives_the_files_that_it_began_with() {
     story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 2, 1]).await;
+        // With one tier the next merge takes the file, well before the held read is given up.
+        let settings = Settings { smallest_tier_bytes: 1 << 20, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 2, 1], settings).await;
         let mut pen = Pen::start(&tree, 20).await;
         let leaf = pen.leaf();
         fall_silent(&cluster).await;
