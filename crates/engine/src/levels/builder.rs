@@ -142,7 +142,7 @@ impl Builder {
             // those have not come for it in a whole window.
             last_builder = manifest.last_builder().or(last_builder);
             let own = |manifest: &LevelsManifest| {
-                manifest.builds_of(me).max((last_builder == Some(me) && !is_small).into())
+                manifest.builds_of(me).max((last_builder == Some(me) && has_offered).into())
             };
             let has_yielded = AtomicBool::new(false);
             let is_overdue =

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, RemoteHandle, join_all};
+use futures::future::{BoxFuture, RemoteHandle, join_all, poll_immediate};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
@@ -22,6 +22,7 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
+use crate::levels::Span;
 use crate::lsm::BodyPart;
 use crate::skiptree::{Coverage, Descent, Link, Lookup};
 
@@ -84,6 +85,9 @@ enum Answer {
     Span(Link, Option<Arc<SpanRow>>),
 }
 
+/// For each copy its span, unless that is damaged.
+type Opened = Vec<Option<Arc<Span>>>;
+
 struct Resolver<'a> {
     path: Path<'a>,
     depths: Range<u32>,
@@ -95,6 +99,11 @@ struct Resolver<'a> {
     anchors: BTreeSet<Link>,
     stays: Vec<Piece>,
     spans: Vec<SpanCopy>,
+    /// The lookups of spans that are in flight, and the round of the last answer.
+    spans_asked: usize,
+    spans_found_in: u32,
+    /// The opening of all the `spans`, begun while blocks were still being read.
+    opening: Option<RemoteHandle<Result<Opened>>>,
     /// Reads of blocks' keys into the cache.
     keys: Vec<RemoteHandle<()>>,
 }
@@ -102,8 +111,21 @@ struct Resolver<'a> {
 impl<'a> Resolver<'a> {
     fn new(path: Path<'a>, depths: Range<u32>, trunk_end: Option<Link>, trace: Trace) -> Self {
         let (descent, anchors) = (Descent::new(depths.clone()), BTreeSet::new());
-        let (stays, spans, keys) = Default::default();
-        Resolver { path, depths, trace, descent, trunk_end, anchors, stays, spans, keys }
+        let (stays, spans, spans_asked, spans_found_in, opening, keys) = Default::default();
+        Resolver {
+            path,
+            depths,
+            trace,
+            descent,
+            trunk_end,
+            anchors,
+            stays,
+            spans,
+            spans_asked,
+            spans_found_in,
+            opening,
+            keys,
+        }
     }
 
     async fn run(mut self) -> Result<Vec<Piece>> {
@@ -113,7 +135,7 @@ impl<'a> Resolver<'a> {
         loop {
             match answer {
                 Answer::Block(found) => self.take_block(&found, rounds)?,
-                Answer::Span(node, span) => self.take_span(node, span),
+                Answer::Span(node, span) => self.take_span(node, span, rounds),
             }
             path.allowance.expect(2 * size_of_val(&self.stays[..])).await?;
             if self.descent.is_done() {
@@ -124,10 +146,18 @@ impl<'a> Resolver<'a> {
                 && let Some(lookup) = self.descent.next()
             {
                 let trace = self.trace.fork_at(rounds);
+                self.spans_asked += usize::from(matches!(lookup, Lookup::Span(_)));
                 lookups.push(async move { (look_up(path, lookup, &trace).await, trace.rounds()) });
             }
             tokio::task::coop::consume_budget().await;
-            let (next, after) = lookups.next().await.ok_or_else(|| broken_links(path.leaf.link.id))?;
+            let next = match poll_immediate(lookups.next()).await {
+                Some(next) => next,
+                None => {
+                    self.open_spans_meanwhile();
+                    lookups.next().await
+                }
+            };
+            let (next, after) = next.ok_or_else(|| broken_links(path.leaf.link.id))?;
             (answer, rounds) = (next?, after);
             found_in = found_in.max(rounds);
         }
@@ -174,33 +204,53 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    fn take_span(&mut self, node: Link, span: Option<Arc<SpanRow>>) {
+    fn take_span(&mut self, node: Link, span: Option<Arc<SpanRow>>, rounds: u32) {
+        (self.spans_asked, self.spans_found_in) = (self.spans_asked - 1, self.spans_found_in.max(rounds));
         self.descent.answer_span(node, span.as_ref().map(|span| span.depths()));
         if let Some(span) = span {
             self.descent.learn_spans(self.path.tree.stored_levels().keys(&span.links));
             self.spans.extend(span.copies.iter().cloned());
+            self.opening = None;
         }
     }
 
-    /// Long spans get their depths first, since a whole span is cached as it is sent.
-    async fn finish(mut self, rounds: u32) -> Result<Vec<Piece>> {
-        let (Path { queries, tree, leaf, recall, selector, .. }, mut coverage) =
-            (self.path, Coverage::new(self.depths.clone()));
+    /// The copies to read, in order, and the depths that they cover. Long ones get theirs first, since a whole
+    /// copy is cached as it is sent.
+    fn copies(&mut self) -> (Vec<SpanCopy>, Coverage) {
+        let mut coverage = Coverage::new(self.depths.clone());
         self.spans.sort_by_key(|span| Reverse(span.held.len()));
         let parts = self.spans.iter().flat_map(|span| {
-            coverage
-                .add(span.used.clone())
-                .into_iter()
-                .map(|depths| SpanCopy { used: depths, ..span.clone() })
+            coverage.add(span.used.clone()).into_iter().map(|used| SpanCopy { used, ..span.clone() })
         });
-        let mut rows = parts.sorted_unstable_by_key(|span| span.used.start).collect_vec();
-        rows.dedup_by(|next, span| span.absorb(next));
+        let mut copies = parts.sorted_unstable_by_key(|span| span.used.start).collect_vec();
+        copies.dedup_by(|next, span| span.absorb(next));
+        (copies, coverage)
+    }
+
+    fn keys_with_spans(&self) -> Keys {
+        self.path.selector.map_or(Keys::None, Selector::keys_with_span)
+    }
+
+    /// Saves a round when only blocks are left to wait for.
+    fn open_spans_meanwhile(&mut self) {
+        let Path { queries, tree, recall, .. } = self.path;
+        if self.spans_asked == 0 && !self.spans.is_empty() && self.opening.is_none() && recall.is_none() {
+            let (queries, tree, copies, keys) =
+                (queries.clone(), tree.clone(), self.copies().0, self.keys_with_spans());
+            let trace = self.trace.fork_at(self.spans_found_in);
+            let open = async move { queries.spans.open(&tree, &copies, keys, &trace).await };
+            self.opening = Some(self.path.tree.storage.runtime.spawn_child(open));
+        }
+    }
+
+    async fn finish(mut self, rounds: u32) -> Result<Vec<Piece>> {
+        let (Path { queries, tree, leaf, recall, .. }, (rows, mut coverage)) = (self.path, self.copies());
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
-        let (keys, trace) =
-            (selector.map_or(Keys::None, Selector::keys_with_span), &self.trace.fork_at(rounds));
-        let spans = match recall {
-            Some(recall) => Box::pin(recall.open(&queries.spans, tree, &rows, keys, trace)).await?,
-            None => queries.spans.open(tree, &rows, keys, trace).await?,
+        let (keys, trace) = (self.keys_with_spans(), &self.trace.fork_at(rounds));
+        let spans = match (self.opening, recall) {
+            (Some(opening), _) => opening.await?,
+            (None, Some(recall)) => Box::pin(recall.open(&queries.spans, tree, &rows, keys, trace)).await?,
+            (None, None) => queries.spans.open(tree, &rows, keys, trace).await?,
         };
         join_all(self.keys).await;
         for (depths, span) in rows.into_iter().map(|row| row.used).zip(spans) {
