@@ -26,4 +26,16 @@ of the slots between the two.
 The first idea was a copy that nodes could start on. But a tree has many manifests, and an update that dies between two of them leaves a child without its parent. One record
 holds them all instead, and a restore is a copy back.
 
-A tree's id salts its levels and index rows, so a restored tree must keep it. Nodes cache by that id. That is why a restore refuses a store that has held the tree.
+A tree's id salts its levels and index rows, so a restored tree must keep it. Nodes cache by that id. That is why a restore at first refused a store that had held the tree.
+
+## Undoing a drop, and a backup that loses files
+
+A store that had held the tree could not take it back: its closing fences are there for good, and nodes cache by the tree's id. The id did two jobs, so the descriptor now has a
+salt apart from it. A restore takes a new id only where the old one was used, derived from it so that a second attempt finds the first one's files. Always taking a new one would
+have ended every token at a disaster recovery. A backup keeps its files under the salt, so the restored tree goes on incrementally.
+
+The backup had a snapshot of its own, with three readings of the logs. It now takes the queries' snapshot, and keeps only manifests from just before it, since the snapshot's
+own may have merged slots that it leaves out.
+
+A backup took for granted all that its last record named. Keeping every name to compare with a listing would take a gigabyte for a year's tree. But the listing that finds replaced
+files passes every file anyway, and a manifest has the number and the bytes of its live ones. If the two differ, each file is looked for once.

@@ -1,10 +1,9 @@
 //! `rootline backup` and `rootline restore`: copy one tree between its store and another bucket.
 
 use std::io::Write;
-use std::sync::Arc;
+
 use std::time::{Duration, SystemTime};
 
-use object_store::ObjectStore;
 use reqwest::Url;
 use rootline_engine::Copied;
 
@@ -33,30 +32,34 @@ pub struct BackupArgs {
 }
 
 impl BackupArgs {
-    async fn open_backups(&self) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    fn backups(&self) -> StoreArgs {
         let shared =
             self.store.endpoints.first().filter(|_| self.backups.service == self.store.store.service);
-        let backups = StoreArgs {
+        StoreArgs {
             store: self.backups.clone(),
             credentials: self.backups_credentials.unwrap_or(self.store.credentials),
             endpoints: self.backups_endpoint.as_ref().or(shared).into_iter().cloned().collect(),
+            sends_checksums: true,
             ..self.store.clone()
-        };
-        backups.open().await
+        }
     }
 }
 
 pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
-    let (environment, backups) = (args.store.environment().await?, args.open_backups().await?);
-    let copied = rootline_engine::back_up(environment, backups, &args.tree).await?;
-    report("backed up", &args.tree, copied)
+    let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
+    match rootline_engine::back_up(environment, backups, &args.tree).await {
+        Ok(copied) => report("backed up", &args.tree, copied),
+        Err(failure) => Err(args.backups().explain(failure).await),
+    }
 }
 
 pub async fn run_restore(args: BackupArgs) -> anyhow::Result<()> {
-    let backups = args.open_backups().await?;
+    let backups = args.backups().open().await?;
     args.store.claim().await?;
-    let copied = rootline_engine::restore(args.store.environment().await?, backups, &args.tree).await?;
-    report("restored", &args.tree, copied)
+    match rootline_engine::restore(args.store.environment().await?, backups, &args.tree).await {
+        Ok(copied) => report("restored", &args.tree, copied),
+        Err(failure) => Err(args.store.explain(failure).await),
+    }
 }
 
 fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes }: Copied) -> anyhow::Result<()> {

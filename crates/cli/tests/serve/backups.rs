@@ -1,5 +1,6 @@
 //! `rootline backup`, `restore` and `verify --repair`, on stores of their own.
 
+use super::mock::Guarded;
 use super::*;
 
 async fn success(command: &mut Command) -> String {
@@ -33,6 +34,22 @@ async fn a_backup_of_a_running_cluster_is_restored_onto_striped_stores() {
     let node = Node::spawn(&mut serve(&[a, b])).await;
     let path = Client::new(&node.url).unwrap().path("t", leaf, &PathQuery::default()).await.unwrap();
     assert_eq!(path.rows.len(), 30);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_locked_bucket_takes_a_backup_and_one_that_refuses_writes_fails_it_for_good() {
+    let (store, backups) = (&store().await, Guarded::start().await);
+    let words = format!("backup t --backups s3://bucket/kept --backups-endpoint {}", backups.url);
+    let node = Node::spawn(&mut serve(&[store])).await;
+    node.save_path(3).await;
+
+    backups.refuse(|request| (request.method == "PUT").then_some((403, "AccessDenied")));
+    assert!(failure(&mut rootline(&words, &[store])).await.contains("refuses these credentials"));
+    backups.refuse(|request| {
+        let has_checksum = request.headers.contains_key("x-amz-checksum-sha256");
+        (request.method == "PUT" && !has_checksum).then_some((400, "InvalidRequest"))
+    });
+    assert!(success(&mut rootline(&words, &[store])).await.contains("backed up t: 3 nodes"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, SlotKind};
-use crate::lsm::{Holes, Partition, View};
+use crate::lsm::{Holes, MOST_STRAYS, Partition, View};
 
 /// A busy owner wins every race for the next slot, until it learns that it should stop.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -25,9 +25,11 @@ pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<Vi
     // A tree whose log has a hole can still be dropped.
     let holes = if kind == SlotKind::Close { Holes::Ignored } else { Holes::RuledOut };
     let confirm = partition.storage.witness.confirm(Duration::ZERO, &trace);
+    // A successor must not build on strays that this node remembers.
+    let end = if kind == SlotKind::Close { 0 } else { partition.known().end() };
+    let remembered = partition.confirm_slots(end.saturating_sub(MOST_STRAYS + 1)..end, &trace);
     let (mut view, (), ()) =
-        try_join3(partition.prove_even_if_closed(holes, &trace), partition.confirm_view(&trace), confirm)
-            .await?;
+        try_join3(partition.prove_even_if_closed(holes, &trace), remembered, confirm).await?;
     loop {
         let epoch =
             Epoch { id: partition.storage.runtime.random(), start: view.end(), follows: view.epoch().id };

@@ -4,6 +4,7 @@
 //! gets anything deleted. That a descriptor does not show it live proves nothing, since one can be lost.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -69,7 +70,12 @@ pub async fn collect_packs(storage: &Storage, key: PartitionKey) -> Result<()> {
 
 pub async fn delete(storage: &Storage, paths: impl Iterator<Item = Path>) -> Result<()> {
     let paths = paths.collect_vec();
-    storage.store.delete(&paths).await?;
+    // An older copy of the store may need them.
+    let has_lost_nothing = || {
+        let witness = storage.witness.clone();
+        async move { witness.confirm(Duration::ZERO, &Trace::default()).await }
+    };
+    storage.store.delete_if_still(&paths, has_lost_nothing).await?;
     storage.metrics.collected_objects.inc_by(paths.len() as u64);
     Ok(())
 }

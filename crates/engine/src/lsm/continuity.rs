@@ -4,21 +4,22 @@
 //! store which has lost the view's last slots and has nothing in their place, so those are looked for again.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
 use super::holes::MOST_STRAYS;
 use super::{Partition, View};
 use crate::base::Trace;
 use crate::format::epoch::Epoch;
+use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::FileName;
 use crate::store::WITNESSED_AFTER;
@@ -53,7 +54,13 @@ impl Partition {
             Some(seen) if self.still_has(number, seen, &trace).await? || nonce(number) != Some(seen) => {
                 Ok(())
             }
-            Some(_) => Err(self.storage.store.has_lost(&self.key.slot(number).path())),
+            Some(_) => Err(match self.read_slot(number, &trace).await {
+                // A drop closes a log at its hole, and what nodes remember of a dropped tree does no harm.
+                Ok(Some(read)) if read.slot.header.kind == SlotKind::Close => {
+                    Code::UnknownTree.error("the tree was dropped")
+                }
+                _ => self.storage.store.has_lost(&self.key.slot(number).path()),
+            }),
         };
         // One manifest speaks for all that are merged.
         let last_merged = self.known().manifest.floor.min(slots.end).saturating_sub(1);
@@ -91,7 +98,9 @@ impl Partition {
     /// Confirms the view once the witness covers what it has just gained. Caches answer with no read of the
     /// log, so nothing else would notice a store that loses its last few seconds.
     pub(super) fn watch(self: &Arc<Self>) {
-        if self.continuity.is_watched.swap(true, SeqCst) {
+        let membership = self.storage.membership.get().and_then(Weak::upgrade);
+        let answers_clients = membership.is_some_and(|membership| membership.me.role != Role::Compact);
+        if !answers_clients || self.continuity.is_watched.swap(true, SeqCst) {
             return;
         }
         let partition = self.clone();

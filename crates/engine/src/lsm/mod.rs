@@ -30,7 +30,7 @@ pub use body::{Body, BodyPart};
 pub use bulk::{Visit, Visitor};
 pub use file_blocks::{FileBlocks, StampedHead};
 pub use head_cache::HeadCache;
-pub use holes::Holes;
+pub use holes::{Holes, MOST_STRAYS};
 pub use partition::Partition;
 pub use region::{Region, RegionFile};
 pub use storage::Storage;

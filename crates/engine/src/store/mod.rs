@@ -11,10 +11,13 @@ mod traffic;
 mod witness;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
-use futures::{StreamExt, TryStreamExt};
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -206,14 +209,23 @@ impl Store {
 
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.
     pub async fn delete(&self, paths: &[Path]) -> Result<()> {
-        self.runtime().unless_stopped()?;
+        self.delete_if_still(paths, || ready(Ok(()))).await
+    }
+
+    /// The same, but a request that fails is repeated only once `is_due` succeeds.
+    pub async fn delete_if_still<F>(&self, paths: &[Path], is_due: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let is_due = &is_due;
         let delete = |path: Path| async move {
+            self.runtime().unless_stopped()?;
             let attempt = || {
                 self.metrics().count_request(Verb::Delete);
                 let (objects, path) = (self.0.objects.clone(), path.clone());
                 async move { Ok(found(objects.delete(&path).await).map(drop)?) }
             };
-            self.write(Class::Bulk, &path, 0, attempt).await
+            self.write(Class::Bulk, &path, 0, checking_repeats(is_due, attempt)).await
         };
         futures::stream::iter(paths.to_vec())
             .map(delete)
@@ -314,5 +326,28 @@ impl Store {
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(false),
             Err(error) => Err(error.into()),
         }
+    }
+}
+
+/// Once an attempt has failed, has each further one wait for `check`: it may reach a store that has been restored.
+fn checking_repeats<T, C, F>(
+    check: impl Fn() -> C,
+    attempt: impl Fn() -> F,
+) -> impl Fn() -> BoxFuture<'static, Attempt<T>>
+where
+    C: Future<Output = Result<()>> + Send + 'static,
+    F: Future<Output = Attempt<T>> + Send + 'static,
+{
+    let has_failed = Arc::new(AtomicBool::new(false));
+    move || {
+        let (check, attempt, has_failed) =
+            (has_failed.load(SeqCst).then(&check), attempt(), has_failed.clone());
+        async move {
+            if let Some(check) = check {
+                check.await?;
+            }
+            attempt.await.inspect_err(|_| has_failed.store(true, SeqCst))
+        }
+        .boxed()
     }
 }

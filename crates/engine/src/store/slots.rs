@@ -1,21 +1,18 @@
 //! Writes a log slot, and learns whose it is.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-
 use object_store::PutMode;
 use object_store::path::Path;
 use rootline_protocol::Result;
 
 use super::traffic::Class;
-use super::{Fetched, Store};
+use super::{Fetched, Store, checking_repeats};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
 
 impl Store {
     /// Offers a file to a slot under the condition `mode`, and says whether the slot holds it or another
-    /// writer's. Each attempt but the first waits for `before_repeat`.
+    /// writer's. After a failure, an attempt waits for `before_repeat`.
     ///
     /// Every attempt sends the same bytes. After an error the file may have landed, or may land later, so
     /// the caller must never offer the slot anything else.
@@ -30,15 +27,12 @@ impl Store {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         self.runtime().unless_stopped()?;
-        let has_begun = AtomicBool::new(false);
+
         let attempt = || {
             let (store, path, mode) = (self.clone(), path.clone(), mode.clone());
             let (bytes, nonce) = (file.bytes.clone(), file.prelude.nonce);
-            let check = has_begun.swap(true, SeqCst).then(&before_repeat);
+
             async move {
-                if let Some(check) = check {
-                    check.await?;
-                }
                 if store.clone().put(path.clone(), bytes, mode).await? {
                     return Ok(true);
                 }
@@ -50,7 +44,7 @@ impl Store {
                     .ok_or_else(|| "a clash left no readable slot".into())
             }
         };
-        self.write(Class::Commit, path, file.bytes.len(), attempt).await
+        self.write(Class::Commit, path, file.bytes.len(), checking_repeats(before_repeat, attempt)).await
     }
 
     /// The nonce of a log slot, if it is there.

@@ -15,7 +15,7 @@ use answers::check_answers;
 use cluster::Cluster;
 use model::{Model, TREE, TRUNK, UNMERGED_BATCHES};
 use rootline_engine::{Settings, VerifyOptions, inspect, verify};
-use rootline_protocol::{Batch, Code, Format, Leaves, PathQuery, PathsQuery, Payloads, Role};
+use rootline_protocol::{Batch, Code, Format, Leaves, PathQuery, PathsQuery, Payloads, Role, SearchQuery};
 use tokio::time::sleep;
 
 const UNTIL_SETTLED: Duration = Duration::from_secs(60);
@@ -122,6 +122,21 @@ async fn keys_with_one_hash_are_told_apart() {
         assert_eq!(node.find_key(TREE, twins[0]).await.unwrap().len(), 11);
         sleep(UNTIL_SETTLED).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_format_3_gave_goes_on_where_it_ended() {
+    const SINCE: &str = "s3Inbytas4vcPAp4BnQHiLdNC";
+    let (cluster, (mut model, _)) = (Cluster::from_files().await, model());
+    cluster.start_with(Role::Compact, settings()).await;
+    let node = cluster.start(Role::Ingest).await;
+    let query = SearchQuery { since: Some(SINCE.to_owned()), ..SearchQuery::default() };
+    assert_eq!(node.search(TREE, query.clone()).await.unwrap().rows.len(), 0);
+    let batch = model.add(TRUNK[0], &[Some(30); 8]);
+    let with_events = (0..8).filter(|&at| batch.payloads.get(at).events().next().is_some()).count();
+    node.append(TREE, batch).await.unwrap();
+    sleep(UNTIL_SETTLED).await;
+    assert_eq!(node.search(TREE, query).await.unwrap().rows.len(), with_events);
 }
 
 /// The limits here stand for a tree with more runs and files than a manifest of format 3 may have.

@@ -20,6 +20,7 @@ use clap::builder::BoolishValueParser;
 use object_store::ObjectStore;
 use reqwest::Url;
 use rootline_engine::Environment;
+use rootline_protocol::Error;
 
 use crate::transport::peers::HttpPeers;
 use crate::transport::{is_exposed, parse_http_url};
@@ -55,6 +56,10 @@ pub struct StoreArgs {
     /// Reach an http:// endpoint beyond loopback, where others could read and change the events
     #[arg(long, env = "ROOTLINE_ALLOW_PLAINTEXT_STORE", value_parser = BoolishValueParser::new())]
     pub allow_plaintext_store: bool,
+
+    /// Whether each write carries a checksum, as S3 demands under Object Lock. That takes hashing every byte.
+    #[arg(skip)]
+    pub(crate) sends_checksums: bool,
 }
 
 impl StoreArgs {
@@ -83,6 +88,15 @@ impl StoreArgs {
         Ok(Arc::new(store))
     }
 
+    /// For a command that has failed to write here. The engine takes any refusal for an outage.
+    pub(crate) async fn explain(&self, failure: Error) -> anyhow::Error {
+        let Some(stores) = self.connect().ok().filter(|_| failure.is_retryable()) else {
+            return failure.into();
+        };
+        let refusal = Checkup::new(Striped::new(stores)).run().await.err();
+        refusal.filter(|refusal| !refusal.is_retryable()).unwrap_or(failure).into()
+    }
+
     /// What the engine needs to work on this store from outside the cluster.
     pub async fn environment(&self) -> anyhow::Result<Environment> {
         let peers = HttpPeers::new("http://", &TlsArgs::default(), &Default::default())?;
@@ -102,7 +116,14 @@ impl StoreArgs {
         }
         let connect = |endpoint| {
             let connector = Connector::new(endpoints.len().max(1));
-            Client { bucket: &self.store, endpoint, credentials: self.credentials, connector }.build()
+            Client {
+                bucket: &self.store,
+                endpoint,
+                credentials: self.credentials,
+                sends_checksums: self.sends_checksums,
+                connector,
+            }
+            .build()
         };
         if endpoints.is_empty() {
             Ok(vec![connect(None)?])

@@ -34,6 +34,7 @@ pub struct Client<'a> {
     pub bucket: &'a Bucket,
     pub endpoint: Option<&'a Url>,
     pub credentials: Credentials,
+    pub sends_checksums: bool,
     pub connector: Connector,
 }
 
@@ -99,6 +100,7 @@ impl Client<'_> {
         };
         config.push((S3Key::Region, variable("AWS_REGION").or_else(|| variable("AWS_DEFAULT_REGION"))));
         config.push((S3Key::Endpoint, self.endpoint()));
+        config.push((S3Key::Checksum, self.sends_checksums.then(|| "sha256".to_owned())));
         let builder = AmazonS3Builder::new()
             .with_bucket_name(&self.bucket.name)
             // Signing would hash every byte, and stored objects carry their own checksums.

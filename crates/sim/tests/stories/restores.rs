@@ -11,7 +11,7 @@ use rootline_protocol::{
 use rootline_sim::layout::Object;
 use rootline_sim::model::Model;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Bucket, Mishap, World};
+use rootline_sim::world::{Bucket, Mishap, Verb, World};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
@@ -393,6 +393,29 @@ fn a_restore_under_the_write_of_a_quiet_owner_leaves_no_hole() {
             assert_recovers(&tree, backup).await;
         });
     }
+}
+
+#[test]
+fn a_delete_that_an_outage_has_held_up_spares_the_copy() {
+    story(|world| async move {
+        let settings = Settings { collection_grace: std::time::Duration::from_secs(12), ..Settings::tiny() };
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let backup = Backup::of(&tree);
+        let deletes = world.store.trap_all(Mishap::Error, |request| {
+            request.verb == Verb::Delete && request.concerns(Object::Slot)
+        });
+        while deletes.catches() == 0 {
+            pen.write_slowly(1).await;
+        }
+        world.store.faults.lock().outage = true;
+        wait(1.0).await;
+        backup.restore(&tree);
+        deletes.release();
+        world.store.faults.lock().outage = false;
+        wait(1.0).await;
+        assert_recovers(&tree, backup).await;
+    });
 }
 
 /// A node that slept through the restore writes to a slot that the new log has filled, or is about to.
