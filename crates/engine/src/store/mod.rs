@@ -341,12 +341,15 @@ where
     let has_failed = Arc::new(AtomicBool::new(false));
     move || {
         let (check, attempt, has_failed) =
-            (has_failed.load(SeqCst).then(&check), attempt(), has_failed.clone());
+            (has_failed.load(SeqCst).then(&check), attempt(), Arc::downgrade(&has_failed));
         async move {
             if let Some(check) = check {
                 check.await?;
             }
-            attempt.await.inspect_err(|_| has_failed.store(true, SeqCst))
+            // The check may have outlasted the race, and the object its collection.
+            drop(has_failed.upgrade().ok_or("the request has ended")?);
+            let note_failure = |has_failed: Arc<AtomicBool>| has_failed.store(true, SeqCst);
+            attempt.await.inspect_err(|_| has_failed.upgrade().into_iter().for_each(note_failure))
         }
         .boxed()
     }
