@@ -27,7 +27,7 @@ use crate::lsm::{Partition, View};
 const PROMPT_MERGES: u32 = 3;
 /// An owner whose CPU is this busy leaves its log to the compact nodes, and so does one whose merge took longer
 /// than the log took to fill. It tries again after this long.
-const BUSY_OWNER: f64 = 0.7;
+const BUSY_OWNER: f64 = 0.5;
 const OWNERS_REST: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq)]
