@@ -307,8 +307,8 @@ impl Node {
                 self.0.storage.witness.confirm(lifetime / 2, &Trace::default()).await?;
                 Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, salt, &ids)))
             }
-            Request::Tail { tree, partition, from } => {
-                let tail = self.0.ingest.tail(PartitionKey { tree, number: partition }, from);
+            Request::Tail { tree, partition, from, with_keys } => {
+                let tail = self.0.ingest.tail(PartitionKey { tree, number: partition }, from, with_keys);
                 Ok(tail.map_or(Reply::Done, Reply::Tail))
             }
             Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),

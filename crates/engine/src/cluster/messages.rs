@@ -37,6 +37,7 @@ pub enum Request {
         tree: u64,
         partition: u16,
         from: u64,
+        with_keys: bool,
     },
     /// From a compact node that has so many jobs, to another.
     Offer {
@@ -59,6 +60,14 @@ pub struct SlotStart {
     /// The slot's index and heads, as they are stored.
     pub bytes: Bytes,
     pub slot_bytes: u64,
+    /// Each block's frame of keys, which may be empty. There are none unless they are asked for.
+    pub keys: Vec<Bytes>,
+}
+
+impl SlotStart {
+    pub fn byte_len(&self) -> usize {
+        self.bytes.len() + self.keys.iter().map(|frame| size_of::<Bytes>() + frame.len()).sum::<usize>()
+    }
 }
 
 /// A change to one partition's log.

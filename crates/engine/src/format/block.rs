@@ -21,6 +21,8 @@ pub struct Head {
     pub contents: Contents,
     pub sum: Sum,
     pub stamps: Stamps,
+    /// The frame of the keys that lie apart, where a node caches that with the head. No merge then takes it away.
+    pub keys: Option<Bytes>,
 }
 
 impl Head {
@@ -28,7 +30,19 @@ impl Head {
         let (sum, rest) = unframe(bytes)?.split_first_chunk()?;
         let mut reader = Reader(rest);
         let (topology, contents) = (Topology::decode(&mut reader)?, Contents::decode(&mut reader)?);
-        Some(Head { topology, contents, sum: Sum(u64::from_le_bytes(*sum)), stamps: Stamps(reader.0.into()) })
+        Some(Head {
+            topology,
+            contents,
+            sum: Sum(u64::from_le_bytes(*sum)),
+            stamps: Stamps(reader.0.into()),
+            keys: None,
+        })
+    }
+
+    /// Keeps a copy of the frame, if that is sound. What was read may be a slice of a much larger buffer.
+    pub fn with_keys(self, frame: Option<&Bytes>) -> Head {
+        let sound = frame.filter(|frame| unframe(frame).is_some());
+        Head { keys: sound.map(|frame| Bytes::copy_from_slice(frame)), ..self }
     }
 
     pub fn ids(&self) -> Range<NodeId> {
@@ -36,7 +50,12 @@ impl Head {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Head>() + self.topology.memory_bytes() + self.contents.byte_len() + self.stamps.0.len()
+        let keys = self.keys.as_ref().map_or(0, Bytes::len);
+        size_of::<Head>()
+            + self.topology.memory_bytes()
+            + self.contents.byte_len()
+            + self.stamps.0.len()
+            + keys
     }
 }
 
@@ -75,7 +94,13 @@ impl Block {
         contents.encode(&mut head);
         let encode_body = if contents.has_keys_apart() { encode_body_with_keys_apart } else { encode_body };
         Block {
-            head: Arc::new(Head { topology: topology.clone(), contents, sum, stamps: Stamps::default() }),
+            head: Arc::new(Head {
+                topology: topology.clone(),
+                contents,
+                sum,
+                stamps: Stamps::default(),
+                keys: None,
+            }),
             head_frame: frame(head).into(),
             body_frame: encode_body(payloads, nodes).into(),
         }

@@ -120,9 +120,9 @@ impl Ingest {
     }
 
     /// Answers [`crate::cluster::Request::Tail`], if this node has been the owner.
-    pub fn tail(&self, key: PartitionKey, from: u64) -> Option<Tail> {
+    pub fn tail(&self, key: PartitionKey, from: u64, with_keys: bool) -> Option<Tail> {
         let owner = self.owners.lock().get(&key).cloned();
-        owner.filter(|owner| owner.is_working()).map(|owner| owner.tail(from))
+        owner.filter(|owner| owner.is_working()).map(|owner| owner.tail(from, with_keys))
     }
 
     pub fn owned(&self) -> Vec<(Arc<Tree>, u16)> {

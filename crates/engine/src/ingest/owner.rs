@@ -154,8 +154,8 @@ impl Owner {
     }
 
     /// The starts of the newest slots, from slot `from` on.
-    pub fn tail(&self, from: u64) -> Tail {
-        self.log.recent.from(from)
+    pub fn tail(&self, from: u64, with_keys: bool) -> Tail {
+        self.log.recent.from(from, with_keys)
     }
 
     /// Whether an earlier attempt's outcome is also this one's.

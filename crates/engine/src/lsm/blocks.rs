@@ -14,7 +14,7 @@ use super::{Body, BodyPart, Partition, Source, View};
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Trace, id};
 use crate::format::block::Head;
-use crate::format::file::BlockEntry;
+use crate::format::file::{BlockEntry, Extent};
 use crate::format::names::FileKey;
 use crate::store::Fetched;
 
@@ -58,13 +58,10 @@ impl Partition {
             let Some(at) = self.locate(id, trace).await? else { return Ok(None) };
             match cached() {
                 Some(head) => Ok(Some(head)),
-                None if at.entry.keys().is_some() && wants_keys(&at.entry) => {
-                    // They wait in the cache. Whoever needs them meets any failure again.
-                    let beside = trace.fork();
-                    let keys = Box::pin(self.storage.body(at, BodyPart::Keys, &beside));
-                    join(self.read_head(at, &trace.fork()), keys).await.0.map(Some)
-                }
-                None => self.read_head(at, trace).await.map(Some),
+                None => self
+                    .read_head(at, at.entry.keys().filter(|_| wants_keys(&at.entry)), trace)
+                    .await
+                    .map(Some),
             }
         };
         self.despite_compaction(trace, read).await
@@ -159,13 +156,21 @@ impl Partition {
         Ok(self.entry_up_to(&view, id, trace).await?.filter(holds))
     }
 
-    async fn read_head(&self, Location { file, entry }: Location, trace: &Trace) -> Outcome<Arc<Head>> {
-        let read = |trace| {
+    async fn read_head(&self, at: Location, keys: Option<Extent>, trace: &Trace) -> Outcome<Arc<Head>> {
+        let Location { file, entry } = at;
+        let read = |trace: Trace| {
             let storage = self.storage.clone();
             async move {
+                let (store, path, for_head, for_keys) =
+                    (&storage.store, &file.path(), trace.fork(), trace.fork());
                 let decode =
                     |read: Fetched| Head::decode(&read.bytes).filter(|head| head.ids() == entry.ids());
-                let head = Arc::new(storage.store.read(&file.path(), entry.head, &trace, decode).await?);
+                // Whoever needs them meets any failure again.
+                let keys = async {
+                    Box::pin(store.read(path, keys?, &for_keys, |read| Some(read.bytes))).await.ok()
+                };
+                let (head, keys) = join(store.read(path, entry.head, &for_head, decode), keys).await;
+                let head = Arc::new(head?.with_keys(keys.as_ref()));
                 storage.heads.insert(file.folder.tree(), head.clone());
                 Ok(head)
             }

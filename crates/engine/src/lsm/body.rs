@@ -11,6 +11,7 @@ use super::{Partition, Storage};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome, broken_links};
 use crate::base::wire::unframe;
+use crate::format::block::Head;
 use crate::format::contents::decode_body;
 use crate::format::file::{BlockEntry, Extent};
 use crate::format::keys::KeyList;
@@ -69,18 +70,26 @@ impl Body {
 }
 
 impl Partition {
-    /// Of the block that holds `id`, which must exist.
+    /// Of the block that holds `id`, which must exist. Keys that are read alone join their head, if that is cached.
     pub async fn body(self: &Arc<Self>, id: NodeId, part: BodyPart, trace: &Trace) -> Result<Body> {
         let read = || async {
             let at = self.locate(id, trace).await?.ok_or_else(|| broken_links(id))?;
             self.storage.body(at, part, trace).await
         };
-        self.despite_compaction(trace, read).await
+        let body = self.despite_compaction(trace, read).await?;
+        if let (BodyPart::Keys, Some(keys)) = (part, &body.keys)
+            && let Some(head) = self.storage.heads.get(self.key.tree, id)
+            && head.keys.is_none()
+            && head.ids() == body.ids
+        {
+            self.storage.heads.insert(self.key.tree, Arc::new(Head::clone(&head).with_keys(Some(keys))));
+        }
+        Ok(body)
     }
 }
 
 impl Storage {
-    pub(super) async fn body(self: &Arc<Self>, at: Location, part: BodyPart, trace: &Trace) -> Outcome<Body> {
+    async fn body(self: &Arc<Self>, at: Location, part: BodyPart, trace: &Trace) -> Outcome<Body> {
         let Location { file, entry } = at;
         let frame = async |extent: Option<Extent>| match extent {
             Some(extent) => self.bodies.frame(&self.store, file, extent, trace).await.map(Some),

@@ -58,9 +58,10 @@ impl HeadCache {
     pub fn insert(&self, tree: u64, head: Arc<Head>) {
         let ids = head.ids();
         let mut shard = self.shard(tree, ids.start).lock();
-        // A merge only joins blocks, so two that overlap are nested. The larger one stays.
+        // A merge only joins blocks, so two that overlap are nested. The larger one stays, or the one with keys.
         let before = shard.range((tree, id::stream_start(ids.start))..=(tree, ids.start)).next_back();
-        if before.is_some_and(|(_, entry)| entry.head.ids().end >= ids.end) {
+        let gains_keys = |old: &Head| old.ids() == ids && old.keys.is_none() && head.keys.is_some();
+        if before.is_some_and(|(_, entry)| entry.head.ids().end >= ids.end && !gains_keys(&entry.head)) {
             return;
         }
         for (_, inside) in shard.extract_if((tree, ids.start)..(tree, ids.end), |_, _| true) {
@@ -103,7 +104,7 @@ mod tests {
         let mut topology = Topology::starting_at(first_id);
         topology.push_entry(&Default::default());
         let contents = Contents::of(&Payloads::default(), 0..0);
-        Arc::new(Head { topology, contents, sum: Default::default(), stamps: Default::default() })
+        Arc::new(Head { topology, contents, sum: Default::default(), stamps: Default::default(), keys: None })
     }
 
     #[test]

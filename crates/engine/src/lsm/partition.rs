@@ -40,7 +40,7 @@ const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
 const WORTH_A_CALL: u64 = 3;
 /// About the least time between two slots, and how long a silent log still counts as busy.
 const BUSY_SLOT_INTERVAL: Duration = Duration::from_millis(50);
-const BUSY_FOR: Duration = Duration::from_secs(6);
+pub(super) const BUSY_FOR: Duration = Duration::from_secs(6);
 
 pub struct Partition {
     pub storage: Arc<Storage>,
@@ -207,12 +207,14 @@ impl Partition {
         is_passed
     }
 
-    /// The same for one that was read. If the view takes it, it may keep the heads in its `start` too.
-    pub(super) fn take_slot(self: &Arc<Self>, slot: &Arc<Slot>, start: &Bytes) -> bool {
+    /// The same for one that was read. If the view takes it, it may keep the heads in its `start` too, with
+    /// their `keys`.
+    pub(super) fn take_slot(self: &Arc<Self>, slot: &Arc<Slot>, start: &Bytes, keys: &[Bytes]) -> bool {
         let view = self.known();
         if self.follows_heads() && view.epoch_before(slot.header.number) == Some(slot.header.follows()) {
-            let heads =
-                slot.index.blocks.iter().filter_map(|block| Head::decode(&block.head.within(start, 0)?));
+            let heads = slot.index.blocks.iter().enumerate().filter_map(|(at, block)| {
+                Some(Head::decode(&block.head.within(start, 0)?)?.with_keys(keys.get(at)))
+            });
             heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
         }
         drop(view);
@@ -275,11 +277,11 @@ impl Partition {
             for number in numbers {
                 let found = probes.next().await.expect("each slot has a probe")?;
                 if let Some(StoredSlot { slot, start, .. }) = &found {
-                    if self.take_slot(slot, start) {
+                    if self.take_slot(slot, start, &[]) {
                         continue;
                     }
                     self.confirm_end(&trace).await?;
-                    if self.take_slot(slot, start) {
+                    if self.take_slot(slot, start, &[]) {
                         continue;
                     }
                 }

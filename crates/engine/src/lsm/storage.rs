@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
+use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Role};
+use tokio::time::Instant;
 
 use super::head_cache::HeadCache;
 use crate::base::metrics::Metrics;
@@ -25,6 +27,8 @@ pub struct Storage {
     pub(super) recent_slots: Budget,
     /// Of an owner that merges its own logs.
     pub whole_slots: Option<Budget>,
+    /// When a query last wanted keys.
+    pub(super) keys_sought: Mutex<Option<Instant>>,
     pub(super) heads: HeadCache,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub(super) indexes: Cache,
@@ -43,6 +47,7 @@ impl Storage {
             membership: OnceLock::new(),
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
             whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
+            keys_sought: Mutex::default(),
             heads: HeadCache::new(shares.heads),
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),
@@ -55,6 +60,11 @@ impl Storage {
     /// The head of the block that holds `id`, if it is in memory.
     pub fn cached_head(&self, tree: u64, id: NodeId) -> Option<Arc<Head>> {
         self.heads.get(tree, id)
+    }
+
+    /// For a while, the heads that owners send come with their keys.
+    pub fn follow_keys(&self) {
+        *self.keys_sought.lock() = Some(Instant::now());
     }
 
     /// The block must be committed.

@@ -16,11 +16,12 @@ use rootline_protocol::{Result, Role};
 use tokio::time::Instant;
 
 use super::continuity::TRUSTED_FOR;
+use super::partition::BUSY_FOR;
 use super::{Partition, Slot};
 use crate::base::fault::Outcome;
 use crate::base::{Refresher, Reservation, Trace};
 use crate::cluster::{Membership, Reply, Request, SlotStart, Tail};
-use crate::format::file::{File, Index, Prelude};
+use crate::format::file::{BlockEntry, File, Index, Prelude};
 
 /// About what the store would take.
 const OWNER_PATIENCE: Duration = Duration::from_millis(80);
@@ -53,8 +54,14 @@ impl RecentSlots {
 
     pub fn start_of(file: &File) -> SlotStart {
         let end = file.index.blocks.last().map_or(file.prelude.index_end, |last| last.head.end());
+        let keys = |block: &BlockEntry| {
+            block.keys()?.within(&file.bytes, 0).map(|frame| Bytes::copy_from_slice(&frame))
+        };
+        let (blocks, has_keys) =
+            (file.index.blocks.iter(), file.index.blocks.iter().any(|block| block.keys().is_some()));
         SlotStart {
             bytes: Bytes::copy_from_slice(&file.bytes[..end as usize]),
+            keys: blocks.filter(|_| has_keys).map(|block| keys(block).unwrap_or_default()).collect(),
             slot_bytes: file.bytes.len() as u64,
         }
     }
@@ -64,7 +71,7 @@ impl RecentSlots {
         let (budget, mut state) = (&self.partition.storage.recent_slots, self.state.lock());
         state.end += 1;
         loop {
-            if let Some(memory) = budget.try_reserve(start.bytes.len() as u64) {
+            if let Some(memory) = budget.try_reserve(start.byte_len() as u64) {
                 return state.slots.push_back((start, Instant::now(), memory));
             }
             if state.slots.pop_front().is_none() {
@@ -86,19 +93,21 @@ impl RecentSlots {
         slots.shrink_to(2 * slots.len());
     }
 
-    pub fn from(&self, number: u64) -> Tail {
+    pub fn from(&self, number: u64, with_keys: bool) -> Tail {
         let (Recent { slots, end }, mut bytes) = (&*self.state.lock(), 0);
         let older = number.checked_sub(end - slots.len() as u64).map_or(slots.len(), |older| older as usize);
         let fits = |start: &SlotStart| {
-            bytes += start.bytes.len();
+            bytes += start.byte_len();
             bytes <= REPLY_BYTES
         };
-        let mut newer: usize = slots.iter().skip(older).map(|(start, ..)| start.bytes.len()).sum();
+        let size = |start: &SlotStart| if with_keys { start.byte_len() } else { start.bytes.len() };
+        let mut newer: usize = slots.iter().skip(older).map(|(start, ..)| size(start)).sum();
         let wanted = slots.iter().skip(older).map(|(start, ..)| {
-            newer -= start.bytes.len();
+            newer -= size(start);
             let without_heads = Prelude::decode(&start.bytes).filter(|_| newer > HEADS_BYTES);
             let end = without_heads.map_or(start.bytes.len(), |prelude| prelude.index_end as usize);
-            SlotStart { bytes: start.bytes.slice(..end), ..*start }
+            let keys = if with_keys && without_heads.is_none() { start.keys.clone() } else { Vec::new() };
+            SlotStart { bytes: start.bytes.slice(..end), keys, ..*start }
         });
         Tail { slots: wanted.take_while(fits).collect(), end: *end }
     }
@@ -150,7 +159,7 @@ impl Partition {
             return Ok(None);
         };
         for (slot, start) in decoded.into_iter().zip(slots) {
-            if !self.take_slot(&Arc::new(slot), &start.bytes) {
+            if !self.take_slot(&Arc::new(slot), &start.bytes, &start.keys) {
                 return Ok(None);
             }
         }
@@ -166,7 +175,8 @@ impl Partition {
         let roster = membership.roster();
         let owner = roster.keeper(Role::Ingest, self.key, partitions.load(Relaxed));
         let owner = owner.filter(|&owner| *owner != membership.me)?;
-        let request = Request::Tail { tree: self.key.tree, partition: self.key.number, from };
+        let with_keys = self.storage.keys_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
+        let request = Request::Tail { tree: self.key.tree, partition: self.key.number, from, with_keys };
         match membership.messenger.ask(&owner.url, &request, OWNER_PATIENCE).await {
             Ok(Reply::Tail(tail)) => Some(tail),
             Ok(_) => None,

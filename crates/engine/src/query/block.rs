@@ -10,6 +10,7 @@ use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
+use crate::format::keys::KeyList;
 use crate::lsm::{Body, BodyPart};
 
 /// What is wanted of nodes. More may come.
@@ -38,6 +39,8 @@ impl Wants<'_> {
 pub enum StoredBlock {
     /// With keys for all its nodes, if they are wanted and lie apart.
     Digest(Arc<Head>, Option<Body>),
+    /// The same, where the head has the keys.
+    KeyedDigest(Arc<Head>),
     Body(Body),
 }
 
@@ -55,6 +58,9 @@ impl StoredBlock {
             |part| Box::pin(async move { tree.partition_of(id, trace).await?.body(id, part, trace).await });
         let part = match (wants.beside(head.as_deref()), head) {
             (None, Some(head)) => return Ok(StoredBlock::Digest(head, None)),
+            (Some(BodyPart::Keys), Some(head)) if head.keys.is_some() => {
+                return Ok(StoredBlock::KeyedDigest(head));
+            }
             (Some(BodyPart::Keys), Some(head)) => {
                 let body = read(BodyPart::Keys).await?;
                 // The head may be from before or after a merge that joined its block to others.
@@ -82,7 +88,7 @@ impl StoredBlock {
 
     pub fn ids(&self) -> Range<NodeId> {
         match self {
-            StoredBlock::Digest(head, _) => head.ids(),
+            StoredBlock::Digest(head, _) | StoredBlock::KeyedDigest(head) => head.ids(),
             StoredBlock::Body(body) => body.ids.clone(),
         }
     }
@@ -90,21 +96,23 @@ impl StoredBlock {
     pub fn memory_bytes(&self) -> usize {
         match self {
             StoredBlock::Digest(head, keys) => head.memory_bytes() + keys.as_ref().map_or(0, Body::byte_len),
+            StoredBlock::KeyedDigest(head) => head.memory_bytes(),
             StoredBlock::Body(body) => body.byte_len(),
         }
     }
 
     /// A payload for each of its ids. What is not wanted may be left out.
     pub fn decode(&self) -> Result<Payloads> {
-        let (head, keys) = match self {
-            StoredBlock::Digest(head, keys) => (head, keys),
-            StoredBlock::Body(body) => return Ok(body.decode()?),
-        };
-        let first = head.ids().start;
-        let digest = head.contents.digest(head.topology.len()).ok_or_else(|| broken_links(first))?;
-        match keys {
-            Some(keys) => Ok(keys.add_keys(digest, first)?),
-            None => Ok(digest),
+        let (first, nodes) = (self.ids().start, (self.ids().end - self.ids().start) as usize);
+        let digest = |head: &Head| head.contents.digest(nodes).ok_or_else(|| broken_links(first));
+        match self {
+            StoredBlock::Digest(head, None) => digest(head),
+            StoredBlock::Digest(head, Some(keys)) => Ok(keys.add_keys(digest(head)?, first)?),
+            StoredBlock::KeyedDigest(head) => {
+                let keys = head.keys.as_ref().and_then(|frame| KeyList::decode(frame, nodes));
+                Ok(keys.ok_or_else(|| broken_links(first))?.add_to(&digest(head)?, 0..))
+            }
+            StoredBlock::Body(body) => Ok(body.decode()?),
         }
     }
 }

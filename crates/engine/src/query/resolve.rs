@@ -39,6 +39,9 @@ pub async fn find(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Found> {
 
 /// The same for a question that is about to read the node through this selector.
 pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trace: &Trace) -> Result<Found> {
+    if selector.is_some_and(|selector| selector.keys != Keys::None) {
+        tree.storage.follow_keys();
+    }
     let head = tree.head_beside_keys(id, wants_keys(selector), trace).await?;
     let head =
         head.ok_or_else(|| Code::UnknownNode.error(format!("the tree {} has no node {id}", tree.name)))?;
@@ -192,7 +195,7 @@ impl<'a> Resolver<'a> {
     /// For a head that was cached without them. Only for the first blocks, since the cache must keep them.
     fn read_keys(&mut self, id: NodeId, head: &Head, rounds: u32) {
         let Path { tree, selector, .. } = self.path;
-        if head.contents.has_keys_apart()
+        if head.keys.is_none()
             && self.keys.len() < tree.storage.settings.lookups_in_flight
             && selector.is_some_and(|selector| selector.wants().beside(Some(head)) == Some(BodyPart::Keys))
         {

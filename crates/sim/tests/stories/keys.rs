@@ -219,3 +219,33 @@ fn nodes_with_only_keys_can_be_sent_again() {
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn fresh_keys_come_from_the_owner_only_if_they_are_wanted_and_outlast_a_merge() {
+    for keys in [Keys::All, Keys::None] {
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings()).await;
+            let merges =
+                world.store.trap_all(Mishap::Error, |request: &Request| request.writes(Object::Data));
+            let mut pen = Pen::open(&tree, "ingest-0").await;
+            for _ in 0..6 {
+                write(&tree, &mut pen, 20, true).await;
+                tree.narrowed_path("query-0", pen.leaf(), &faults(keys), Format::Json).await.unwrap();
+            }
+            merges.release();
+            fall_silent(&cluster).await;
+            let ask = async {
+                drop(
+                    tree.narrowed_path("query-0", pen.leaf(), &faults(Keys::All), Format::Json)
+                        .await
+                        .unwrap(),
+                )
+            };
+            let requests = world.store.requests_during(ask).await;
+            assert_eq!(
+                reads_of(&requests, Object::Data) + reads_of(&requests, Object::Slot) == 0,
+                keys == Keys::All
+            );
+        });
+    }
+}
