@@ -27,7 +27,7 @@ use crate::skiptree::{Link, Topology};
 pub type Row = [u64; 3];
 const ROW_BYTES: usize = size_of::<Row>();
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term([u64; 2]);
 
 impl Term {

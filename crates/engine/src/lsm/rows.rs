@@ -1,20 +1,26 @@
-//! Reads a range of a partition's index rows.
+//! Reads a partition's index rows: a range of them, or those of many terms.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::Result;
 
 use super::{Partition, Source};
 use crate::base::Trace;
 use crate::base::fault::Outcome;
-use crate::format::rows::{Row, decode_page};
+use crate::format::file::PageEntry;
+use crate::format::rows::{Row, Term, decode_page};
 use crate::store::Fetched;
 
 /// With so many, the archive's table is cheaper to ask than the runs' own files.
 const MOST_ARCHIVED_RUNS: usize = 32;
+/// For many terms: so many neighbouring pages make one read, of about 100 KB.
+const PAGES_A_READ: usize = 12;
+const READS_IN_FLIGHT: usize = 128;
 
 impl Partition {
     /// The first `limit` rows in `range`, from the view at hand or a later one. The archive has no marks.
@@ -60,6 +66,60 @@ impl Partition {
             rows.sort_unstable();
             rows.truncate(limit);
             Ok(rows)
+        };
+        self.despite_compaction(trace, read).await
+    }
+
+    /// The rows of these terms of keys, which are in order. It stops once it has more than `most`.
+    ///
+    /// A thousand terms meet most pages of the log and the recent runs, so those are read together and not cached.
+    pub async fn rows_of(self: &Arc<Self>, terms: &[Term], most: usize, trace: &Trace) -> Result<Vec<Row>> {
+        let (storage, Some(first), Some(last)) = (&self.storage, terms.first(), terms.last()) else {
+            return Ok(Vec::new());
+        };
+        let range = &(first.row(0)..=last.row(u64::MAX));
+        let is_wanted = |page: &PageEntry| {
+            let next = terms.get(terms.partition_point(|term| *term < Term::of(&page.first)));
+            next.is_some_and(|term| *term <= Term::of(&page.last))
+        };
+        let wanted_rows = |page: Bytes| {
+            let mut rows = decode_page(&page)?;
+            // Both are in order, and a page has room for few of the terms.
+            let terms = &terms[terms.partition_point(|term| Some(*term) < rows.first().map(Term::of))..];
+            let terms = &terms[..terms.partition_point(|term| Some(*term) <= rows.last().map(Term::of))];
+            rows.retain(|row| terms.binary_search(&Term::of(row)).is_ok());
+            rows.shrink_to_fit();
+            Some(rows)
+        };
+        let read = || async {
+            let view = &self.view(trace).await?;
+            let of_runs = view.manifest.runs.iter().flat_map(|run| view.run_sources_with_rows(run, range));
+            let files = of_runs.chain(view.tail.iter().map(|slot| view.slot_source(slot))).collect_vec();
+            let indexes =
+                try_join_all(files.iter().map(|file| file.index(storage, trace)).collect_vec()).await?;
+            let mut reads = Vec::new();
+            for (source, index) in files.iter().zip(&indexes) {
+                for pages in index.pages.chunks(PAGES_A_READ) {
+                    let extents =
+                        pages.iter().filter(|page| is_wanted(page)).map(|page| page.extent).collect();
+                    reads.push((source.file, extents));
+                }
+            }
+            let in_files = stream::iter(reads).map(|(file, extents)| async move {
+                Ok(storage.store.read_frames(file, extents, wanted_rows).await?.concat())
+            });
+            let in_archive = stream::iter(terms.iter().copied()).map(|term| async move {
+                self.archived_rows(view, &term.rows_from(0), most + 1, trace.fork()).await
+            });
+            let in_files = in_files.buffer_unordered(READS_IN_FLIGHT);
+            let mut all = stream::select(in_files, in_archive.buffer_unordered(READS_IN_FLIGHT)).boxed();
+            let mut found = Vec::new();
+            while found.len() <= most
+                && let Some(rows) = all.try_next().await?
+            {
+                found.extend(rows);
+            }
+            Ok(found)
         };
         self.despite_compaction(trace, read).await
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use rootline_protocol::{Code, Keys, NodeId, Result, limits};
 
 use super::Queries;
@@ -22,6 +23,9 @@ const FEW_ROWS: usize = 256;
 const FILES: usize = 16;
 /// About what a block's keys take.
 const BLOCK_BYTES: usize = 32 << 10;
+/// Among many keys, so many are checked at once, each in so many blocks.
+const KEYS_IN_FLIGHT: usize = 256;
+const BLOCKS_OF_A_KEY: usize = 16;
 
 pub async fn find_key(queries: &Queries, tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<NodeId>> {
     let (admission, beside) = (queries.scans.admission(), trace.fork());
@@ -42,7 +46,7 @@ pub async fn find_key(queries: &Queries, tree: Arc<Tree>, key: &str, trace: &Tra
 }
 
 /// In order, from the views at hand. `None` if they are more than `most`.
-pub(super) async fn nodes_with(
+async fn nodes_with(
     tree: &Tree,
     key: &str,
     most: usize,
@@ -55,16 +59,40 @@ pub(super) async fn nodes_with(
     if ids.len() + likely.len() > most {
         return Ok(None);
     }
-    let block_nodes = tree.storage.settings.block_nodes as u64;
-    let neighbours = likely.chunk_by(|a, b| a / block_nodes == b / block_nodes);
-    let at_once =
-        neighbours.clone().count().clamp(1, (admission.most_bytes() / BLOCK_BYTES).clamp(1, FEW_ROWS));
+    let at_once = likely.len().min(admission.most_bytes() / BLOCK_BYTES).clamp(1, FEW_ROWS);
     admission.hold(size_of_val(&likely[..]) + at_once * BLOCK_BYTES).await?;
-    let check = |ids| those_with(tree, key, ids, trace.fork());
-    ids.extend(stream::iter(neighbours).map(check).buffered(at_once).boxed().try_concat().await?);
+    ids.extend(checked(tree, key, &likely, at_once, trace).await?);
     ids.sort_unstable();
     ids.shrink_to_fit();
     Ok(Some(ids))
+}
+
+/// The nodes of each of many keys, from the views at hand. `None` if they are more than `most` in all.
+pub(super) async fn nodes_with_each(
+    tree: &Arc<Tree>,
+    keys: &[String],
+    most: usize,
+) -> Result<Option<Vec<Vec<NodeId>>>> {
+    let terms_of = |key: &String| [Term::whole_key(tree.salt, key), Term::key(tree.salt, key)];
+    let terms: Arc<[Term]> = keys.iter().flat_map(terms_of).sorted_unstable().dedup().collect();
+    let runtime = &tree.storage.runtime;
+    let rows_in = |number| {
+        let (partition, terms) = (tree.partition(number), terms.clone());
+        runtime.spawn_child(async move { partition.rows_of(&terms, most, &Trace::default()).await })
+    };
+    let rows = try_join_all((0..tree.partition_count()).map(rows_in)).await?.concat();
+    if rows.len() > most {
+        return Ok(None);
+    }
+    let named = rows.iter().sorted_unstable().map(|row| (Term::of(row), row[2])).into_group_map();
+    let look_up = |key: &String| {
+        let [certain, likely] = terms_of(key).map(|term| named.get(&term).cloned().unwrap_or_default());
+        let (tree, key) = (tree.clone(), key.clone());
+        runtime.spawn_child(async move {
+            Ok([certain, checked(&tree, &key, &likely, BLOCKS_OF_A_KEY, &Trace::default()).await?].concat())
+        })
+    };
+    stream::iter(keys).map(look_up).buffered(KEYS_IN_FLIGHT).boxed().try_collect().await.map(Some)
 }
 
 /// The nodes in the term's rows, in order. It stops once they are more than `most`.
@@ -95,7 +123,25 @@ async fn named_by(
     Ok(ids)
 }
 
-/// Those of `ids`, which are in order, that have the key.
+/// Those of `ids`, which are in order, that have the key. So many blocks are read `at_once`.
+async fn checked(
+    tree: &Tree,
+    key: &str,
+    ids: &[NodeId],
+    at_once: usize,
+    trace: &Trace,
+) -> Result<Vec<NodeId>> {
+    let block_nodes = tree.storage.settings.block_nodes as u64;
+    let neighbours = ids.chunk_by(|a, b| a / block_nodes == b / block_nodes);
+    stream::iter(neighbours)
+        .map(|ids| those_with(tree, key, ids, trace.fork()))
+        .buffered(at_once)
+        .boxed()
+        .try_concat()
+        .await
+}
+
+/// The same, one block after another.
 async fn those_with(tree: &Tree, key: &str, mut ids: &[NodeId], trace: Trace) -> Result<Vec<NodeId>> {
     let mut found = Vec::new();
     while let Some(&first) = ids.first() {

@@ -26,7 +26,6 @@ use crate::query::select::Selector;
 use crate::query::{Queries, keys};
 use crate::skiptree::Link;
 
-const KEYS_IN_FLIGHT: usize = 256;
 const PATHS_IN_FLIGHT: usize = 512;
 /// A part is made of pieces that hold this much, where one in a block counts as at least the second.
 const PART_BYTES: usize = 2 << 20;
@@ -43,7 +42,7 @@ pub async fn union(
     tree.renew_manifests(&Trace::default());
     let leaves = match &query.leaves {
         Leaves::Ids(ids) => ids.iter().copied().collect(),
-        Leaves::Keys(keys) => nodes_with(&survey, keys).await?,
+        Leaves::Keys(keys) => nodes_with(&tree, keys).await?,
     };
     survey.begin_to_recall();
     let selector = Arc::new(Selector::of(&query.path));
@@ -94,32 +93,17 @@ fn weight(piece: &Piece, selector: &Selector) -> usize {
     }
 }
 
-async fn nodes_with(survey: &Arc<Survey>, keys: &[String]) -> Result<BTreeSet<NodeId>> {
-    let tree = &survey.tree;
+async fn nodes_with(tree: &Arc<Tree>, keys: &[String]) -> Result<BTreeSet<NodeId>> {
     tree.prove_all(&Trace::default()).await?;
-    let look_up = |key: &String| {
-        let (key, survey) = (key.clone(), survey.clone());
-        tree.storage.runtime.spawn_child(async move {
-            keys::nodes_with(&survey.tree, &key, limits::UNION_PATHS, &survey.admission, &Trace::default())
-                .await
-        })
-    };
+    let keys = &keys.iter().unique().cloned().collect_vec();
     let too_many = || Code::TooLarge.error(format!("over {} nodes have these keys", limits::UNION_PATHS));
-    let (mut found, mut ids) =
-        (stream::iter(keys).map(look_up).buffered(KEYS_IN_FLIGHT).boxed(), BTreeSet::new());
-    for key in keys {
-        let nodes = found.try_next().await?.flatten().ok_or_else(too_many)?;
-        if nodes.is_empty() {
-            return Err(
-                Code::UnknownNode.error(format!("the tree {} has no node with the key {key:?}", tree.name))
-            );
-        }
-        ids.extend(nodes);
-        if ids.len() > limits::UNION_PATHS {
-            return Err(too_many());
-        }
+    let found = keys::nodes_with_each(tree, keys, limits::UNION_PATHS).await?.ok_or_else(too_many)?;
+    if let Some((key, _)) = keys.iter().zip(&found).find(|(_, nodes)| nodes.is_empty()) {
+        return Err(
+            Code::UnknownNode.error(format!("the tree {} has no node with the key {key:?}", tree.name))
+        );
     }
-    Ok(ids)
+    Ok(found.into_iter().flatten().collect())
 }
 
 /// Those of one path that the query wants, in no order.
