@@ -37,11 +37,14 @@ fn settings() -> Settings {
         recent_run_bytes: 16 << 10,
         anchor_spacing: 16,
         stored_levels: [4, 6, 8, 9],
+        // Jobs here take a fiftieth of the time, and a manifest has room for the garbage of only so many.
+        collection_grace: Duration::from_secs(2),
         table: TableSettings {
             page_rows: 16,
             file_rows: 128,
             whole_file_bytes: 256,
-            list_entries: 64,
+            // A year then has one level of lists, as it does in production.
+            list_entries: 256,
             merge_bytes: 256 << 10,
             ..production.table
         },
@@ -74,6 +77,7 @@ async fn grow(world: Arc<World>, ages: &[(&str, u64)]) -> Vec<Costs> {
     let (mut writer, mut costs) = (Writer::start(&cluster).await, Vec::new());
     for (name, days) in ages {
         costs.push(Costs::measure(&mut writer, days * RUNS_A_DAY).await);
+        writer.assert_no_garbage_was_forgotten();
         println!("after one {name}: {:.1?}", costs[costs.len() - 1]);
     }
     fall_silent(&cluster).await;

@@ -84,6 +84,15 @@ impl Writer {
         }
     }
 
+    pub fn assert_no_garbage_was_forgotten(&self) {
+        for text in self.manifests.iter().map(|manifest| self.cluster.world.inspect(manifest)) {
+            assert_eq!(
+                text.lines().map(str::trim).find(|line| line.starts_with("overflowed")),
+                Some("overflowed: 0,")
+            );
+        }
+    }
+
     /// The end of a lineage, about `part` in `whole` of the way through the streams.
     pub fn leaf_at(&self, part: u64, whole: u64) -> NodeId {
         let lineages: u64 = self.streams.iter().map(|(_, nodes)| nodes / LINEAGE_NODES).sum();
