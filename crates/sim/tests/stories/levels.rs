@@ -293,6 +293,10 @@ fn thin_branches_do_not_each_copy_the_trunk_above_their_forks() {
 
         let (spans, runs) = (stored_bytes(&world, Object::Spans), stored_bytes(&world, Object::Data));
         assert!(spans > runs / 8 && spans < 2 * runs, "{spans} bytes of spans for {runs} of runs");
+        // Bytes depend on the encoding, so the nodes are counted too: the trunk is copied, and not for each branch.
+        let copied = |key: &String| world.inspect(key).lines().filter_map(copied_nodes).sum::<usize>();
+        let nodes: usize = world.stored(Object::Spans).iter().map(copied).sum();
+        assert!((1500..2 * (1600 + 40 * 18)).contains(&nodes), "{nodes} nodes were copied");
         assert_intact(&tree).await;
     });
 }
