@@ -91,3 +91,54 @@ contender's floor check, the refilled slot, the identical retry, the owner's fre
 | the others | only the set-up followed a changed protocol or format |
 
 A guard's removal should be held against the story that the documents name for it. That some test notices hid the first row.
+
+# A third check, before 0.4.0
+
+## Method
+The list of promises came from the documents alone. `rootline chaos` covers it, but for limits, tokens, backups, restores and the cost headers.
+Its load is light, so a script of 140 lines added what this release has changed: 2 partitions on nodes of 2 GiB, about 10 MB/s, a key on every node, chains of 2,000
+nodes and bodies of up to 1 MiB. It compared each receipt, each path under `keys=all`, `matching` and `none`, a key's lookup after each, and at the end the
+whole export. The machine's load average was 55 to 110 on 32 cores, so times are rough.
+
+The metrics showed that the new parts were in play. One owner wrote 103 MB of runs and read nothing for them. To strike inside a merge, the store held a data
+file's write, and the owners were killed or frozen once it had caught one. With no compact node alive, for about a minute, that write could only be an owner's.
+
+| run | calls | faults | nodes | checks | result |
+|---|---|---|---|---|---|
+| chaos 40411, 2 GiB | 47,374 | 51 | 1,513,990 | 25.1M | held; `verify` sound |
+| chaos 40412, 256 MiB | 23,299 | 41 | 671,851 | 9.3M | **failed**, see below; `verify` sound |
+| chaos 40413, 2 GiB | 21,894 | 39 | 596,778 | 8.1M | held |
+| heavy: 4 strikes in merges, no compact node, full links, slow keys, all killed | 4,240 | 8 | 3,490,930 | 724 paths, 717 keys | held; `verify` sound |
+| heavy, upgraded from 0.3.0, then 2 strikes and the like | 3,733 | 5 | 3,555,640 | 607 paths, 605 keys | held; `verify` sound |
+| `check_upgrade.py` from 0.3.0 | 3,820 | | 677,800 | 380 paths | held; an append waited 3.5 s at most |
+
+These ran on 761796f or shortly before it. Of 7,500 new seeds on 483799f, 3 failed. None gave a wrong answer.
+
+## What it found
+All were open when this was written.
+
+| where | what |
+|---|---|
+| seed 40406040 | A tree is created again, and its owner merges its log. The compact node never reads the new tree, so its levels are not built while it is idle |
+| seed 40403200 | Three writes land late in a partition of 2,470 objects, and a sweep searches only 2,000. The documents allow that, and the audit does not |
+| seed 40405904 | With files of two rows, a compact node reads files' starts for over 40 s after the last write, and misses the 90 s for falling silent |
+| slow keys | With a tenth of the keys 2 s slow, 8 writers fall from 67 batches/s to 3.4, 2.5 and 11.2 in three runs. With 0.3.0 they kept 14.7, 8.9 and 11.1. A commit now reads more keys, which is the likely cause |
+| chaos 40412 | An ingest node of 256 MiB refused counts by body with `too_large`. That limit is documented, and the checker does not know it |
+
+## The changed tests
+| test | judgement |
+|---|---|
+| `aged_tree` | **Weaker.** Requests and a path's reads may grow 2 times in place of 1.25, and lookups take 126 reads in place of 16 and 32. The default run spans 7 times the age, not 24. Its load is harder, and the week would pass 1.25 |
+| `thin_branches_do_not_each_copy…` | Its lower bound in bytes was halved. It now counts the copied nodes too. It fails without `shared-trunks` |
+| `a_builder_that_dies…` | A restarted builder may take its own job, but the lost job's file must now be gone. That line fails without `lost-builders` |
+| `a_query_outlives…` | As strict: it fails without `retry-after-collection` |
+| `a_hole_that_damage_below…` and `files_that_were_lost…` | Together as strict: at least 4 of 8 seeds must have a hole, and all are repaired |
+| `a_restore_replaces_no_live_tree…` | The refusal after a drop went with the behaviour, and a new story restores a dropped tree |
+| liveness, restores, a second backup, many small trees, a subtree's cost, balancing | Tighter bounds, or only additions |
+
+37 of the 42 new guards were removed, and a story that is about each failed. To save builds, up to ten were out at once, so a failure was put down to a guard
+by its story and often its message. Not removed: `link-order`, `copies-budget`, `absence-is-named`, `key-at-the-node` and `rows-read-ahead`.
+
+## Not covered
+Restores and backups on real processes, several machines, tokens, TLS, limits and the cost headers. No metric shows that a chain was copied as a dense one: the load
+had that shape, and three levels were built.
