@@ -156,6 +156,23 @@ def test_lost_replies_and_refusals_are_retried_with_the_same_bytes(tree: Tree, p
     assert tree.describe().nodes == 10_000
 
 
+def test_batches_behind_one_that_an_overloaded_node_refused_wait_until_it_is_saved(
+    tree: Tree, proxy: Proxy
+) -> None:
+    bodies: list[bytes] = []
+
+    def refuse_at_first(call: Call) -> Answer:
+        bodies.append(call.body)
+        return refusal(429, "overloaded") if len(bodies) <= 10 else call.forward()
+
+    with rootline.Client(proxy.url).tree(tree.name).writer(batch_bytes=1500, in_flight=4) as w:
+        proxy.rule = refuse_at_first
+        for number in range(4):
+            w.append(None, [("log", b"%d" % number * 1000)])
+    assert all(b"0" * 1000 in body for body in bodies[8:11])
+    assert tree.describe().nodes == 4
+
+
 def test_an_outage_fills_a_bounded_window_and_then_the_same_call_succeeds(tree: Tree, proxy: Proxy) -> None:
     batches = set()
 

@@ -68,6 +68,19 @@ fn keyed_writers_of_uneven_speed_restart_together_and_get_right_answers() {
 }
 
 #[test]
+fn a_surge_offers_more_in_each_way_and_then_ends() {
+    let options =
+        |more| format!("{TREE} {SMALL_CLUSTER} --phases surge --seconds 15 --surge 4 --surge-in {more}");
+    for run in ["nodes", "batches", "writers"].map(|more| start(None, &options(more))) {
+        let figures = &figures(run.wait_with_output().unwrap())["surge"];
+        assert_eq!(figures["surge_nodes_per_s"]["offered"], 16_000.0);
+        let [calm, surge] =
+            [&figures["calm"]["nodes_per_s"], &figures["surge_nodes_per_s"]["taken"]].map(number);
+        assert!(calm <= 4400.0 && surge > calm, "{figures}");
+    }
+}
+
+#[test]
 fn one_load_serves_later_runs_of_each_sort_of_phase() {
     let dir = tempfile::tempdir().unwrap();
     figures(bench(Some(dir.path()), &format!("{TREE} --phases load")));

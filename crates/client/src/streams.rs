@@ -48,6 +48,9 @@ impl<'a> From<&'a str> for Destination<'a> {
     }
 }
 
+/// An opening that takes longer has waited among many, as when all workers start at once.
+const SLOW_OPENING: std::time::Duration = std::time::Duration::from_millis(600);
+
 impl Client {
     /// Returns the new stream's first id.
     pub async fn open_stream(&self, tree: &str) -> Result<NodeId> {
@@ -85,7 +88,12 @@ impl Client {
 
     pub(crate) async fn open(&self, tree: &str) -> Result<Receipt> {
         let request = on_tree(Method::POST, tree, "/streams")?;
-        self.receipt(tree.into(), request, Range::is_empty).await.result
+        let began = std::time::Instant::now();
+        let opened = self.receipt(tree.into(), request, Range::is_empty).await.result;
+        if began.elapsed() > SLOW_OPENING {
+            self.transport.window.narrow();
+        }
+        opened
     }
 
     pub(crate) async fn append_to(
@@ -96,7 +104,14 @@ impl Client {
     ) -> Result<Appended> {
         let (format, body) = (batch.format, batch.body.clone());
         let request = on_tree(Method::POST, to.tree, "/nodes")?;
-        let request = Request { format, body, follows_hint: true, retries_gaps, ..request };
+        let request = Request {
+            format,
+            body,
+            follows_hint: true,
+            retries_gaps,
+            first_id: Some(batch.ids.start),
+            ..request
+        };
         let Outcome { result, retries } = self.receipt(to, request, |ids| *ids == batch.ids).await;
         result.map(|_| Appended { retries })
     }

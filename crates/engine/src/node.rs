@@ -171,6 +171,13 @@ impl Node {
         })
     }
 
+    /// Says that an append was refused before it got here, so that those behind it do not wait for it.
+    pub fn note_refusal(&self, error: &Error) {
+        if error.code == rootline_protocol::Code::Overloaded {
+            self.0.ingest.room.note_refusal();
+        }
+    }
+
     /// Ends a stream for good, and returns the id after its last saved node.
     pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
         Ok(self.command(tree, Command::Seal { first_id }).await?.value)
@@ -283,19 +290,25 @@ impl Node {
 
     /// Answers what another node sent through [`crate::Peers::call`].
     pub async fn answer_peer(&self, request: Bytes) -> Bytes {
+        self.answer_peer_in_turn(request, async { Ok(()) }).await
+    }
+
+    /// The same, where a forwarded command must wait for its `turn` as a client's does.
+    pub async fn answer_peer_in_turn(&self, request: Bytes, turn: impl Future<Output = Result<()>>) -> Bytes {
         let reply = match Request::decode(&request) {
             Some(decoded) => {
                 drop(request);
-                self.answer(decoded).await
+                self.answer(decoded, turn).await
             }
             None => Err(Error::unavailable("a node sent a request that this version cannot read")),
         };
         reply.unwrap_or_else(Reply::Failed).encode()
     }
 
-    async fn answer(&self, request: Request) -> Result<Reply> {
+    async fn answer(&self, request: Request, turn: impl Future<Output = Result<()>>) -> Result<Reply> {
         match request {
             Request::Command { tree, command } => {
+                turn.await.inspect_err(|error| self.note_refusal(error))?;
                 let execute = |tree: Arc<Tree>| {
                     let (incarnation, executed) = (tree.id, self.0.ingest.execute(tree, command.clone()));
                     async move { Ok(Reply::Executed { value: executed.await?, incarnation }) }

@@ -52,7 +52,7 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     max_queries: Option<u64>,
 
-    /// While work waits this many milliseconds for the CPU, the largest writers get 429
+    /// An append that has waited this many milliseconds for the CPU gets 429
     #[arg(long, env = "ROOTLINE_MAX_CPU_WAIT", value_name = "MS")]
     #[arg(default_value_t = Limits::DEFAULT_CPU_WAIT_MS, value_parser = clap::value_parser!(u64).range(100..))]
     max_cpu_wait: u64,

@@ -23,7 +23,15 @@ from collections.abc import Callable
 from rootline import exits, limits
 from rootline.batch import Batch, EncodedBatch, EventFields
 from rootline.durable import Durable
-from rootline.errors import BadRequest, CallbackFailed, RetryableError, SequenceGap, TooLarge, Unavailable
+from rootline.errors import (
+    BadRequest,
+    CallbackFailed,
+    Overloaded,
+    RetryableError,
+    SequenceGap,
+    TooLarge,
+    Unavailable,
+)
 from rootline.keys import RecentKeys
 from rootline.streams import Stream
 
@@ -45,6 +53,9 @@ class Outbox:
         self._acknowledged: set[int] = set()
         #: The smallest body that was refused for its size.
         self._refused_bytes = math.inf
+        #: The first ids of the batches that an overloaded node has refused. Later ones would only be refused
+        #: too, so they wait.
+        self._turned_away: set[int] = set()
         self._last_setback: RetryableError | None = None
         #: A heap by node, and then by order of asking.
         self._futures: list[tuple[int, int, Durable]] = []
@@ -277,10 +288,14 @@ class Outbox:
         can_be_cut = len(batch.ids) > 1
         if not can_be_cut or len(batch.body) < self._refused_bytes:
             try:
-                return self._stream.append(batch, self._try_again)
+                return self._stream.append(batch, lambda error: self._try_again(batch.ids.start, error))
             except TooLarge:
                 if not can_be_cut:
                     raise
+            finally:
+                with self._lock:
+                    self._turned_away.discard(batch.ids.start)
+                    self._changed.notify_all()
             with self._lock:
                 self._refused_bytes = min(self._refused_bytes, len(batch.body))
                 self._batch_bytes = min(self._batch_bytes, len(batch.body) // 2)
@@ -288,10 +303,16 @@ class Outbox:
             self._send(half)
         return None
 
-    def _try_again(self, error: RetryableError) -> bool:
+    def _try_again(self, first_id: int, error: RetryableError) -> bool:
         if not isinstance(error, SequenceGap):  # A gap is only the echo of an earlier batch's trouble.
             self._last_setback = error
-        return not (self._stopped or self.failure)
+        with self._lock:
+            if isinstance(error, Overloaded):
+                self._turned_away.add(first_id)
+            while min(self._turned_away, default=first_id) < first_id and not (self._stopped or self.failure):
+                self._turned_away.discard(first_id)
+                self._changed.wait()
+            return not (self._stopped or self.failure)
 
     def _acknowledge(self, end: int) -> None:
         with self._lock:

@@ -127,7 +127,9 @@ class Transport:
             try:
                 return self._send(url, pool, request, silence, read)
             except errors.RetryableError as error:
-                if not isinstance(error, errors.SequenceGap):
+                # Another node would only forward an append to the same busy owner.
+                is_at_owner = isinstance(error, errors.Overloaded) and url == route
+                if not (is_at_owner or isinstance(error, errors.SequenceGap)):
                     self._failed_at[url] = time.monotonic()
                 if isinstance(error, errors.Unavailable):
                     self._connections().hints.forget(url)

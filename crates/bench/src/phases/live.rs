@@ -46,7 +46,12 @@ impl Live<'_> {
             }
             let writers = match writers {
                 Some(writers) => writers,
-                None => Writers::open(self.bench.target, &self.bench.tree, crew, &self.acks).await?,
+                None => {
+                    let writers =
+                        Writers::open(self.bench.target, &self.bench.tree, crew, &self.acks).await?;
+                    self.acks.lock().opened_s = self.start.elapsed().as_secs_f64();
+                    writers
+                }
             };
             self.leaves.draw_from(&writers);
             writers.run(&self.leaves, &self.acks, self.start, &stop).await

@@ -57,7 +57,8 @@ async fn post_plan(args: &Args, target: &Target) -> Result<()> {
     target.ingest.create_tree(name, args.partitions).await?;
     let mut tree = Tree::plan(args.spec(None));
     for segment in &mut tree.segments {
-        segment.first_ids = open_streams(target, segment.grid.streams, OPENS_IN_FLIGHT).await?;
+        segment.first_ids =
+            open_streams(&target.ingest, name, segment.grid.streams, OPENS_IN_FLIGHT).await?.0;
     }
     target.board.post(PLAN, &serde_json::to_vec(&tree)?).await
 }

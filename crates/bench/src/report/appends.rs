@@ -19,6 +19,8 @@ pub struct AppendTally {
     pub window: Range<f64>,
     /// When a fault begins.
     pub trouble_s: f64,
+    /// When sudden writers last had all their streams.
+    pub opened_s: f64,
     nodes: f64,
     retries: f64,
     held_back: f64,

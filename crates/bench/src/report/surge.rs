@@ -24,7 +24,7 @@ impl PhaseReport {
         let p99 = |second: &Second| second.latency_ms.percentile(0.99);
         let (before, during, after) = (
             seconds(tally.window.start..surge.start),
-            seconds(surge.clone()),
+            seconds(tally.opened_s.clamp(surge.start, surge.end.floor())..surge.end),
             seconds(surge.end..tally.window.end),
         );
         let worst = during.windows(STRETCH_S).map(rate).reduce(f64::min).unwrap_or(f64::NAN);
@@ -32,6 +32,7 @@ impl PhaseReport {
             "surge_nodes_per_s",
             [("offered", calm_rate * factor), ("taken", rate(during)), ("worst", worst)],
         );
+        self.row("opening", [("seconds", (tally.opened_s - surge.start).max(0.0))]);
         self.percentiles("refusal_ms", &tally.refusal_ms);
         self.row("refusals", tally.refusals.iter().map(|(code, &count)| (&**code, count)));
 

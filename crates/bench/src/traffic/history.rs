@@ -32,9 +32,8 @@ pub async fn write_history(target: &Target, tree: &Arc<Tree>, shard: Shard) -> R
         let shard = if grid.lanes == 1 { Shard { count: 1, ..shard } } else { shard };
         let streams = Arc::new(Streams::new(
             target,
-            &target.ingest,
+            (0..grid.streams).map(|_| target.ingest.fork()),
             tree.clone(),
-            segment,
             STREAM_IN_FLIGHT,
             IN_FLIGHT,
         ));

@@ -14,17 +14,23 @@ use crate::tree::{Slice, Tree};
 
 pub const OPENS_IN_FLIGHT: usize = 512;
 
-/// The first ids of `count` new streams.
-pub async fn open_streams(target: &Target, count: u64, in_flight: usize) -> Result<Vec<NodeId>> {
-    let opens = stream::iter(0..count).map(async |_| target.ingest.fork().open_stream(&target.tree).await);
-    let opened = opens.buffer_unordered(in_flight).try_collect().await;
-    let mut ids: Vec<NodeId> = opened.context("cannot open a stream")?;
+/// The first ids of `count` new streams, each with the fork of `client` that opened it and so knows its owner.
+pub async fn open_streams(
+    client: &Client,
+    tree: &str,
+    count: u64,
+    in_flight: usize,
+) -> Result<(Vec<NodeId>, Vec<Client>)> {
+    let open = async |client: Client| client.open_stream(tree).await.map(|first_id| (first_id, client));
+    let opened =
+        stream::iter(0..count).map(|_| open(client.fork())).buffer_unordered(in_flight).try_collect().await;
+    let mut streams: Vec<_> = opened.context("cannot open a stream")?;
     // One commit answers many opens of a partition together. Reversing the bits of each id's rank puts
     // neighbouring writers far apart, and so in different partitions.
-    ids.sort_unstable();
-    let mut ranks: Vec<_> = (0..ids.len()).collect();
-    ranks.sort_unstable_by_key(|rank| rank.reverse_bits());
-    Ok(ranks.into_iter().map(|rank| ids[rank]).collect())
+    streams.sort_unstable_by_key(|&(first_id, _)| first_id);
+    let mut ranked: Vec<_> = streams.into_iter().enumerate().collect();
+    ranked.sort_unstable_by_key(|(rank, _)| rank.reverse_bits());
+    Ok(ranked.into_iter().map(|(_, stream)| stream).unzip())
 }
 
 pub struct Streams {
@@ -62,18 +68,17 @@ pub struct Ready {
 }
 
 impl Streams {
-    /// Each of the segment's streams gets its own connections, and may have `each` batches in flight on them.
+    /// Each stream has one of the `clients`, and may have `each` batches in flight.
     /// Together they may have `all`.
     pub fn new(
         target: &Target,
-        client: &Client,
+        clients: impl IntoIterator<Item = Client>,
         tree: Arc<Tree>,
-        segment: usize,
         each: usize,
         all: usize,
     ) -> Self {
-        let streams = tree.segments[segment].first_ids.iter().map(|_| Stream {
-            client: client.fork(),
+        let streams = clients.into_iter().map(|client| Stream {
+            client,
             released: watch::Sender::new(0),
             acknowledged: watch::Sender::new(0),
             in_flight: Arc::new(Semaphore::new(each)),

@@ -67,13 +67,15 @@ impl Writers {
         };
         let grid = live_grid(history.spec.shape, count as u64, batch_nodes);
         let at_once = if crew.is_sudden { count } else { OPENS_IN_FLIGHT };
-        let tree = Arc::new(history.with_live(grid, open_streams(target, count as u64, at_once).await?));
-        let segment = history.segments.len();
         let refusals = tally.clone();
         let client =
             target.ingest.clone().on_retry(move |error, took| refusals.lock().add_refusal(error, took));
-        let in_flight = crew.in_flight();
-        let streams = Streams::new(target, &client, tree, segment, in_flight, in_flight * count);
+        // Their connections belong to the threads that open them.
+        let name = target.tree.clone();
+        let opening = THREADS.spawn(async move { open_streams(&client, &name, count as u64, at_once).await });
+        let (first_ids, clients) = AbortOnDropHandle::new(opening).await??;
+        let (tree, segment) = (Arc::new(history.with_live(grid, first_ids)), history.segments.len());
+        let streams = Streams::new(target, clients, tree, crew.in_flight(), crew.in_flight() * count);
         Ok(Arc::new(Writers { streams, segment, crew, batch_nodes }))
     }
 

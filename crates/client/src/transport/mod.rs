@@ -5,6 +5,7 @@ mod node;
 mod proof;
 mod reply;
 mod routing;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,14 +14,15 @@ use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::Full;
-use rootline_protocol::{Code, Error, Format, Result, headers, query_string};
-use tokio::time::{Instant, sleep};
+use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, query_string};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::connections::Pool;
 use self::node::Node;
 use self::proof::{Challenge, ProvingConnector, Standing};
 pub(crate) use self::reply::Reply;
 use self::routing::{Cluster, Router};
+use self::window::Window;
 use crate::Options;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -42,6 +44,8 @@ pub(crate) struct Request {
     pub follows_hint: bool,
     /// Unset by a caller that will know better than a timer when a `sequence_gap` has closed.
     pub retries_gaps: bool,
+    /// Of a batch.
+    pub first_id: Option<NodeId>,
 }
 
 impl Request {
@@ -54,6 +58,7 @@ impl Request {
             body: Bytes::new(),
             follows_hint: false,
             retries_gaps: true,
+            first_id: None,
         }
     }
 
@@ -84,6 +89,7 @@ pub(crate) struct Transport {
     pool: Pool,
     /// For the nodes that were only hinted.
     proven_pool: Pool<ProvingConnector>,
+    pub(crate) window: Window,
     headers: Arc<HeaderMap>,
     pub deadline: Duration,
     timeout: Duration,
@@ -103,6 +109,7 @@ impl Transport {
             pool: connections::pool(&cluster.connector),
             proven_pool: connections::pool(&ProvingConnector(cluster.clone())),
             router: Router::new(cluster).into(),
+            window: Window::default(),
             headers: headers.into(),
             deadline: options.deadline,
             timeout: options.timeout,
@@ -118,6 +125,7 @@ impl Transport {
             pool: connections::pool(&cluster.connector),
             proven_pool: connections::pool(&ProvingConnector(cluster.clone())),
             router: Router::new(cluster).into(),
+            window: Window::default(),
             ..self.clone()
         }
     }
@@ -138,12 +146,20 @@ impl Transport {
         F: Future<Output = Result<T>>,
     {
         let started = Instant::now();
-        let mut retries = 0;
+        let (mut retries, place) = (0, request.first_id.map(|first_id| self.window.enter(first_id)));
+        let held = || place.as_ref().filter(|place| place.is_held());
         loop {
+            if let Some(place) = held() {
+                let time_left = self.deadline.saturating_sub(started.elapsed());
+                let _or_one_last_try = timeout(time_left, place.until_free()).await;
+            }
             let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
             let error = match async { read(self.send(&node, request).await?).await }.await {
                 Err(error) if request.is_retried_after(&error) => error,
-                result => return Outcome { result, retries },
+                result => {
+                    place.iter().for_each(|_| self.window.widen());
+                    return Outcome { result, retries };
+                }
             };
             // Another node would only forward an append to the same busy owner.
             if error.code == Code::Unavailable || (error.code == Code::Overloaded && !request.follows_hint) {
@@ -154,7 +170,12 @@ impl Transport {
                 return Outcome { result: Err(error), retries };
             }
             self.on_retry.iter().for_each(|observe| observe(&error, sent.elapsed()));
-            sleep(pause).await;
+            if error.code == Code::Overloaded && place.is_some() {
+                self.window.narrow();
+            }
+            if held().is_none() {
+                sleep(pause).await;
+            }
             retries += 1;
         }
     }

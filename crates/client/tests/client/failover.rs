@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use axum::response::IntoResponse;
 use http::StatusCode;
-use rootline_client::protocol::{Code, Error};
-use rootline_client::{Client, Options};
+use rootline_client::protocol::{Code, Error, Format};
+use rootline_client::{Client, EncodedBatch, Options};
 
 use crate::mock::{BATCH, Mock, append, patient, refuse, refusing, saved};
 
@@ -26,6 +26,24 @@ async fn a_retry_is_identical_and_waits_as_long_as_it_was_told() {
     );
     assert!(calls[1].at - calls[0].at >= Duration::from_millis(300));
     assert!(calls[3].at - calls[2].at >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn batches_behind_one_that_an_overloaded_node_refused_wait_until_it_is_saved() {
+    let node = Mock::answering(|seen| match u64::from(seen.body[0]) {
+        _ if seen.number < 12 => refuse(Error { retry_after_ms: Some(1), ..Error::overloaded("busy") }),
+        id => saved(id..id + 1),
+    })
+    .await;
+    let client = node.client();
+    let send = async |id: u8| {
+        let batch =
+            EncodedBatch { ids: id.into()..u64::from(id) + 1, format: Format::Json, body: vec![id].into() };
+        client.append_prepared("t", &batch).await.unwrap().retries
+    };
+    let retries = futures::future::join_all((0..4).map(send)).await;
+    // A later batch may lead until the first refusal of an earlier one has come.
+    assert!(retries[0] >= 6 && node.calls()[8..13].iter().all(|seen| seen.body[0] == 0), "{retries:?}");
 }
 
 #[tokio::test]

@@ -16,7 +16,7 @@ use super::timing::{LATE_AFTER, SILENT_AFTER, STORE_CHECK};
 /// A member is slow if it is prompt less often than this percentage of how often its peers are.
 pub const LEAST_PROMPTNESS: u32 = 60;
 /// A silence, or a wait for the store, must be this many times as long as its peers'.
-const WORSE: u32 = 4;
+const WORSE: u32 = 3;
 /// A process that uses this share of its cores has no room: the kernel needs the rest.
 const FULL: f64 = 0.75;
 
@@ -63,7 +63,9 @@ impl Signs<'_> {
 
     fn patience(self, peers: &[Signs]) -> Duration {
         let peers = peers.iter().copied().filter(|peer| peer.is_serving).collect_vec();
-        let usual_gap = median(&peers, |peer| peer.pulse.longest_gap()).filter(|&gap| gap > LATE_AFTER);
+        // Here the better median, since one peer's hiccup must not keep a dead node's partitions waiting.
+        let usual_gap = median(&peers, |peer| Reverse(peer.pulse.longest_gap())).map(|Reverse(gap)| gap);
+        let usual_gap = usual_gap.filter(|&gap| gap > LATE_AFTER);
         // Peers that are late now may have died with it, so they earn it only a little.
         let is_shared = !most(&peers, |peer| peer.pulse.is_prompt());
         let own = if is_shared { 2 * SILENT_AFTER } else { self.pulse.patience() };

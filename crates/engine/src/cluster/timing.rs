@@ -11,7 +11,7 @@ pub const LATE_AFTER: Duration = Duration::from_millis(500);
 /// This long with no sign of life is too long for a node that has not been late for `STEADY_AFTER`. Any other
 /// silence may last twice as long.
 pub const SILENT_AFTER: Duration = Duration::from_millis(700);
-pub const STEADY_AFTER: Duration = Duration::from_secs(60);
+pub const STEADY_AFTER: Duration = Duration::from_secs(20);
 /// Nodes are compared by their answers in this time. One pause that is too short to be silence makes none slow.
 pub const SLOW_WINDOW: Duration = Duration::from_secs(4);
 /// A node may also be slow if a small write and read take it longer than this, whatever the key.

@@ -56,7 +56,7 @@ pub struct Ingest {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     parents: Arc<Parents>,
-    room: Arc<Room>,
+    pub room: Arc<Room>,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
     next_partition: AtomicU16,

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready, try_join};
@@ -185,9 +186,9 @@ impl Owner {
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);
-        let while_early = || {
+        let while_early = |waited| {
             memory = None;
-            room.place_to_wait()
+            room.place_to_wait(waited)
         };
         let mut turn = self.wait_for_turn(&stream, batch.first_id, while_early).await?;
         let memory = memory.map_or_else(|| room.reserve(batch), Ok)?;
@@ -263,7 +264,7 @@ impl Owner {
         &self,
         stream: &'a Stream,
         first_id: NodeId,
-        while_early: impl FnMut() -> Result<P>,
+        while_early: impl FnMut(Duration) -> Result<P>,
     ) -> Result<Turn<'a>> {
         match stream.turn_of(&self.numbering, first_id, while_early).await? {
             Waited::Turn(turn) => Ok(turn),

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use rootline_protocol::{NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
@@ -11,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::log::Commit;
 use super::numbering::Numbering;
+use super::room::REORDERING;
 use crate::base::Trace;
 use crate::base::id;
 use crate::skiptree::Topology;
@@ -88,14 +90,16 @@ impl Stream {
         Ok(MutexGuard::try_map(progress, Option::as_mut).ok())
     }
 
-    /// Waits briefly for the batches before `first_id`, and meanwhile holds what `while_early` gives.
+    /// Waits briefly for the batches before `first_id`, and meanwhile holds what `while_early` gives, which is
+    /// asked again and again with the time so far.
     pub async fn turn_of<P>(
         &self,
         numbering: &Numbering,
         first_id: NodeId,
-        mut while_early: impl FnMut() -> Result<P>,
+        mut while_early: impl FnMut(Duration) -> Result<P>,
     ) -> Result<Waited<'_>> {
-        let deadline = Instant::now() + numbering.partition.storage.settings.gap_wait;
+        let began = Instant::now();
+        let deadline = began + numbering.partition.storage.settings.gap_wait;
         loop {
             let Some(turn) = self.turn(numbering, first_id).await? else { return Ok(Waited::Unopened) };
             let next_id = turn.next_id;
@@ -104,8 +108,9 @@ impl Stream {
             }
             let advanced = pin!(self.advanced.notified());
             drop(turn);
-            let _place = while_early()?;
-            if timeout_at(deadline, advanced).await.is_err() {
+            let _place = while_early(began.elapsed())?;
+            let again = deadline.min(Instant::now() + REORDERING);
+            if timeout_at(again, advanced).await.is_err() && again == deadline {
                 return Ok(Waited::Gap { next_id });
             }
         }

@@ -1,5 +1,6 @@
 //! Takes in request bodies, charging each for its size as sent, as declared and at last as decoded.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,9 @@ use http_body::Body as _;
 use http_body_util::BodyExt;
 use rootline_protocol::{Batch, Code, Error, Format, Result, decode_batch, decoded_size, limits};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
-use super::congestion::Congestion;
+use super::door::Door;
 use super::{Caller, Permit, Pool};
 use crate::transport::body_error;
 
@@ -25,30 +27,48 @@ const DECODING_BYTES: usize = 2 * limits::BATCH_BYTES;
 const BYTES_PER_NODE: usize = 20;
 /// The most that JSON grows by when it is parsed into values.
 const PARSED_GROWTH: usize = 16;
-/// With less than this in flight, it is not appends that keep the CPU behind, and none is refused for it.
-const HARMLESS_BYTES: u64 = 8 << 20;
+/// A body that takes longer to arrive does not keep the next append waiting.
+const PROMPT_BODY: Duration = Duration::from_millis(20);
 
 pub struct Bodies {
     pool: Arc<Pool>,
     decoding: Arc<Semaphore>,
     /// The least that a job takes of `decoding`, so that there are no more jobs than cores.
     least_turn: usize,
-    congestion: Congestion,
+    door: Arc<Door>,
 }
 
 impl Bodies {
     pub fn new(pool: Arc<Pool>, cpu_wait: Duration) -> Self {
         let decoding = Arc::new(Semaphore::new(DECODING_BYTES));
-        let congestion = Congestion::watch(decoding.clone(), cpu_wait);
-        Bodies { pool, decoding, least_turn: DECODING_BYTES / crate::host::cores(), congestion }
+        let cores = crate::host::cores();
+        Bodies { pool, decoding, least_turn: DECODING_BYTES / cores, door: Door::new(cores, cpu_wait) }
     }
 
     /// The permit covers the batch until the caller drops it.
     pub async fn receive_batch(&self, caller: Caller, format: Format, body: Body) -> Result<(Batch, Permit)> {
-        if self.congestion.is_behind() && self.pool.is_large_holder(caller, HARMLESS_BYTES) {
-            return Err(Error::overloaded("this node's CPU is behind with the appends that it has"));
-        }
-        let mut permit = self.pool.empty_permit(caller);
+        let declared = declared_size(&body);
+        let permit = self.pool.admit(caller, with_overhead(0) as u64);
+        let permit = permit.map_err(|refusal| self.door.defer(refusal, declared))?;
+        let ticket = self.door.enter(caller, declared).await?;
+        let mut batch = pin!(self.receive_and_decode(format, body, permit));
+        let prompt = timeout(PROMPT_BODY, &mut batch).await;
+        drop(ticket);
+        if let Ok(batch) = prompt { batch } else { batch.await }
+    }
+
+    /// For an append that another node has received, or the opening of a stream. Each takes its turn as if it came
+    /// from a caller of its own, since one node forwards for many.
+    pub async fn wait_for_cpu(&self, bytes: usize) -> Result<()> {
+        self.door.enter(Caller::Client(rand::random()), bytes).await.map(drop)
+    }
+
+    async fn receive_and_decode(
+        &self,
+        format: Format,
+        body: Body,
+        mut permit: Permit,
+    ) -> Result<(Batch, Permit)> {
         let charge = |permit: &mut Permit, size| permit.resize(with_overhead(size) as u64);
         let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
         let bytes = receive(body, limits::REQUEST_BYTES, cure, |size| charge(&mut permit, size)).await?;
@@ -94,6 +114,10 @@ fn with_overhead(size: usize) -> usize {
     (size + (2 * size).min(128 << 10)).clamp(64 << 10, 1 << 20).max(size)
 }
 
+fn declared_size(body: &Body) -> usize {
+    usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX)
+}
+
 /// Collects a body. `charge` is asked before it takes memory: once if its length is declared, and
 /// otherwise as it grows.
 async fn receive(
@@ -108,7 +132,7 @@ async fn receive(
         }
         Err(Code::TooLarge.error(format!("a request's body may have at most {most} bytes; {cure}")))
     };
-    let declared = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    let declared = declared_size(&body);
     admit(declared)?;
     let mut whole = Vec::new();
     while let Some(frame) = body.frame().await {

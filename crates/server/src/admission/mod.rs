@@ -2,7 +2,7 @@
 //! Appends and queries draw on separate pools, so that neither can starve the other.
 
 mod bodies;
-mod congestion;
+mod door;
 mod pool;
 
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub struct Limits {
     pub body_bytes: u64,
     /// The queries that one caller may have in flight.
     pub queries: u64,
-    /// Once work waits this long for the CPU, the largest writers are refused.
+    /// How long an append waits for the CPU before it is refused.
     pub cpu_wait: Duration,
     pub connections: usize,
     /// Those that keep their buffers between requests.
@@ -36,8 +36,8 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Refusals cost some throughput, so they begin only where acknowledgements are already far too late.
-    pub const DEFAULT_CPU_WAIT_MS: u64 = 1000;
+    /// Long enough for any burst, and short enough that a forwarded append is refused within 2 s.
+    pub const DEFAULT_CPU_WAIT_MS: u64 = 800;
 
     /// The engine takes the other three quarters.
     pub fn for_memory(bytes: u64) -> Self {

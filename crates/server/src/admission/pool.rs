@@ -99,13 +99,6 @@ impl Pool {
         Permit { pool: self.clone(), caller, amount: 0 }
     }
 
-    /// Whether `total` or more is held, and this caller has at least an equal part of it.
-    pub fn is_large_holder(&self, caller: Caller, total: u64) -> bool {
-        let holdings = self.holdings.lock();
-        holdings.total >= total
-            && holdings.by_caller.get(&caller).is_some_and(|&held| held >= holdings.equal_part())
-    }
-
     /// Whether a request that holds `from` may go on to hold `to`.
     fn has_room(&self, holdings: &Holdings, caller: Caller, from: u64, to: u64) -> bool {
         // The caller's other requests decide, so that one that is let in can finish.

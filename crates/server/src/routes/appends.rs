@@ -31,6 +31,7 @@ use crate::tokens::Right;
 )]
 pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
     let node = call.node(Right::Append)?;
+    call.app.bodies.wait_for_cpu(0).await?;
     let opened = match query_string::parse_stream_name(call.query())? {
         Some(name) => node.open_named_stream(call.tree()?, &name).await?,
         None => node.open_stream(call.tree()?).await?,
@@ -69,7 +70,12 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
         return Err(Code::BadRequest.error(message).into());
     }
     let format = Format::from_content_type(&call.headers);
-    let (batch, _permit) = call.app.bodies.receive_batch(call.caller(), format, body).await?;
+    let (batch, _permit) = call
+        .app
+        .bodies
+        .receive_batch(call.caller(), format, body)
+        .await
+        .inspect_err(|error| node.note_refusal(error))?;
     let ids = batch.first_id..batch.end_id();
     let saved = node.append(tree, batch).await?;
     Ok(([(headers::ROUTE, saved.owner), receipt(tree, saved.tree, ids)], Json(Done {})))

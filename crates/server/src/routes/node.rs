@@ -48,5 +48,6 @@ pub async fn cluster_status(call: Call) -> Reply<Json<ClusterStatus>> {
 pub async fn answer_peer(call: Call, body: Body) -> Reply<Bytes> {
     let node = call.node(Right::Cluster)?;
     let (request, _permit) = call.app.bodies.receive_peer_call(body).await?;
-    Ok(node.answer_peer(request).await)
+    let turn = call.app.bodies.wait_for_cpu(request.len());
+    Ok(node.answer_peer_in_turn(request, turn).await)
 }

@@ -1,14 +1,22 @@
 //! Calls to other nodes: a POST of the engine's opaque bytes, on pooled connections.
+//!
+//! A call that is given up closes its connection, whose port is then out of use for a minute. A slow node has
+//! many calls given up, and this one would run out of ports for it just when it needs them. So a small call goes
+//! on without its caller, which keeps the connection, and the ports for each node are counted.
 
-use std::sync::LazyLock;
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::ensure;
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reqwest::{Client, StatusCode, Url, redirect};
 use rootline_engine::Peers;
 use rootline_protocol::{Error, Result};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
 
 use super::is_exposed;
 use crate::reread::Live;
@@ -20,11 +28,20 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Frees the connections that a burst opened.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// For calls to one node, and for the connections that those have closed lately. Linux has 28,232.
+const PORTS: usize = 16_000;
+const PORT_REST: Duration = Duration::from_secs(60);
+/// How long a call of up to `SMALL_BYTES` outlives its caller.
+const LINGERING: Duration = Duration::from_secs(3);
+const SMALL_BYTES: usize = 64 << 10;
+
 static FAILURES: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 
 #[derive(Clone)]
 pub struct HttpPeers {
-    client: Live<Client>,
+    /// For the usual calls, and for the urgent ones, which so always find a connection that is open.
+    clients: Live<[Client; 2]>,
+    ports: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
     tokens: Live<Tokens>,
     allow_plaintext: bool,
 }
@@ -32,12 +49,17 @@ pub struct HttpPeers {
 impl HttpPeers {
     /// For the node that advertises `own_url`.
     pub fn new(own_url: &str, tls: &TlsArgs, tokens: &Live<Tokens>) -> anyhow::Result<Self> {
-        let client = Live::new(Self::client(own_url, tls)?.into());
-        Ok(HttpPeers { client, tokens: tokens.clone(), allow_plaintext: tls.allow_plaintext })
+        let clients = Live::new([Self::client(own_url, tls)?, Self::client(own_url, tls)?].into());
+        Ok(HttpPeers {
+            clients,
+            ports: Arc::default(),
+            tokens: tokens.clone(),
+            allow_plaintext: tls.allow_plaintext,
+        })
     }
 
     pub fn reread_authorities(&self, own_url: &str, tls: &TlsArgs) -> anyhow::Result<()> {
-        *self.client.write() = Self::client(own_url, tls)?;
+        *self.clients.write() = [Self::client(own_url, tls)?, Self::client(own_url, tls)?];
         Ok(())
     }
 
@@ -56,30 +78,41 @@ impl HttpPeers {
 
     /// The body of a node's prompt 200 to a call that has none.
     pub async fn ask(&self, url: &str, route: &str) -> Option<Bytes> {
-        let reply = tokio::time::timeout(2 * CONNECT_TIMEOUT, self.post(url, route, Bytes::new())).await;
+        let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, Bytes::new(), false)).await;
         reply.ok()?.ok().and_then(|(status, body)| (status == StatusCode::OK).then_some(body))
     }
 
     /// The URL was read from the bucket, so it gets no token and no plain text that was not asked for.
-    async fn post(&self, url: &str, route: &str, body: Bytes) -> anyhow::Result<(StatusCode, Bytes)> {
+    async fn post(
+        &self,
+        url: &str,
+        route: &str,
+        body: Bytes,
+        is_urgent: bool,
+    ) -> anyhow::Result<(StatusCode, Bytes)> {
         let route = Url::parse(&format!("{url}{route}"))?;
         ensure!(
             self.allow_plaintext || !is_exposed(&route),
             "it has no TLS, and this node was started without --allow-plaintext"
         );
-        let mut request = self.client.read().post(route).body(body);
+        let mut request = self.clients.read()[usize::from(is_urgent)].post(route).body(body);
         if let Some(pass) = self.tokens.read().pass_for(url) {
             request = request.bearer_auth(pass);
         }
         let reply = request.send().await?;
         Ok((reply.status(), reply.bytes().await?))
     }
-}
 
-#[async_trait]
-impl Peers for HttpPeers {
-    async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        let cause = match self.post(url, PEER_ROUTE, request).await {
+    fn ports_for(&self, url: &str) -> Arc<Semaphore> {
+        let mut ports = self.ports.lock();
+        if !ports.contains_key(url) {
+            ports.retain(|_, ports| Arc::strong_count(ports) > 1);
+        }
+        ports.entry(url.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(PORTS))).clone()
+    }
+
+    async fn exchange(&self, url: &str, request: Bytes, is_urgent: bool) -> Result<Bytes> {
+        let cause = match self.post(url, PEER_ROUTE, request, is_urgent).await {
             Ok((StatusCode::OK, answer)) => return Ok(answer),
             Ok((StatusCode::TOO_MANY_REQUESTS, _)) => {
                 return Err(Error::overloaded(format!("the node at {url} has no room for more appends")));
@@ -94,5 +127,84 @@ impl Peers for HttpPeers {
             tracing::warn!(peer = url, cause, suppressed, "a call to another node failed");
         }
         Err(Error::unavailable(format!("the call to the node at {url} failed: {cause}")))
+    }
+}
+
+#[async_trait]
+impl Peers for HttpPeers {
+    async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        let crowded = |_| Error::overloaded(format!("too many calls to the node at {url} are unanswered"));
+        let port = self.ports_for(url).try_acquire_owned().map_err(crowded)?;
+        let lingering = if request.len() <= SMALL_BYTES { LINGERING } else { Duration::ZERO };
+        let (peers, url, (mut sender, answer)) = (self.clone(), url.to_owned(), oneshot::channel());
+        tokio::spawn(async move {
+            let given_up = async {
+                sender.closed().await;
+                sleep(lingering).await;
+            };
+            tokio::select! {
+                answer = Box::pin(peers.exchange(&url, request, false)) => return drop(sender.send(answer)),
+                () = given_up => {}
+            }
+            sleep(PORT_REST).await;
+            drop(port);
+        });
+        answer.await.map_err(|_| Error::unavailable("this node is stopping"))?
+    }
+
+    /// There are a few a second, so they need no count.
+    async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        self.exchange(url, request, true).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::net::SocketAddr;
+
+    use axum::extract::ConnectInfo;
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn small_calls_that_are_given_up_keep_their_connection_and_large_ones_count_against_the_ports() {
+        let (arrive, mut arrived) = mpsc::unbounded_channel();
+        let hold = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, _: Bytes| {
+            let (release, released) = oneshot::channel::<()>();
+            arrive.send((from.port(), release)).unwrap();
+            _ = released.await;
+        };
+        let router = axum::Router::new().route(PEER_ROUTE, axum::routing::post(hold));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = &format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(
+            axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>()).into_future(),
+        );
+        let peers = HttpPeers::new(url, &TlsArgs::default(), &Live::new(Tokens::default().into())).unwrap();
+        let mut give_up = async |bytes: usize| {
+            tokio::select! {
+                answer = peers.call(url, vec![0; bytes].into()) => panic!("{answer:?}"),
+                held = arrived.recv() => held.unwrap(),
+            }
+        };
+
+        let mut used = HashSet::new();
+        for _ in 0..50 {
+            used.insert(give_up(100).await.0);
+            while peers.ports_for(url).available_permits() < PORTS {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        assert!(used.len() < 10, "{used:?}");
+
+        let _others = peers.ports_for(url).try_acquire_many_owned(PORTS as u32 - 1).unwrap();
+        let (_, mut release) = give_up(SMALL_BYTES + 1).await;
+        release.closed().await;
+        assert_eq!(
+            peers.call(url, Bytes::new()).await.unwrap_err().code,
+            rootline_protocol::Code::Overloaded
+        );
     }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 use arrow_ipc::CompressionType;
 use arrow_ipc::reader::StreamReader;
 use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use reqwest::Method;
 use rootline_engine::Settings;
 use rootline_protocol::{Batch, Format, Role, encode_batch};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::rig::*;
 
@@ -92,18 +93,25 @@ async fn batches_that_came_early_do_not_keep_out_the_one_that_they_wait_for() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn while_the_cpu_is_behind_only_large_writers_are_refused() {
-    let rig = Rig::with_tree(|limits| limits.cpu_wait = Duration::ZERO).await;
+async fn while_the_cpu_is_behind_appends_are_refused_unread_and_queries_are_not() {
+    let rig =
+        Rig::with_tree(|limits| (limits.cpu_wait, limits.body_bytes) = (Duration::from_millis(100), 1 << 40))
+            .await;
     let batch = chain(rig.open_stream().await, 1, b"x");
-    let append_as = |caller| rig.append(Format::Arrow, &batch).header("rootline-caller", caller);
-    let _little = rig.announce("large", MIB).await;
-    rig.wait_for(APPENDS_HELD, MIB).await;
-    json(append_as("large")).await;
+    json(rig.append(Format::Arrow, &batch)).await;
 
-    let _more = (rig.announce("large", 16 * MIB).await, rig.announce("small", MIB).await);
-    rig.wait_for(APPENDS_HELD, 18 * MIB).await;
-    assert!(refused(append_as("large"), 429, "overloaded").await.contains("CPU"));
-    json(append_as("small")).await;
+    // No body comes, so each takes its turn for as long as one may.
+    let floods = join_all((0..400).map(|_| rig.announce("large", 64 * MIB))).await;
+    let replies = floods.into_iter().map(async |mut socket| {
+        let mut reply = String::new();
+        while !reply.contains("CPU") {
+            let Ok(byte) = socket.read_u8().await else { return std::future::pending().await };
+            reply.push(byte.into());
+        }
+        reply
+    });
+    let reply = timeout(GIVE_UP, select_all(replies.map(Box::pin))).await.unwrap().0;
+    assert!(reply.starts_with("HTTP/1.1 429"), "{reply}");
     json(rig.get(&path_to(batch.first_id)).header("rootline-caller", "large")).await;
 }
 

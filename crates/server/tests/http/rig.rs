@@ -21,7 +21,7 @@ pub const LEAST_CHARGE: usize = 64 << 10;
 pub const APPENDS_HELD: &str = r#"rootline_admission_in_use{pool="appends"}"#;
 pub const QUERIES_HELD: &str = r#"rootline_admission_in_use{pool="queries"}"#;
 /// Only ever reached by a test that is about to fail.
-const GIVE_UP: Duration = Duration::from_secs(60);
+pub const GIVE_UP: Duration = Duration::from_secs(60);
 
 pub fn config(role: Role) -> Config {
     Config {

@@ -1,0 +1,73 @@
+//! How many of a stream's batches may be on their way: all, until a node is overloaded. Then only the oldest,
+//! and one more for each that is saved.
+//!
+//! None can be saved before a refused one. Were each to retry by itself, the node would spend its time on their
+//! connections and their bodies, only to refuse them again.
+
+use std::collections::BTreeSet;
+
+use rootline_protocol::NodeId;
+use rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT;
+use tokio::sync::watch;
+
+/// The upper half of an id names its stream.
+const SEQUENCE: NodeId = u32::MAX as NodeId;
+
+#[derive(Clone, Default)]
+pub(crate) struct Window(watch::Sender<State>);
+
+#[derive(Default)]
+struct State {
+    /// The first ids of the batches that are being sent.
+    unsaved: BTreeSet<NodeId>,
+    /// `None` while there is no limit.
+    size: Option<usize>,
+}
+
+/// One batch, until it is dropped.
+pub(crate) struct Place<'a> {
+    window: &'a Window,
+    first_id: NodeId,
+}
+
+impl Window {
+    pub fn enter(&self, first_id: NodeId) -> Place<'_> {
+        self.0.send_modify(|state| _ = state.unsaved.insert(first_id));
+        Place { window: self, first_id }
+    }
+
+    pub fn narrow(&self) {
+        self.0.send_modify(|state| state.size = Some(1));
+    }
+
+    pub fn widen(&self) {
+        let wider = |size: usize| Some(size + 1).filter(|&size| size < STREAM_BATCHES_IN_FLIGHT);
+        self.0.send_modify(|state| state.size = state.size.and_then(wider));
+    }
+}
+
+impl Place<'_> {
+    pub fn is_held(&self) -> bool {
+        self.is_outside(&self.window.0.borrow())
+    }
+
+    pub async fn until_free(&self) {
+        self.window
+            .0
+            .subscribe()
+            .wait_for(|state| !self.is_outside(state))
+            .await
+            .expect("the sender is borrowed");
+    }
+
+    fn is_outside(&self, state: &State) -> bool {
+        let earlier = state.unsaved.range(self.first_id & !SEQUENCE..self.first_id);
+        state.size.is_some_and(|size| earlier.count() >= size)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.window.0.send_modify(|state| _ = state.unsaved.remove(&self.first_id));
+    }
+}

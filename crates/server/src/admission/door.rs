@@ -1,0 +1,165 @@
+//! Lets appends in only as fast as the CPU gets through them.
+//!
+//! Memory is no guard: a budget holds seconds of appends, and while they queue for threads so do heartbeats,
+//! commits and the lookups of other nodes. So the queue is kept outside, where an append costs nothing: its body
+//! is not even read. Each one that enters takes a **ticket**, which then passes through the queues of the compute
+//! threads and the I/O threads before it is given to the next. There are tickets for about 60 ms of work.
+//!
+//! Nothing is estimated, and the time that a commit takes plays no part.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rootline_protocol::{Error, Result};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use super::Caller;
+use crate::host::COMPUTE;
+
+const BYTES_PER_CORE: usize = 2 << 20;
+/// What any append costs, in the bytes that cost as much.
+const APPEND_BYTES: usize = 32 << 10;
+/// The longest that a refused caller is asked to stay away.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+pub struct Door {
+    bytes: usize,
+    longest_wait: Duration,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The bytes of the tickets that are out.
+    out: usize,
+    /// Callers take turns, so one that sends little never waits long.
+    turns: VecDeque<Caller>,
+    waiting: HashMap<Caller, VecDeque<(usize, oneshot::Sender<Ticket>)>>,
+    /// The bytes that have entered lately, of which it forgets a share each second, and when that was last done.
+    pace: (f64, Instant),
+    /// When all who were refused will have come back.
+    last_return: Instant,
+}
+
+/// Starts on its way when it is dropped.
+pub struct Ticket {
+    door: Arc<Door>,
+    bytes: usize,
+}
+
+impl Door {
+    pub fn new(cores: usize, longest_wait: Duration) -> Arc<Self> {
+        let (turns, waiting, now) = (VecDeque::new(), HashMap::new(), Instant::now());
+        let state = State { out: 0, turns, waiting, pace: (0.0, now), last_return: now };
+        Arc::new(Door { bytes: cores * BYTES_PER_CORE, longest_wait, state: Mutex::new(state) })
+    }
+
+    pub async fn enter(self: &Arc<Self>, caller: Caller, body_bytes: usize) -> Result<Ticket> {
+        let (bytes, (sender, ticket)) = (self.cost(body_bytes), oneshot::channel());
+        {
+            let state = &mut *self.state.lock();
+            let queue = state.waiting.entry(caller).or_default();
+            state.turns.extend(queue.is_empty().then_some(caller));
+            queue.push_back((bytes, sender));
+            self.let_in(state);
+        }
+        let late = || Error::overloaded("this node's CPU is behind with the appends that it has");
+        timeout(self.longest_wait, ticket)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or_else(|| self.defer(late(), body_bytes))
+    }
+
+    /// While appends wait, asks a refused one to come back when there will be time for it. Its body has to be
+    /// received all the same, so prompt retries would take the CPU and the link from those that got in.
+    pub fn defer(&self, refusal: Error, body_bytes: usize) -> Error {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        let Some(least_ms) = refusal.retry_after_ms.filter(|_| !state.turns.is_empty()) else {
+            return refusal;
+        };
+        let share = self.cost(body_bytes) as f64 / state.pace.0.max(self.bytes as f64);
+        state.last_return =
+            (state.last_return.max(now) + Duration::from_secs_f64(share)).min(now + LONGEST_PAUSE);
+        Error { retry_after_ms: Some(least_ms.max((state.last_return - now).as_millis() as u64)), ..refusal }
+    }
+
+    fn cost(&self, body_bytes: usize) -> usize {
+        body_bytes.saturating_add(APPEND_BYTES).min(self.bytes)
+    }
+
+    fn let_in(self: &Arc<Self>, state: &mut State) {
+        while state.out < self.bytes
+            && let Some(caller) = state.turns.pop_front()
+        {
+            let queue = state.waiting.get_mut(&caller).expect("a caller with a turn is waiting");
+            let next = std::iter::from_fn(|| queue.pop_front()).find(|(_, sender)| !sender.is_closed());
+            if queue.is_empty() {
+                state.waiting.remove(&caller);
+            } else {
+                state.turns.push_back(caller);
+            }
+            if let Some((bytes, sender)) = next {
+                let (lately, since) = state.pace;
+                state.pace = (lately * (-since.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
+                state.out += bytes;
+                let _or_on_its_way = sender.send(Ticket { door: self.clone(), bytes });
+            }
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let (door, bytes) = (self.door.clone(), self.bytes);
+        tokio::spawn(async move {
+            _ = COMPUTE.spawn_blocking(|| ()).await;
+            let state = &mut *door.state.lock();
+            state.out -= bytes;
+            door.let_in(state);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::{join_all, select_all};
+
+    use super::*;
+
+    const GREEDY: Caller = Caller::Client(1);
+    const POLITE: Caller = Caller::Client(2);
+
+    #[tokio::test]
+    async fn a_caller_that_sends_little_passes_one_that_has_many_waiting() {
+        let door = Door::new(1, Duration::from_secs(600));
+        let mut ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
+        let callers = [GREEDY; 50].into_iter().chain([POLITE]);
+        let enter =
+            |caller| door.enter(caller, usize::MAX).map(move |ticket| (caller, ticket.unwrap())).boxed();
+        let mut waiting = Vec::from_iter(callers.map(enter));
+        for expected in [GREEDY, POLITE, GREEDY] {
+            assert!(waiting.iter_mut().all(|entering| entering.now_or_never().is_none()));
+            drop(ticket);
+            let caller;
+            ((caller, ticket), _, waiting) = select_all(waiting).await;
+            assert_eq!(caller, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn those_that_wait_too_long_are_asked_to_return_one_after_another_and_leave_nothing_behind() {
+        let door = Door::new(1, Duration::from_millis(50));
+        let ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
+        let refusals = join_all((0..40).map(|_| door.enter(GREEDY, 1 << 20))).await;
+        let pauses = Vec::from_iter(refusals.into_iter().filter_map(|refusal| refusal.err()?.retry_after_ms));
+        assert!(pauses.len() == 40 && pauses[0] < 600 && pauses[39] == 5000, "{pauses:?}");
+
+        drop(ticket);
+        while door.enter(GREEDY, 0).await.is_err() {}
+        assert_eq!(door.defer(Error::overloaded("full"), 1 << 20), Error::overloaded("full"));
+    }
+}
