@@ -48,9 +48,6 @@ impl<'a> From<&'a str> for Destination<'a> {
     }
 }
 
-/// An opening that takes longer has waited among many, as when all workers start at once.
-const SLOW_OPENING: std::time::Duration = std::time::Duration::from_millis(600);
-
 impl Client {
     /// Returns the new stream's first id.
     pub async fn open_stream(&self, tree: &str) -> Result<NodeId> {
@@ -90,9 +87,7 @@ impl Client {
         let request = on_tree(Method::POST, tree, "/streams")?;
         let began = std::time::Instant::now();
         let opened = self.receipt(tree.into(), request, Range::is_empty).await.result;
-        if began.elapsed() > SLOW_OPENING {
-            self.transport.window.narrow();
-        }
+        self.transport.window.note_opening(began.elapsed());
         opened
     }
 

@@ -157,7 +157,7 @@ impl Transport {
             let error = match async { read(self.send(&node, request).await?).await }.await {
                 Err(error) if request.is_retried_after(&error) => error,
                 result => {
-                    place.iter().for_each(|_| self.window.widen());
+                    place.iter().for_each(|_| self.window.widen(sent.elapsed()));
                     return Outcome { result, retries };
                 }
             };

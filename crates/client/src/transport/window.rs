@@ -1,15 +1,18 @@
 //! How many of a stream's batches may be on their way: all, until a node is overloaded. Then only the oldest,
-//! and one more for each that is saved.
+//! and more as they are saved: quickly once replies are prompt again.
 //!
 //! None can be saved before a refused one. Were each to retry by itself, the node would spend its time on their
 //! connections and their bodies, only to refuse them again.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rootline_protocol::NodeId;
 use rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT;
 use tokio::sync::watch;
 
+/// A call that takes longer has waited among many.
+const SLOW: Duration = Duration::from_millis(600);
 /// The upper half of an id names its stream.
 const SEQUENCE: NodeId = u32::MAX as NodeId;
 
@@ -21,7 +24,7 @@ struct State {
     /// The first ids of the batches that are being sent.
     unsaved: BTreeSet<NodeId>,
     /// `None` while there is no limit.
-    size: Option<usize>,
+    size: Option<f64>,
 }
 
 /// One batch, until it is dropped.
@@ -36,12 +39,21 @@ impl Window {
         Place { window: self, first_id }
     }
 
-    pub fn narrow(&self) {
-        self.0.send_modify(|state| state.size = Some(1));
+    /// As when all workers start at once.
+    pub fn note_opening(&self, took: Duration) {
+        if took >= SLOW {
+            self.narrow();
+        }
     }
 
-    pub fn widen(&self) {
-        let wider = |size: usize| Some(size + 1).filter(|&size| size < STREAM_BATCHES_IN_FLIGHT);
+    pub fn narrow(&self) {
+        self.0.send_modify(|state| state.size = Some(1.0));
+    }
+
+    /// For a batch whose last attempt `took` so long.
+    pub fn widen(&self, took: Duration) {
+        let step = if took < SLOW { 1.0 } else { 0.125 };
+        let wider = |size: f64| Some(size + step).filter(|&size| size < STREAM_BATCHES_IN_FLIGHT as f64);
         self.0.send_modify(|state| state.size = state.size.and_then(wider));
     }
 }
@@ -62,7 +74,7 @@ impl Place<'_> {
 
     fn is_outside(&self, state: &State) -> bool {
         let earlier = state.unsaved.range(self.first_id & !SEQUENCE..self.first_id);
-        state.size.is_some_and(|size| earlier.count() >= size)
+        state.size.is_some_and(|size| earlier.count() >= size as usize)
     }
 }
 

@@ -34,6 +34,9 @@ pub struct Door {
 struct State {
     /// The bytes of the tickets that are out.
     out: usize,
+    /// Those among them that wait for the next trip through the queues, and whether a trip is under way.
+    used: usize,
+    is_returning: bool,
     /// Callers take turns, so one that sends little never waits long.
     turns: VecDeque<Caller>,
     waiting: HashMap<Caller, VecDeque<(usize, oneshot::Sender<Ticket>)>>,
@@ -52,7 +55,15 @@ pub struct Ticket {
 impl Door {
     pub fn new(cores: usize, longest_wait: Duration) -> Arc<Self> {
         let (turns, waiting, now) = (VecDeque::new(), HashMap::new(), Instant::now());
-        let state = State { out: 0, turns, waiting, pace: (0.0, now), last_return: now };
+        let state = State {
+            out: 0,
+            used: 0,
+            is_returning: false,
+            turns,
+            waiting,
+            pace: (0.0, now),
+            last_return: now,
+        };
         Arc::new(Door { bytes: cores * BYTES_PER_CORE, longest_wait, state: Mutex::new(state) })
     }
 
@@ -90,6 +101,21 @@ impl Door {
         body_bytes.saturating_add(APPEND_BYTES).min(self.bytes)
     }
 
+    /// All that are used travel together, which saves waking a thread for each.
+    async fn return_tickets(self: Arc<Self>) {
+        loop {
+            let bytes = std::mem::take(&mut self.state.lock().used);
+            _ = COMPUTE.spawn_blocking(|| ()).await;
+            let state = &mut *self.state.lock();
+            state.out -= bytes;
+            self.let_in(state);
+            state.is_returning = state.used > 0;
+            if !state.is_returning {
+                return;
+            }
+        }
+    }
+
     fn let_in(self: &Arc<Self>, state: &mut State) {
         while state.out < self.bytes
             && let Some(caller) = state.turns.pop_front()
@@ -105,7 +131,10 @@ impl Door {
                 let (lately, since) = state.pace;
                 state.pace = (lately * (-since.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
                 state.out += bytes;
-                let _or_on_its_way = sender.send(Ticket { door: self.clone(), bytes });
+                // Its caller has just left. Dropping the ticket here would take the lock again.
+                if let Err(unused) = sender.send(Ticket { door: self.clone(), bytes }) {
+                    tokio::spawn(async move { drop(unused) });
+                }
             }
         }
     }
@@ -113,13 +142,11 @@ impl Door {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let (door, bytes) = (self.door.clone(), self.bytes);
-        tokio::spawn(async move {
-            _ = COMPUTE.spawn_blocking(|| ()).await;
-            let state = &mut *door.state.lock();
-            state.out -= bytes;
-            door.let_in(state);
-        });
+        let state = &mut *self.door.state.lock();
+        state.used += self.bytes;
+        if !std::mem::replace(&mut state.is_returning, true) {
+            tokio::spawn(self.door.clone().return_tickets());
+        }
     }
 }
 
