@@ -36,8 +36,8 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Long enough for any burst, and short enough that a forwarded append is refused within 2 s.
-    pub const DEFAULT_CPU_WAIT_MS: u64 = 800;
+    /// As long as a refusal within 2 s allows: waiting costs nothing, and being refused half as much as being saved.
+    pub const DEFAULT_CPU_WAIT_MS: u64 = 1500;
 
     /// The engine takes the other three quarters.
     pub fn for_memory(bytes: u64) -> Self {
