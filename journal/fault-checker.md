@@ -113,6 +113,7 @@ file's write, and the owners were killed or frozen once it had caught one. With 
 | `check_upgrade.py` from 0.3.0 | 3,820 | | 677,800 | 380 paths | held; an append waited 3.5 s at most |
 
 These ran on 761796f or shortly before it. Of 7,500 new seeds on 483799f, 3 failed. None gave a wrong answer.
+On 801829c, 2,200 more passed, and 40406040 still failed.
 
 ## What it found
 All were open when this was written.
@@ -121,7 +122,7 @@ All were open when this was written.
 |---|---|
 | seed 40406040 | A tree is created again, and its owner merges its log. The compact node never reads the new tree, so its levels are not built while it is idle |
 | seed 40403200 | Three writes land late in a partition of 2,470 objects, and a sweep searches only 2,000. The documents allow that, and the audit does not |
-| seed 40405904 | With files of two rows, a compact node reads files' starts for over 40 s after the last write, and misses the 90 s for falling silent |
+| seed 40405904 | With files of two rows, a compact node searches for orphans ten times in the 45 s after the last write, and misses the 90 s for falling silent |
 | slow keys | With a tenth of the keys 2 s slow, 8 writers fall from 67 batches/s to 3.4, 2.5 and 11.2 in three runs. With 0.3.0 they kept 14.7, 8.9 and 11.1. A commit now reads more keys, which is the likely cause |
 | chaos 40412 | An ingest node of 256 MiB refused counts by body with `too_large`. That limit is documented, and the checker does not know it |
 
