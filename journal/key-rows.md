@@ -49,7 +49,7 @@ Each rewrite moves 27 MB/s for good, and a lookup happens when somebody asks. Ei
 | table merges | 155 / 155 | 7.3 / 7.1 |
 | their CPU, µs | 1.44 | 0.15 |
 
-The shorter row alone would have given 76, so the tiers gave a factor of ten and the row one of two. All stages came to 101 / 143, of which 82 read are the levels'.
+The shorter row alone would have given 76, so the tiers gave a factor of ten and the row one of two. All stages came to 101 / 143, of which 82 read are the levels'. Over 120 s it was 122 / 148, and 104.
 A month adds about 53 to each.
 
 ## One mechanism
@@ -97,8 +97,10 @@ runs is 12 million, so it is scaled, and the scale decided more than I expected:
 | model | an append's bytes against the first day's | what was wrong |
 |---|---|---|
 | 32 nodes a run and rows a file | 1.9 after a month | The tables of pointers and spans made most of the bytes. In production they make 0.1% |
-| 128, and lists of 64 | 1.7 after a year | Lists were two deep, so a path took 1.30 times the rounds. Jobs took a fiftieth of their real time, so the longest merge overflowed the record of garbage, and 4% of the files waited for a listing |
-| lists of 256, a grace of 2 s | see `docs/scale.md` | |
+| 128, and lists of 64 | 1.7 after a year | Lists were two deep, so a path took 1.30 times the rounds. The longest merge overflowed the record of garbage, and 4% of the files waited for a listing |
+| lists of 256, and a grace of 2 s for garbage | | It overflowed again. The store had no delay, so 190 jobs ended within any grace |
+| the usual grace, and a store that takes up to 20 ms | 1.3 after a month | Too kind: the log was merged less often, so there were fewer runs |
+| no delay, and jobs 16 times as large | **1.6 after a year** | A path takes 1.2 times the reads and 1.3 times the bytes. Its rounds grow 1.27 times, against an aim of 1.25, probably since the first day has no lists |
 
 ## Wrong guesses
 

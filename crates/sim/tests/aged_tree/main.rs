@@ -37,15 +37,14 @@ fn settings() -> Settings {
         recent_run_bytes: 16 << 10,
         anchor_spacing: 16,
         stored_levels: [4, 6, 8, 9],
-        // Jobs here take a fiftieth of the time, and a manifest has room for the garbage of only so many.
-        collection_grace: Duration::from_secs(2),
         table: TableSettings {
             page_rows: 16,
             file_rows: 128,
             whole_file_bytes: 256,
             // A year then has one level of lists, as it does in production.
             list_entries: 256,
-            merge_bytes: 256 << 10,
+            // This store takes no time, so the garbage of all a merge's jobs must fit in the manifest at once.
+            merge_bytes: 4 << 20,
             ..production.table
         },
         // So that a day fills them, as it does in production.
@@ -61,7 +60,7 @@ fn aged_tree() {
 }
 
 #[test]
-#[ignore = "takes a quarter of an hour"]
+#[ignore = "takes 10 minutes"]
 fn aged_tree_for_a_year() {
     age_through(&AGES);
 }
@@ -77,8 +76,8 @@ async fn grow(world: Arc<World>, ages: &[(&str, u64)]) -> Vec<Costs> {
     let (mut writer, mut costs) = (Writer::start(&cluster).await, Vec::new());
     for (name, days) in ages {
         costs.push(Costs::measure(&mut writer, days * RUNS_A_DAY).await);
-        writer.assert_no_garbage_was_forgotten();
         println!("after one {name}: {:.1?}", costs[costs.len() - 1]);
+        writer.assert_no_garbage_was_forgotten();
     }
     fall_silent(&cluster).await;
     let described =
