@@ -290,6 +290,24 @@ fn slow_keys_in_the_store_suspend_nobody() {
 }
 
 #[test]
+fn a_store_that_is_slow_for_all_is_not_tested_more_for_it() {
+    for delay_ms in [400, 1500] {
+        story(|world| async move {
+            let mut writers = Writers::start(&world, [3, 1, 1]).await;
+            world.store.faults.lock().slow_keys =
+                Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(delay_ms) });
+            writers.write_for(10.0).await;
+            let began = Instant::now();
+            let requests = world.store.requests_during(async { drop(writers.write_for(30.0).await) }).await;
+            let keys =
+                requests.iter().map(|request| request.key.as_ref()).filter(|key| key.starts_with("probes/"));
+            let each_second = keys.unique().count() as f64 / began.elapsed().as_secs_f64();
+            assert!(each_second < 5.0, "five nodes tried {each_second} keys a second");
+        });
+    }
+}
+
+#[test]
 fn a_slow_key_for_the_roster_neither_unseats_its_coordinator_nor_delays_a_takeover() {
     story(|world| async move {
         let mut writers = Writers::start(&world, [3, 1, 1]).await;

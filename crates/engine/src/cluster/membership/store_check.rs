@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::future::ready;
+use futures::stream::{FuturesUnordered, pending};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Membership;
 use crate::cluster::messages::StoreCheck;
-use crate::cluster::timing::{HEARTBEAT, PROMPT, SLOW_WINDOW, STORE_CHECK};
+use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW, STORE_CHECK};
 
 /// From the end of one test to the start of the next.
 const PAUSE: Duration = Duration::from_millis(800);
@@ -39,7 +40,7 @@ impl StoreChecks {
 impl Membership {
     pub(super) async fn keep_checking_store(self: Arc<Self>) {
         let stalls = &self.store.metrics().store_stalls;
-        let (mut seen, mut took) = (stalls.get(), Duration::ZERO);
+        let (mut seen, mut took, mut one_key) = (stalls.get(), Duration::ZERO, Duration::ZERO);
         loop {
             let has_stalled = std::mem::replace(&mut seen, stalls.get()) != seen;
             let is_wanted = std::mem::take(&mut self.state.lock().store_checks.is_wanted);
@@ -50,31 +51,32 @@ impl Membership {
             }
             let began = Instant::now();
             self.state.lock().store_checks.running_since = Some(began);
-            self.until_some_key_works().await;
+            one_key = self.until_some_key_works(one_key).await;
             took = began.elapsed();
             self.state.lock().store_checks = StoreChecks { last: Some(took), ..StoreChecks::default() };
             sleep(PAUSE).await;
         }
     }
 
-    /// Any one key may be on a busy part of the store, which says nothing of this node. So it fails only
-    /// after some fifteen.
-    async fn until_some_key_works(&self) {
+    /// Any one key may be on a busy part of the store, which says nothing of this node. So where a key `usually`
+    /// takes little time, some fifteen are tried in `STORE_CHECK`. A store that is slow for all gets one.
+    ///
+    /// Returns the time of the key that worked.
+    async fn until_some_key_works(&self, usually: Duration) -> Duration {
         let (began, mut tries) = (Instant::now(), FuturesUnordered::new());
         loop {
-            let store = self.store.clone();
+            let (store, tried) = (self.store.clone(), Instant::now());
             // Each goes on to delete its key.
-            tries.push(
-                self.runtime().spawn_detached(async move { store.works_within(SLOW_WINDOW / 2).await }),
-            );
+            let one = async move { store.works_within(SLOW_WINDOW).await.then(|| tried.elapsed()) };
+            tries.push(self.runtime().spawn_detached(one));
             let next_try = match began.elapsed() {
-                waited if waited < HEARTBEAT => HEARTBEAT,
-                waited if waited < STORE_CHECK => HEARTBEAT / 3,
-                _ => PROMPT,
+                waited if waited < HEARTBEAT => HEARTBEAT.max(2 * usually),
+                waited if waited < STORE_CHECK => usually.max(HEARTBEAT / 3),
+                _ => PAUSE,
             };
-            let mut outcomes = tries.by_ref().chain(futures::stream::pending());
-            if timeout(next_try, outcomes.by_ref().any(async |works| works)).await.is_ok() {
-                return;
+            let mut successes = tries.by_ref().filter_map(ready).chain(pending());
+            if let Ok(Some(took)) = timeout(next_try, successes.next()).await {
+                return took;
             }
         }
     }
