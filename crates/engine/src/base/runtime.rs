@@ -76,13 +76,16 @@ impl Runtime {
     pub fn new(environment: &Environment) -> Self {
         let random = Arc::new(Mutex::new(StdRng::seed_from_u64(environment.seed)));
         let clock = Arc::new(Clock::new(environment.host.unix_ms()));
-        Runtime {
+        let runtime = Runtime {
             host: environment.host.clone(),
             clock,
             random,
             stopped: Arc::default(),
             metrics: Arc::default(),
-        }
+        };
+        // A metric is listed only once it has a series.
+        runtime.meter(Stage::LogMerge);
+        runtime
     }
 
     /// Says that this node must not go on. The first cause stands.
