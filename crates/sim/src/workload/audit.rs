@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use itertools::Itertools;
 use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, Role, TreeDescription};
 use tokio::time::{Instant, sleep};
 
@@ -30,8 +31,10 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
     let late = files(&cluster.world).into_iter().filter(|key| stragglers.contains(key)).collect::<Vec<_>>();
     if !late.is_empty() {
         assert_no_garbage_but(cluster, &live, &late).await;
-        cluster.add(Role::Query).await;
-        fall_silent(cluster).await;
+        for _ in 0..sweeps_in_a_round(cluster) {
+            cluster.add(Role::Query).await;
+            fall_silent(cluster).await;
+        }
         // No sweep visits a tree that was dropped and collected.
         for key in late.iter().filter(|key| cluster.world.is_in_dropped_tree(key)) {
             cluster.world.store.bucket.lock().delete(key);
@@ -42,6 +45,13 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
         read_back(tree).await;
         assert_verified(tree).await;
     }
+}
+
+/// A sweep searches one page of each folder for orphans, so this is 1 unless a folder has more.
+fn sweeps_in_a_round(cluster: &Cluster) -> usize {
+    let bucket = cluster.world.store.bucket.lock();
+    let largest = bucket.keys().counts_by(|key| key.split('/').take(3).join("/")).into_values().max();
+    1 + largest.unwrap_or(0) / cluster.settings.lock().orphan_search_objects
 }
 
 /// `verify` finds no damage, and counts the saved nodes.
