@@ -211,6 +211,9 @@ impl Compactor {
             Chore::SweepTree { tree } => self.sweep_tree(tree).await,
             Chore::Partition { tree, number } => {
                 let tree = self.catalog.reopen(tree, &Trace::default()).await?;
+                if *number >= tree.partition_count() {
+                    return Ok(());
+                }
                 let was_keeper =
                     self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Compact, *number));
                 let result = visit::visit(self, &tree, *number).await;
@@ -218,6 +221,8 @@ impl Compactor {
                 self.note_waiting(&tree, key, None);
                 if !tree.is_still_live().await? {
                     self.storage.runtime.spawn(collect::collect_stragglers(self.storage.clone(), key));
+                    // The visit may have taken requests that were meant for a new tree of this name.
+                    self.request(chore.clone());
                 } else if was_keeper && !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     self.outbox.nudge(&tree, Some(*number));
