@@ -80,6 +80,25 @@ fn a_stalled_writer_cannot_revive_a_dropped_tree() {
 }
 
 #[test]
+fn a_new_tree_is_compacted_although_its_dropped_namesake_is_still_in_work() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let merge = hold(&world, "compact-0", |request| request.writes(Object::Data));
+        Pen::start(&tree, 5).await;
+        merge.sprung().await;
+
+        tree.drop_tree().await;
+        let tree = tree.create_again(1).await;
+        Pen::start(&tree, 5).await;
+        wait(4.0).await;
+        merge.release();
+        fall_silent(&cluster).await;
+        let described = tree.describe("query-0").await.unwrap();
+        assert_eq!((described.merge_lag_s, described.pack_lag_s), (0.0, 0.0));
+    });
+}
+
+#[test]
 fn an_owner_that_was_idle_accepts_parents_from_new_partitions() {
     story(|world| async move {
         let settings =
