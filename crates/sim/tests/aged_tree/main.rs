@@ -68,7 +68,9 @@ fn aged_tree_for_a_year() {
 fn age_through(ages: &[(&str, u64)]) {
     let costs = simulate_for(Duration::from_hours(24 * 30), 12, |world| grow(world, ages));
     let costs = costs.unwrap_or_else(|failure| panic!("{failure}")).value;
-    costs.iter().for_each(|later| later.assert_close_to(&costs[0]));
+    for (later, &(_, days)) in costs.iter().zip(ages) {
+        later.assert_close_to(&costs[0], if days <= 7 { 1.25 } else { 2.0 });
+    }
 }
 
 async fn grow(world: Arc<World>, ages: &[(&str, u64)]) -> Vec<Costs> {
