@@ -118,6 +118,12 @@ impl Visit<'_> {
         self.has_news |= self.chore.as_ref().is_none_or(|chore| compactor.chores.take_requests(chore));
         let me = compactor.membership.me.id;
         let view = if duty == Duty::Owner {
+            // It reminds others of their claims, which may stand only in an old manifest.
+            if partition.manifest_age() > settings.merge_interval
+                && !self.worker.long_holders(&known.manifest).is_empty()
+            {
+                partition.renew_manifest_now(trace);
+            }
             partition.view(trace).await?
         } else if follows_log && self.has_news {
             let view = partition.prove(trace).await?;

@@ -240,7 +240,7 @@ impl Partition {
         }
     }
 
-    fn manifest_age(&self) -> Duration {
+    pub fn manifest_age(&self) -> Duration {
         self.state.lock().manifest_read.map_or(Duration::MAX, |read| read.elapsed())
     }
 

@@ -202,3 +202,20 @@ fn all_compact_nodes_build_the_levels_of_one_partition() {
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn an_owner_stops_reminding_the_keeper_of_a_merge_that_has_ended() {
+    story(|world| async move {
+        let settings = Settings { manifest_refresh: Duration::from_secs(600), ..busy_logs() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let upload = hold(&world, "compact-0", |request| request.writes(Object::Data));
+        let mut pen = Pen::start(&tree, 1).await;
+        upload.sprung().await;
+        // The log fills, and its owner finds the keeper's claim in the way.
+        keep_writing(&tree, &mut pen, 4).await;
+        upload.release();
+        wait(15.0).await;
+        fall_silent(&cluster).await;
+        assert_intact(&tree).await;
+    });
+}
