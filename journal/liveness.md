@@ -118,3 +118,46 @@ was not measured apart.
 - Every change of the serving members still makes each compact node sweep all trees, at 20 a second.
 - Two nodes alone cannot outvote each other, so the death of the coordinator of two takes the 3.2 s and more.
 - A crashed node's roster entry holds back nothing, but a whole cluster that restarts at new addresses also waits those 3.2 s.
+
+## Later: only for being worse than its peers
+
+One busy store among 32 had up to 25 of 56 healthy nodes suspended: the test of the store used one random key. A node in a restart loop got partitions in each life.
+And a freeze cost writers 3 s.
+
+Every measure is now a comparison, in `health.rs`. A threshold alone cannot be right, since it is the others that would get the work.
+
+| change | before | after |
+|---|---|---|
+| up to 15 keys in a test of the store, and peers must pass the same test at the same time | healthy nodes suspended when one key in eight takes 2 s | none of 6 in a minute; none in the simulation with one key in three |
+| strikes stay with an address | streams starved for as long as the loop ran | one pause of 2.6 s, then none |
+| silence of 0.7 s for a steady node, announced before the roster is written | p99 after a kill: 1.75 and 2.2 s | 1.2 s |
+| the same, and a client whose patience follows the node's replies | p99 after a freeze: 3.0 and 3.0 s | 1.5 and 1.8 s |
+
+The p99s are of the 11 s around the fault, on three separate 2-core ingest machines at a third of their capacity. After a freeze the partitions could move within a second,
+but a takeover begins only with the first append, which waits for the client to give the node up. The Python client takes 3 s for that.
+
+Writing the roster more than once a second was the other way to be quick. Some stores refuse that, and its one key may be the slow one.
+
+### Wrong guesses
+
+- *Eight keys are enough.* With one key in three slow, all eight were, once in some thousand tests.
+- *Fifteen small writes cost nothing.* With 50 nodes on 4 cores the store was slow for all, so every test ran to the end, and probes outnumbered commits 30 to 1.
+  The keys are now as far apart as the last good one took.
+- *Of two peers, compare with the worse.* Right for slowness, wrong for silence. When a node died, its writers reconnected, one survivor paused for 0.8 s, and
+  that bought the dead node 3.2 s.
+- *A member that its peers excuse is well.* One that had never answered was given work again, because another had just thawed.
+- *The loser of an election will find out.* It went on leading until its next write, and its successor suspended it for silence. The winner now tells everyone.
+- Strikes must be compared too, or a cluster that restarts twice serves with a third of its nodes out.
+
+## Spreading by load, on separate machines
+
+Three ingest machines, 9 partitions, 800 writers that offer more than they can take, and 35 to 40 s measured after 35 s. Two runs each, in millions of nodes a second.
+
+| machines | by count | by load |
+|---|---|---|
+| 2, 2 and 1 cores | 0.53, 0.58 | 0.95, 0.85 |
+| 2 cores each, one node pinned to one of them | 1.59, 1.55 | 1.38, 1.29 |
+
+The second row was meant as the slow machine, and is not one: the tunnel takes most of a core, and the pinned node left it the other. But that node used a larger share of
+*its* cores, so it was relieved, of work that it did as well as the others. The mechanism stays, for 60% gained where a machine is slow against 15% lost where the measure
+misleads. It sees only the process's CPU time; the machine's would be the better measure.
