@@ -120,3 +120,31 @@ cannot be cached as it is sent. The windows, which drop a whole tier at once, re
 
 **CPU** has a floor of about 0.8 µs for each copy of a node, half of it ZSTD. That is 2.4 µs for all trunk, over the target of 2, before
 any merge. Joining level 10 from level 8's frames without compressing again would save a third, and store more.
+
+## As measured for 0.3.0
+
+These stood in the manual until [the write path](write-path.md) changed.
+
+Single runs with default settings and the `s3` profile, on machines of that kind whose links carried about 300 MB/s each. Lag is the most
+in each quarter of a run. 
+
+### At 1.5M nodes/s
+
+Six compact, three ingest and two query nodes, twelve stores with 2 cores, and two generators with 8.
+
+    rootline bench --url URL --store-url URLS --shard I/2 --shape SHAPE --nodes 4M --depth 100k --writer-changes 100 --compress \
+        --seconds SECONDS --phases rare --queriers QUERIERS
+
+| shape | seconds | queriers | pack lag by quarter, s |
+|---|---|---|---|
+| `shuffle` | 600 | 200 | 48, 87, 97, 113 |
+| `sleepers` | 300 | 40 | 18, 29, 50, 50 |
+| `scatter` | 300 | 40 | 53, 75, 34, 77 |
+
+The target of 15 s is **missed**, and in `shuffle` **the lag is not flat**. There ingest reached only 1.22M nodes/s, and the queries' p99 was 1.45 s.
+
+### Five minutes with no compact node
+
+In `islands` at 1.5M nodes/s, on the first cluster above and with no queriers, all six compact nodes were killed for 300 s. **Appends were refused after 40 s**,
+with retryable errors, because the logs were full. They resumed within 5 s of the nodes' return, and ran at 2.0 to 2.5M nodes/s as the writers caught up.
+The merge lag was back at 3 s after 30 s, and the pack lag at 30 s after 46 s. It stayed under 46 s at that rate.

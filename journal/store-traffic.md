@@ -28,12 +28,22 @@ suffers.
 
 ## Each part's gain
 
-MEASURED
+The parts landed together, and were **not measured apart**. Only patience alone was tried, on 0.3.0, as the table says. All of them, with [the cheaper write path](write-path.md):
+
+| | 0.3.0 | now |
+|---|---|---|
+| own chains on 4-core machines | a batch failed for 120 s | 1.50M nodes/s with no retry |
+| jobs thrown away in a run that fell behind | 40 to 150 | 0 in each of the nine runs with metrics |
+| bytes sent twice by compact nodes | up to half | 1% where they kept up, 4 to 15% where not, and 20% after they had been frozen |
+| the same by ingest nodes | | 2 to 8%, and 10 to 20% in `old-forks` |
+
+The last two rows count reads' copies too, against bytes written, so they are upper bounds. They miss the target of 3%: a commit may be copied after a short wait, which is what keeps
+acknowledgements quick.
 
 ## Wrong guesses
 
-- Niceness 19 for the levels looked right, since they come last. Beside other programs on one machine it starved them: `rerun` built a sixth of its
-  spans. The four pools are now 4, 6, 8 and 11, and the query nodes' 8 lies among them.
+- Niceness 19 for the levels looked right, since they come last. Beside other programs on one machine `rerun` then built a sixth of its
+  spans, probably because they starved. The four pools are now 4, 6, 8 and 11, and the query nodes' 8 lies among them.
 - A job's requests were first to be retried for ever. A read of an index is shared with any query that wants the same one, and that query would have
   waited for ever too. So they have 16 deadlines.
 

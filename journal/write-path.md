@@ -19,9 +19,8 @@ Keys have entries of their own: [keys.md](keys.md) and [key-rows.md](key-rows.md
 | who builds a level | one node for each partition | any compact node, in turns |
 | a job beyond the keeper's first | waited | is offered to any other compact node |
 
-The steps were not measured one by one on this code. Trials on 0.3.0, at an eighth of the load, gave these reads and writes by compaction for own chains: 343 and 203 bytes
-a node as it was, 220 and 213 with small gaps alone, and 74 and 71 with one merge and one copy as well. The owner's merge then takes the read of the log away, which
-leaves the 36 that is measured now.
+The steps were not measured one by one on this code. Trials on 0.3.0 with another generator, at an eighth of the load, gave these reads and writes by compaction for own chains: 343 and 203 bytes
+a node as it was, 220 and 213 with small gaps alone, and 74 and 71 with one merge and one copy as well. The owner's merge then takes the read of the log away.
 
 ## Three stored levels, not two
 
@@ -39,19 +38,42 @@ The price is that interleaved lineages are still copied three times, and that th
 
 The owner has the slots in memory, so its merge reads nothing. But it spends about 0.9 µs a node there, on the machine that acknowledges. It leaves merges to the keeper for 30 s when it
 uses half its cores, or when a merge was slower than the log. The threshold was higher at first, and was lowered after the first runs below, in which `shuffle` was bound by
-the ingest nodes' CPU while they still wrote four fifths of the merged bytes.
+the ingest nodes' CPU while they still wrote two thirds of the merged bytes.
 
 Small runs still wait for the levels before they are merged. Full ones do not, since they are never rewritten.
 
 ## On separate machines
 
-RUNS
+Three 4-core machines of each role, 12 minutes at 1.5M nodes/s offered, 200 queriers, one run each. Six such clusters ran side by side, on hosts that they shared with others.
+Bytes and µs are for each node. The first wave was built before the tables were tiered and the owner's threshold was lowered.
+
+| wave | shape | nodes/s | 0.3.0 | pack lag by quarter, s | read / written / µs |
+|---|---|---|---|---|---|
+| 1 | `chains` | 1.50M | a batch failed for 120 s | 36, 34, 37, 40 | 36 / 92 / 2.5 |
+| 1 | `rerun` | 1.50M | 0.94M, lag 399 s | 52, 98, 146, 194 | 142 / 130 / 4.7 |
+| 1 | `shuffle` | 0.85M | 0.89M, lag 281 s | 82, 129, 218, 234 | 427 / 187 / 7.3 |
+| 1 | `old-forks` | 0.90M | 1.20M | 21, 25, 25, 24 | 44 / 74 / 1.2 |
+| 1 | `search`, keyed | about 1.3M, then **none** | a batch failed for 120 s | 34, 65, 65, 63 | 359 / 242 / 3.7 |
+| 1 | `islands`, keyed | about 1.3M, then **none** | | up to 209 | |
+| 2 | `hops` | 1.50M | 1.40M, 146,000 refusals | 40, 50, 59, 62 | 130 / 117 / 3.7 |
+| 2 | `old-forks` | 0.93M | | 22, 26, 25, 28 | 81 / 72 / 1.1 |
+| 2 | `search`, keyed | 0.70M | | 52, 41, 42, 103 | 219 / 159 / 3.3 |
+| 2 | `islands`, keyed | 1.01M | | 44, 123, 133, 239 | 277 / 211 / 5.3 |
+| 2 | `search`, no compact node for 900 s | 1.39M | refused after 40 s | 269, 548, 827, 944 | 68 / 74 / 1.4 |
+
+The figures of 0.3.0 are from earlier runs on other machines, with other generators of like shapes, so they show only what kind of change there was.
+
+- **Both keyed runs of the first wave stopped at 945M nodes**, with refusals and a merge lag of 0. The likely cause is that the levelled table of rows fell behind until a partition had
+  96 recent runs. The second wave's keyed runs did not get that far: each had an ingest machine that lost 40 to 50% of its time to its host, so their rates say little.
+- **`old-forks` got worse.** Beside the second wave, 0.3.0 averaged 1.28M over its first 420 s, and this code about 1.16M. The cache of heads gave up a fifth of its memory to the owner's logs, which
+  is the likely cause. The lower threshold moved the merges to the compact nodes, and gained 3% at most.
+- **With no compact node** the owners' CPUs were full, and they read half the log back from the store, having fallen behind their memory.
 
 ## What is left, and why
 
 - **`rerun`:** the upper levels read 60 bytes and make 2,800 requests for each million nodes, to write 10 bytes. Their spans are short and scattered, and 32 KiB gaps turned bytes into requests.
-- **`shuffle` and keyed trees:** the lowest level reads 200 to 360 bytes a node to copy 8 to 31. Every block holds a few trunk nodes, so a block is read whole, and again for each
-  shard and window that wants some of it. Pulling cannot cure that.
+- **`shuffle` and keyed trees:** the lowest level reads 140 to 360 bytes a node to copy 6 to 37. Every block holds a few trunk nodes, so a block is read whole, and again for each
+  window that wants some of it. Pulling cannot cure that.
 - **The rival was not built.** In it the owner writes the shared pieces of blocks to a spill file, sorted by their upper anchor, as it merges. It is aimed at exactly those reads, so it is the next
   thing to try.
 - **`old-forks`** is bound by the ingest nodes' CPU once parents no longer fit in the cache. Each is then a read of the store. The profile is flat: the allocator has 12%, and the search through
@@ -60,5 +82,6 @@ RUNS
 ## What failed
 
 - A first copy of a slow request after 45 ms broke three stories, and was taken back.
-- With builders chosen by a hash, one node of three built 93% of a tree with few partitions. They now take turns.
+- Builders take turns, and three of them wrote 13, 10 and 11 GB in the run of `chains`. But in a load of 6M nodes into one partition, one of four still built 90 to 94% of the bytes in three runs of four.
+  Probably one window takes nearly all of so short a load, and a window is never split.
 - `verify` did not look again at rows that a repair had joined. The new lists of copies showed that, but the fault was older.
