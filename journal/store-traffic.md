@@ -33,7 +33,7 @@ The parts landed together, and were **not measured apart**. Only patience alone 
 | | 0.3.0 | now |
 |---|---|---|
 | own chains on 4-core machines | a batch failed for 120 s | 1.50M nodes/s with no retry |
-| jobs thrown away in a run that fell behind | 40 to 150 | 0 in each of the nine runs with metrics |
+| jobs thrown away in a run that fell behind | 40 to 150 | 0 in each of the twelve runs with metrics |
 | bytes sent twice by compact nodes | up to half | 1% where they kept up, 4 to 15% where not, and 20% after they had been frozen |
 | the same by ingest nodes | | 2 to 8%, and 10 to 20% in `old-forks` |
 

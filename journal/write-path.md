@@ -44,7 +44,7 @@ Small runs still wait for the levels before they are merged. Full ones do not, s
 
 ## On separate machines
 
-Three 4-core machines of each role, 12 minutes at 1.5M nodes/s offered, 200 queriers, one run each. Six such clusters ran side by side, on hosts that they shared with others.
+Three 4-core machines of each role, 12 minutes at 1.5M nodes/s offered, 200 queriers, one run each. Up to six such clusters ran side by side, on hosts that they shared with others.
 Bytes and µs are for each node. The first wave was built before the tables were tiered and the owner's threshold was lowered.
 
 | wave | shape | nodes/s | 0.3.0 | pack lag by quarter, s | read / written / µs |
@@ -60,11 +60,18 @@ Bytes and µs are for each node. The first wave was built before the tables were
 | 2 | `search`, keyed | 0.70M | | 52, 41, 42, 103 | 219 / 159 / 3.3 |
 | 2 | `islands`, keyed | 1.01M | | 44, 123, 133, 239 | 277 / 211 / 5.3 |
 | 2 | `search`, no compact node for 900 s | 1.39M | refused after 40 s | 269, 548, 827, 944 | 68 / 74 / 1.4 |
+| 3 | `chains`, keyed | 1.50M | | 60, 65, 56, 109 | 131 / 191 / 4.2 |
+| 3 | `search` | 1.5M, falling to 0.7M | holds, lag 8 s | 52, 57, 27, 31 | 164 / 78 / 2.0 |
+| 3 | `search`, keyed | 0.98M | | 27, 29, 32, 69 | 271 / 160 / 3.2 |
 
 The figures of 0.3.0 are from earlier runs on other machines, with other generators of like shapes, so they show only what kind of change there was.
 
 - **Both keyed runs of the first wave stopped at 945M nodes**, with refusals and a merge lag of 0. The likely cause is that the levelled table of rows fell behind until a partition had
   96 recent runs. The second wave's keyed runs did not get that far: each had an ingest machine that lost 40 to 50% of its time to its host, so their rates say little.
+  Keyed `chains` passed a billion nodes in the third, with no retry.
+- **One ingest machine set the pace in the third wave's `search` runs.** Its host took 39% and 25% of its time, and it was 11% and 7% idle while its peers were 29 to 63% idle. No partition moved.
+  Spreading by load compares the processes' CPU time, in which a node that gets less time looks no busier. How long appends wait for the CPU would be the measure to try. That wave also had the
+  [new door](overload.md), and no run shows `search` on undisturbed machines, so a fault of this code is not ruled out.
 - **`old-forks` got worse.** Beside the second wave, 0.3.0 averaged 1.28M over its first 420 s, and this code about 1.16M. The cache of heads gave up a fifth of its memory to the owner's logs, which
   is the likely cause. The lower threshold moved the merges to the compact nodes, and gained 3% at most.
 - **With no compact node** the owners' CPUs were full, and they read half the log back from the store, having fallen behind their memory.
@@ -72,7 +79,7 @@ The figures of 0.3.0 are from earlier runs on other machines, with other generat
 ## What is left, and why
 
 - **`rerun`:** the upper levels read 60 bytes and make 2,800 requests for each million nodes, to write 10 bytes. Their spans are short and scattered, and 32 KiB gaps turned bytes into requests.
-- **`shuffle` and keyed trees:** the lowest level reads 140 to 360 bytes a node to copy 6 to 37. Every block holds a few trunk nodes, so a block is read whole, and again for each
+- **`search`, `shuffle` and keyed `islands`:** the lowest level reads 135 to 360 bytes a node to copy 5 to 37. Every block holds a few trunk nodes, so a block is read whole, and again for each
   window that wants some of it. Pulling cannot cure that.
 - **The rival was not built.** In it the owner writes the shared pieces of blocks to a spill file, sorted by their upper anchor, as it merges. It is aimed at exactly those reads, so it is the next
   thing to try.
