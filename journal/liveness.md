@@ -136,6 +136,9 @@ Every measure is now a comparison, in `health.rs`. A threshold alone cannot be r
 The p99s are of the 11 s around the fault, on three separate 2-core ingest machines at a third of their capacity. After a freeze the partitions could move within a second,
 but a takeover begins only with the first append, which waits for the client to give the node up. The Python client takes 3 s for that.
 
+Fifty nodes on one 4-core machine, offered three to six times what it takes, for 50 s: under 0.3.0 the fewest that served were 33, 36, 42 and 44, and one run ended in a
+final 422. Now they were 46, 48 and 49, and no partition moved. The rates were alike, at 65,000 to 130,000 nodes/s.
+
 Writing the roster more than once a second was the other way to be quick. Some stores refuse that, and its one key may be the slow one.
 
 ### Wrong guesses
