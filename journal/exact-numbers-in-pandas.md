@@ -10,5 +10,15 @@ nothing fails. The root's null is in every export.
 | **the schema's `pandas` metadata, naming `UInt64` and `Int64`** | chosen. Other readers ignore it, and it survives Parquet, `select` and `read_pandas` |
 
 It does not reach `time` inside the nested `events` column. pyarrow makes dicts of those structs, by way of floats if the times have a null among them.
-Naming the column's Arrow type in the metadata was tried, and pandas cannot parse a nested type: `TypeError`. An extension type, a duration or a
-decimal would change what Polars, DuckDB or `pyarrow.compute` see. So that case is left, and the manual gives its cure. `rootline.events` is exact.
+These were tried with pyarrow 27, pandas 3.1, Polars 2.2 and DuckDB 2.0, on a list that holds 2^62 + 1 and a null:
+
+| the nested `time` is | pandas | the others |
+|---|---|---|
+| a dictionary, run-end encoded, or an opaque extension | rounds all the same | Polars and Parquet refuse run ends |
+| `duration[ns]` | exact | Polars sees a duration. DuckDB sees an interval in a table, which has only microseconds, but an integer in a file |
+| `decimal(19, 0)` | exact, as `Decimal` | both see a decimal, and it takes twice the memory |
+| unchanged, and the metadata names the column's Arrow type | `TypeError`: it cannot parse a nested type | |
+| unchanged, and the metadata names a dtype that our client registers | exact, but the frame can no longer be written to Parquet | files gain nothing, since their readers have not imported the client |
+
+The type could change only in the files that need it, since it stands in the footer. Then a Polars program would work on one export and fail on the next.
+So every cure breaks more programs than it mends. That case is left, and the manual gives its cure. `rootline.events` is exact.
