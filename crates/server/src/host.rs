@@ -91,11 +91,27 @@ impl Host for Machine {
     }
 
     fn busy_time(&self) -> Duration {
-        Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default() / self.cores
+        let stolen = std::fs::read_to_string("/proc/stat").ok().and_then(|stat| stolen_from_each_core(&stat));
+        let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        used / self.cores + stolen.unwrap_or_default()
     }
 
     fn unix_ms(&self) -> u64 {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64);
         now.saturating_add_signed(CLOCK_ERROR_SECONDS.saturating_mul(1000))
     }
+}
+
+/// The time for which a virtual machine's cores had work while its host ran others. A node that loses much of it
+/// is full although it uses little.
+fn stolen_from_each_core(proc_stat: &str) -> Option<Duration> {
+    let mut rows = proc_stat.lines().take_while(|line| line.starts_with("cpu"));
+    let hundredths: u64 = rows.next()?.split_whitespace().nth(8)?.parse().ok()?;
+    Duration::from_millis(10 * hundredths).checked_div(rows.count() as u32)
+}
+
+#[test]
+fn stolen_time_is_the_mean_of_all_cores() {
+    let stat = "cpu  9 1 8 70 2 0 3 600 5 0\ncpu0 4 1 4 35 1 0 1 500 5 0\ncpu1 5 0 4 35 1 0 2 100 0 0\nintr 7 0\n";
+    assert_eq!(stolen_from_each_core(stat), Some(Duration::from_secs(3)));
 }

@@ -53,7 +53,8 @@ pub trait Host: Send + Sync {
     }
     /// A first guess at the store's time. All waiting uses `tokio::time`.
     fn unix_ms(&self) -> u64;
-    /// The CPU time that this process has used, divided by its cores. Without it, no partition moves for load.
+    /// The time that this process has used of each core, and that its machine's host has taken from them. Without
+    /// it, no partition moves for load.
     fn busy_time(&self) -> Duration {
         Duration::ZERO
     }

@@ -5,7 +5,8 @@
 //! is not even read. Each one that enters takes a **ticket**, which then passes through the queues of the compute
 //! threads and the I/O threads before it is given to the next. There are tickets for about 60 ms of work.
 //!
-//! Nothing is estimated, and the time that a commit takes plays no part.
+//! The time that a commit takes plays no part. After a third of its wait, an append stays only if those that stayed
+//! before it can enter in the other two thirds, at the pace that it has seen. So most refusals come early.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -22,8 +23,10 @@ use crate::host::COMPUTE;
 const BYTES_PER_CORE: usize = 2 << 20;
 /// What any append costs, in the bytes that cost as much.
 const APPEND_BYTES: usize = 32 << 10;
+/// So many times the tickets may stay at any pace, or one pause of the machine would refuse them.
+const ALWAYS_STAYING: usize = 8;
 /// The longest that a refused caller is asked to stay away.
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(6);
 
 pub struct Door {
     bytes: usize,
@@ -40,6 +43,9 @@ struct State {
     /// Callers take turns, so one that sends little never waits long.
     turns: VecDeque<Caller>,
     waiting: HashMap<Caller, VecDeque<(usize, oneshot::Sender<Ticket>)>>,
+    /// The bytes that have ever entered, and those that have stayed past a third of their wait.
+    entered: usize,
+    staying: usize,
     /// The bytes that have entered lately, of which it forgets a share each second, and when that was last done.
     pace: (f64, Instant),
     /// When all who were refused will have come back.
@@ -52,6 +58,11 @@ pub struct Ticket {
     bytes: usize,
 }
 
+struct Staying<'a> {
+    door: &'a Door,
+    bytes: usize,
+}
+
 impl Door {
     pub fn new(cores: usize, longest_wait: Duration) -> Arc<Self> {
         let (turns, waiting, now) = (VecDeque::new(), HashMap::new(), Instant::now());
@@ -61,6 +72,8 @@ impl Door {
             is_returning: false,
             turns,
             waiting,
+            entered: 0,
+            staying: 0,
             pace: (0.0, now),
             last_return: now,
         };
@@ -68,20 +81,33 @@ impl Door {
     }
 
     pub async fn enter(self: &Arc<Self>, caller: Caller, body_bytes: usize) -> Result<Ticket> {
-        let (bytes, (sender, ticket)) = (self.cost(body_bytes), oneshot::channel());
-        {
+        let (bytes, (sender, mut ticket)) = (self.cost(body_bytes), oneshot::channel());
+        let entered_before = {
             let state = &mut *self.state.lock();
             let queue = state.waiting.entry(caller).or_default();
             state.turns.extend(queue.is_empty().then_some(caller));
             queue.push_back((bytes, sender));
             self.let_in(state);
+            state.entered
+        };
+        let mut turn = timeout(self.longest_wait / 3, &mut ticket).await;
+        if turn.is_err()
+            && let Some(_staying) = self.stay(bytes, entered_before)
+        {
+            turn = timeout(self.longest_wait * 2 / 3, ticket).await;
         }
         let late = || Error::overloaded("this node's CPU is behind with the appends that it has");
-        timeout(self.longest_wait, ticket)
-            .await
-            .ok()
-            .and_then(Result::ok)
-            .ok_or_else(|| self.defer(late(), body_bytes))
+        turn.ok().and_then(Result::ok).ok_or_else(|| self.defer(late(), body_bytes))
+    }
+
+    fn stay(&self, bytes: usize, entered_before: usize) -> Option<Staying<'_>> {
+        let state = &mut *self.state.lock();
+        // Less than twice, since the pace varies.
+        let room = (state.entered - entered_before) * 7 / 4;
+        (state.staying < room.max(ALWAYS_STAYING * self.bytes)).then(|| {
+            state.staying += bytes;
+            Staying { door: self, bytes }
+        })
     }
 
     /// While appends wait, asks a refused one to come back when there will be time for it. Its body has to be
@@ -130,13 +156,19 @@ impl Door {
             if let Some((bytes, sender)) = next {
                 let (lately, since) = state.pace;
                 state.pace = (lately * (-since.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
-                state.out += bytes;
+                (state.out, state.entered) = (state.out + bytes, state.entered + bytes);
                 // Its caller has just left. Dropping the ticket here would take the lock again.
                 if let Err(unused) = sender.send(Ticket { door: self.clone(), bytes }) {
                     tokio::spawn(async move { drop(unused) });
                 }
             }
         }
+    }
+}
+
+impl Drop for Staying<'_> {
+    fn drop(&mut self) {
+        self.door.state.lock().staying -= self.bytes;
     }
 }
 
@@ -177,13 +209,29 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn those_that_would_wait_in_vain_are_refused_early() {
+        let (door, began) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
+        let append = async |number| {
+            let ticket = door.enter(Caller::Client(number), usize::MAX).await;
+            let waited = began.elapsed().as_millis();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            (ticket.is_ok(), waited)
+        };
+        let outcomes = join_all((0..1000).map(append)).await;
+        let (saved, refused): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(|&(is_saved, _)| is_saved);
+        assert!((130..=150).contains(&saved.len()), "{}", saved.len());
+        assert!(refused.iter().all(|&(_, waited)| waited == 500), "{refused:?}");
+    }
+
     #[tokio::test]
     async fn those_that_wait_too_long_are_asked_to_return_one_after_another_and_leave_nothing_behind() {
         let door = Door::new(1, Duration::from_millis(50));
         let ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
         let refusals = join_all((0..40).map(|_| door.enter(GREEDY, 1 << 20))).await;
-        let pauses = Vec::from_iter(refusals.into_iter().filter_map(|refusal| refusal.err()?.retry_after_ms));
-        assert!(pauses.len() == 40 && pauses[0] < 600 && pauses[39] == 5000, "{pauses:?}");
+        let mut pauses = Vec::from_iter(refusals.into_iter().filter_map(|refusal| refusal.err()?.retry_after_ms));
+        pauses.sort_unstable();
+        assert!(pauses.len() == 40 && pauses[0] < 600 && pauses[39] == 6000, "{pauses:?}");
 
         drop(ticket);
         while door.enter(GREEDY, 0).await.is_err() {}
