@@ -212,16 +212,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn those_that_would_wait_in_vain_are_refused_early() {
         let (door, began) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
-        let append = async |number| {
-            let ticket = door.enter(Caller::Client(number), usize::MAX).await;
-            let waited = began.elapsed().as_millis();
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            (ticket.is_ok(), waited)
-        };
-        let outcomes = join_all((0..1000).map(append)).await;
-        let (saved, refused): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(|&(is_saved, _)| is_saved);
-        assert!((130..=150).contains(&saved.len()), "{}", saved.len());
-        assert!(refused.iter().all(|&(_, waited)| waited == 500), "{refused:?}");
+        let _ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
+        let wait = |number| door.enter(Caller::Client(number), usize::MAX).map(|_| began.elapsed().as_millis());
+        let waits = async || join_all((0..100).map(wait)).await;
+        let count = |waits: &[u128], ms| waits.iter().filter(|&&wait| wait == ms).count();
+        let while_paused = waits().await;
+        assert_eq!((count(&while_paused, 500), count(&while_paused, 1500)), (92, 8));
+
+        let let_in_others = async { door.state.lock().entered += 40 * door.bytes };
+        let (while_moving, ()) = tokio::join!(waits(), let_in_others);
+        assert_eq!((count(&while_moving, 2000), count(&while_moving, 3000)), (30, 70));
     }
 
     #[tokio::test]
