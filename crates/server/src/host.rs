@@ -112,6 +112,7 @@ fn stolen_from_each_core(proc_stat: &str) -> Option<Duration> {
 
 #[test]
 fn stolen_time_is_the_mean_of_all_cores() {
-    let stat = "cpu  9 1 8 70 2 0 3 600 5 0\ncpu0 4 1 4 35 1 0 1 500 5 0\ncpu1 5 0 4 35 1 0 2 100 0 0\nintr 7 0\n";
+    let stat =
+        "cpu  9 1 8 70 2 0 3 600 5 0\ncpu0 4 1 4 35 1 0 1 500 5 0\ncpu1 5 0 4 35 1 0 2 100 0 0\nintr 7 0\n";
     assert_eq!(stolen_from_each_core(stat), Some(Duration::from_secs(3)));
 }

@@ -1,6 +1,6 @@
 //! Answers that are numbers. Each lies between that of the nodes which must be saved and that of those which may be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -10,7 +10,14 @@ use super::judge::Judge;
 use super::promises::{Line, Promise};
 use crate::content::{Event, Id};
 use crate::history::Filter;
-use crate::questions::{Counts, Fork, Selection};
+use crate::questions::{Counts, Fork, Question, Selection};
+
+/// What any node has for one answer, and what it counts for each part beside the text.
+const LEAST_MIB: usize = 4;
+const GROUP_BYTES: usize = 256;
+const FORK_BYTES: usize = 384;
+const FORK_KIND_BYTES: usize = 32;
+const PATH_NODE_BYTES: usize = 16;
 
 /// A selected event that the call may have seen.
 struct Hit<'a> {
@@ -31,6 +38,35 @@ impl<'a> Judge<'a> {
             (place.node.possible < line.end).then_some(Hit { position, event, is_certain })
         };
         forest.selected(filter, selection).into_iter().filter_map(hit).collect()
+    }
+
+    /// The refusal must name the node's limit, and the answer from all that may be saved must pass it.
+    pub fn too_large(&mut self, line: Line, question: &Question, message: &str) {
+        let forest = self.forest();
+        let (Question::Counts { filter, selection, .. } | Question::Outcomes { filter, selection, .. }) =
+            question
+        else {
+            return;
+        };
+        let hits = self.hits(line, &forest, filter, selection);
+        let parts: usize = if let Question::Outcomes { leaf, .. } = question {
+            let path: Vec<_> = forest.ancestry(*leaf).collect();
+            let fork =
+                |hit: &Hit| path.partition_point(|&at| !(at..forest.places[at].end).contains(&hit.position));
+            let kinds: usize = filter.kinds.iter().flatten().map(|kind| FORK_KIND_BYTES + kind.len()).sum();
+            (FORK_BYTES + kinds)
+                * BTreeSet::from_iter(hits.iter().map(fork).filter(|&at| at < path.len())).len()
+        } else {
+            let by_body = matches!(question, Question::Counts { by_body: true, .. });
+            let groups =
+                hits.iter().map(|hit| (&hit.event.kind, if by_body { &hit.event.body[..] } else { &[] }));
+            BTreeSet::from_iter(groups).iter().map(|(kind, body)| GROUP_BYTES + kind.len() + body.len()).sum()
+        };
+        let path_nodes: usize = question.subjects().into_iter().map(|id| forest.ancestry(id).count()).sum();
+        let bytes = parts + PATH_NODE_BYTES * path_nodes;
+        let mib = message.split_once(" MiB").and_then(|(before, _)| before.rsplit(' ').next()?.parse().ok());
+        let is_passed = mib.is_some_and(|mib: usize| mib >= LEAST_MIB && bytes > mib << 20);
+        self.findings.require(Promise::Errors, is_passed, line, || format!("{message:?} for {bytes} bytes"));
     }
 
     pub fn counts(

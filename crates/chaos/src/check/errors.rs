@@ -2,6 +2,7 @@
 
 use super::promises::{Findings, Line, Promise};
 use crate::history::{Call, Fault, Harm, Problem, Refusal, SECOND, Search};
+use crate::questions::Question;
 
 /// How long after corrupt reads stop a failed read may still be answering callers.
 const CORRUPTION_ECHO: u64 = 2 * SECOND;
@@ -15,7 +16,7 @@ pub fn check(line: Line, faults: &[&Fault], findings: &mut Findings) {
     findings.require(Promise::Errors, right, line, || format!("{:?}", line.outcome));
 }
 
-/// The workload keeps every limit and has a good token, so 401, 403 and 413 are always wrong.
+/// The workload has a good token, and keeps every limit but that on the size of counts and outcomes.
 fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
     let append = matches!(line.call, Call::Append(_));
     let (retryable, fits) = match (refusal.status, refusal.code.as_str()) {
@@ -29,6 +30,13 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
         }
         (409, "conflict") | (422, "unknown_parent") => (false, append),
         (409, "sequence_gap") => (true, append),
+        (413, "too_large") => (
+            false,
+            matches!(
+                line.call,
+                Call::Ask { question: Question::Counts { .. } | Question::Outcomes { .. }, .. }
+            ),
+        ),
         (500, "corrupt") => (false, faults.iter().any(|fault| corrupts(fault, line))),
         (429, "overloaded") | (503, "unavailable") => {
             (true, refusal.retry_after_header && refusal.retry_after_ms.is_some())

@@ -8,7 +8,7 @@ use super::forest::Forest;
 use super::model::{READ_GRACE, Tree};
 use super::promises::{Findings, Line, Promise};
 use crate::content::Id;
-use crate::history::{Call, Filter, Micros, Outcome, Reply, Search};
+use crate::history::{Call, Filter, Micros, Outcome, Problem, Reply, Search};
 use crate::questions::{Answer, Question};
 
 pub struct Judge<'a> {
@@ -61,6 +61,11 @@ impl<'a> Judge<'a> {
             }
             (Call::Ask { question, .. }, outcome) if outcome.is_refused_as("unknown_node") => {
                 self.one_absent(line, &question.subjects());
+            }
+            (Call::Ask { question, .. }, Outcome::Failed(Problem::Refused(refusal)))
+                if refusal.status == 413 =>
+            {
+                self.too_large(line, question, &refusal.message);
             }
             (
                 Call::Ask { question, .. } | Call::Gathered { question, .. },

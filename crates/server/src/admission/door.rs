@@ -213,7 +213,8 @@ mod tests {
     async fn those_that_would_wait_in_vain_are_refused_early() {
         let (door, began) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
         let _ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
-        let wait = |number| door.enter(Caller::Client(number), usize::MAX).map(|_| began.elapsed().as_millis());
+        let wait =
+            |number| door.enter(Caller::Client(number), usize::MAX).map(|_| began.elapsed().as_millis());
         let waits = async || join_all((0..100).map(wait)).await;
         let count = |waits: &[u128], ms| waits.iter().filter(|&&wait| wait == ms).count();
         let while_paused = waits().await;
@@ -229,7 +230,8 @@ mod tests {
         let door = Door::new(1, Duration::from_millis(50));
         let ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
         let refusals = join_all((0..40).map(|_| door.enter(GREEDY, 1 << 20))).await;
-        let mut pauses = Vec::from_iter(refusals.into_iter().filter_map(|refusal| refusal.err()?.retry_after_ms));
+        let mut pauses =
+            Vec::from_iter(refusals.into_iter().filter_map(|refusal| refusal.err()?.retry_after_ms));
         pauses.sort_unstable();
         assert!(pauses.len() == 40 && pauses[0] < 600 && pauses[39] == 6000, "{pauses:?}");
 

@@ -2,7 +2,7 @@
 
 use super::story::*;
 use crate::content::{Content, Id};
-use crate::history::{Call, Filter, Outcome, Reply};
+use crate::history::{Call, Filter, Outcome, Refusal, Reply};
 use crate::questions::{Answer, Counts, Fork, Group, Nodes, Paging, Question, Selection};
 
 fn logs() -> Filter {
@@ -121,4 +121,16 @@ pub fn outcomes(s: &mut Story, change: fn(&mut Vec<Fork>)) -> &mut Story {
         ask(Question::Outcomes { leaf: 109, filter: logs(), selection: Selection::default() }),
         ok(Answer::Forks(forks)),
     )
+}
+
+/// A chain of so many more nodes, and then a refusal to count their bodies, or their outcomes along it.
+pub fn too_large(s: &mut Story, nodes: u64, is_outcomes: bool, mib: u32) -> &mut Story {
+    let (leaf, selection) = (299 + nodes, Selection::default());
+    let question = match is_outcomes {
+        true => Question::Outcomes { leaf, filter: logs(), selection },
+        false => Question::Counts { filter: Filter::default(), selection, by_body: true, limit: None },
+    };
+    let message = format!("the answer needs over this node's {mib} MiB; narrow the filter");
+    s.call(Call::Open, id(300)).call(chain(300..leaf + 1, Some(109)), DONE);
+    s.call(ask(question), refused(Refusal { message, ..refusal(413, "too_large") }))
 }

@@ -175,6 +175,11 @@ const LIES: &[(Promise, &str, Plot)] = &[
         s.call(Call::Drop, DONE).wait(11 * SECOND).call(Call::List, ok(Reply::Trees(vec![TREE.into()])))
     }),
     (Errors, "foreign code", |s| s.call(path(109), refused(refusal(500, "internal")))),
+    (Errors, "no path is too large", |s| s.call(path(109), refused(refusal(413, "too_large")))),
+    (Errors, "few groups", |s| across::too_large(s, 50, false, 4)),
+    (Errors, "few forks", |s| across::too_large(s, 50, true, 4)),
+    (Errors, "within a larger node's limit", |s| across::too_large(s, 30_000, true, 64)),
+    (Errors, "less than any node has", |s| across::too_large(s, 50, false, 0)),
     (Errors, "nothing is corrupt", |s| s.call(path(109), refused(refusal(500, "corrupt")))),
     (Errors, "wrong flag", |s| {
         s.call(path(999), refused(Refusal { retryable: true, ..refusal(404, "unknown_node") }))

@@ -118,3 +118,9 @@ fn a_drop_without_a_reply_may_strike_after_a_later_create() {
             .call(path(109), refused(refusal(404, "unknown_tree")))
     });
 }
+
+#[test]
+fn counts_and_outcomes_past_the_limit_are_refused() {
+    allowed(|s| across::too_large(s, 30_000, false, 4));
+    allowed(|s| across::too_large(s, 30_000, true, 4));
+}
