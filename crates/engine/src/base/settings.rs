@@ -138,6 +138,7 @@ pub struct Tiers {
 /// How a role divides [`Settings::memory_bytes`]. What is left over is slack for the allocator.
 pub(crate) struct Shares {
     pub heads: u64,
+    pub parents: u64,
     pub indexes: u64,
     pub bodies: u64,
     pub spans: u64,
@@ -261,19 +262,32 @@ impl Settings {
     }
 
     pub(crate) fn shares(&self, role: Role) -> Shares {
-        let percents: [u64; 11] = match role {
+        let percents: [u64; 12] = match role {
             // Less would not hold the logs of a few partitions, so a small node leaves them to the compact nodes.
             Role::Ingest if self.memory_bytes >= 100 * self.full_run_bytes => {
-                [22, 5, 2, 1, 4, 12, 4, 23, 9, 9, 0]
+                [4, 22, 5, 2, 1, 2, 10, 4, 23, 9, 9, 0]
             }
-            Role::Ingest => [28, 5, 2, 1, 4, 15, 4, 23, 0, 0, 0],
-            Role::Query => [15, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
-            Role::Compact => [2, 8, 1, 1, 1, 3, 0, 1, 0, 24, 48],
+            Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 0, 0],
+            Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
+            Role::Compact => [2, 0, 8, 1, 1, 1, 3, 0, 1, 0, 24, 48],
         };
-        let [heads, indexes, bodies, spans, parts, replies, surveys, appends, logs, merges, levels] =
+        let [heads, parents, indexes, bodies, spans, parts, replies, surveys, appends, logs, merges, levels] =
             percents.map(|p| self.memory_bytes / 100 * p);
-        let [heads, indexes, bodies, spans, parts] =
-            [heads, indexes, bodies, spans, parts].map(|bytes| bytes.min(self.most_cache_bytes));
-        Shares { heads, indexes, bodies, spans, parts, replies, surveys, appends, logs, merges, levels }
+        let [heads, parents, indexes, bodies, spans, parts] =
+            [heads, parents, indexes, bodies, spans, parts].map(|bytes| bytes.min(self.most_cache_bytes));
+        Shares {
+            heads,
+            parents,
+            indexes,
+            bodies,
+            spans,
+            parts,
+            replies,
+            surveys,
+            appends,
+            logs,
+            merges,
+            levels,
+        }
     }
 }

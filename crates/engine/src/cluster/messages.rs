@@ -127,8 +127,8 @@ pub enum Reply {
         value: NodeId,
         incarnation: u64,
     },
-    /// Encoded, one for each id asked for; empty where it is not at hand.
-    Ancestries(Vec<Bytes>),
+    /// A field for each id asked for: its packed ancestry, or nothing if that is not at hand.
+    Ancestries(Bytes),
     Failed(Error),
     /// One for each nudge.
     Accepted(Vec<bool>),

@@ -68,39 +68,21 @@ pub struct Block {
 
 impl Block {
     /// A new block. `parents` and the `nodes` of `payloads` describe the same nodes as `topology`.
-    ///
-    /// Its frame may have thin ancestries. Its `head` keeps them whole, for the children that come next.
     pub fn encode(
-        topology: &Topology,
-        parents: &[Option<NodeId>],
-        payloads: &Payloads,
-        nodes: Range<usize>,
-    ) -> Block {
-        Block::encode_as(topology, topology.thinned().as_ref().unwrap_or(topology), parents, payloads, nodes)
-    }
-
-    fn encode_as(
-        topology: &Topology,
-        stored: &Topology,
+        topology: Topology,
         parents: &[Option<NodeId>],
         payloads: &Payloads,
         nodes: Range<usize>,
     ) -> Block {
         let sum = sum_nodes(topology.ids(), parents, payloads, nodes.start);
         let contents = Contents::of(payloads, nodes.clone());
-        let mut head = Vec::with_capacity(stored.byte_len() + contents.byte_len() + 64);
+        let mut head = Vec::with_capacity(topology.byte_len() + contents.byte_len() + 64);
         head.extend(sum.0.to_le_bytes());
-        stored.encode(&mut head);
+        topology.encode(&mut head);
         contents.encode(&mut head);
         let encode_body = if contents.has_keys_apart() { encode_body_with_keys_apart } else { encode_body };
         Block {
-            head: Arc::new(Head {
-                topology: topology.clone(),
-                contents,
-                sum,
-                stamps: Stamps::default(),
-                keys: None,
-            }),
+            head: Arc::new(Head { topology, contents, sum, stamps: Stamps::default(), keys: None }),
             head_frame: frame(head).into(),
             body_frame: encode_body(payloads, nodes).into(),
         }
@@ -144,7 +126,7 @@ impl Block {
         let stamps = stamps
             .map(|(nodes, stamp)| (nodes.len(), stamp))
             .coalesce(|a, b| if a.1 == b.1 { Ok((a.0 + b.0, a.1)) } else { Err((a, b)) });
-        let joined = Block::encode_as(&topology, &topology, &parents, &payloads, 0..parents.len());
+        let joined = Block::encode(topology, &parents, &payloads, 0..parents.len());
         Some(joined.with_stamps(Stamps::new(stamps)))
     }
 
@@ -180,7 +162,7 @@ mod tests {
             payloads.push(key.as_deref(), [Event { kind, time: None, body: b"step" }]);
         }
         let (block, mut file) =
-            (Block::encode(&topology, &[None; 1000], &payloads, 0..1000), FileWriter::default());
+            (Block::encode(topology, &[None; 1000], &payloads, 0..1000), FileWriter::default());
         file.push_item(Item::Block(block.clone()));
         (block, Index::decode(&file.finish(None, 0).bytes).unwrap(), payloads)
     }

@@ -9,7 +9,8 @@ use itertools::Itertools;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 
 use super::log::Entry;
-use super::parents::{Ancestries, ancestry_in};
+use super::parents::{Ancestries, block_of};
+use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
@@ -36,7 +37,10 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
     let (settings, levels) = (&tree.storage.settings, tree.levels());
     let spacing = Spacing { least: settings.anchor_spacing, dense_trail: settings.dense_trail };
     let mut draft = Draft::default();
-    let mut topology = Topology::starting_at(first_id);
+    let mut topology =
+        Topology::packed(first_id, batch.len().min(settings.block_nodes), 2 * ancestries.byte_len());
+    // The last entry's in this block.
+    let (mut ancestry, mut entered_from) = (Ancestry::default(), None);
     let mut depths: Vec<u32> = Vec::with_capacity(batch.len());
     for id in first_id..batch.end_id() {
         let position = (id - batch.first_id) as usize;
@@ -44,7 +48,8 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
             || topology.byte_len() >= THINNING * settings.block_topology_bytes
             || batch.payloads.bytes_of(position - topology.len()..position + 1).len() > settings.block_bytes;
         if is_full && topology.len() > 0 {
-            draft.blocks.push(std::mem::replace(&mut topology, Topology::starting_at(id)).into());
+            draft.blocks.push(topology.cut().into());
+            entered_from = None;
         }
 
         let depth = match batch.parents[position] {
@@ -52,12 +57,18 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
                 topology.push_child(parent);
                 depths[(parent - first_id) as usize] + 1
             }
+            Some(parent) if entered_from == Some(parent) => {
+                topology.push_sibling();
+                ancestry.depth
+            }
             Some(parent) => {
-                let known = ancestries
-                    .get(&parent)
-                    .map(|known| Ancestry::clone(known))
-                    .or_else(|| ancestry_in(&draft.blocks, parent, levels));
-                let mut ancestry = known.ok_or_else(|| unknown_parent(id, parent))?;
+                let decoded = match ancestries.packed(parent) {
+                    Some(packed) => ancestry.unpack_over(packed),
+                    None => block_of(&draft.blocks, parent)
+                        .ok_or_else(|| unknown_parent(id, parent))?
+                        .ancestry_over(parent, levels, &mut ancestry),
+                };
+                entered_from = Some(decoded.map(|()| parent).ok_or_else(|| broken_links(parent))?);
                 let marked = ancestry.cross(parent, levels, spacing);
                 draft.entry.rows.extend(marked.map(mark));
                 topology.push_entry(&ancestry);
@@ -65,6 +76,7 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
             }
             None => {
                 topology.push_entry(&Ancestry::default());
+                entered_from = None;
                 0
             }
         };
@@ -75,7 +87,7 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
         depths.push(depth);
         draft.entry.tally.count_nodes(levels.of(id) as usize, 1);
     }
-    draft.blocks.push(topology.into());
+    draft.blocks.push(topology.cut().into());
     draft.entry.tally.max_depth = depths.into_iter().max().unwrap_or(0);
     Ok(draft)
 }
@@ -101,7 +113,8 @@ impl Draft {
             for (id, node) in ids.clone().zip(nodes.clone()) {
                 entry.rows.extend(batch.payloads.get(node).key().map(|key| Term::key(salt, key).row(id)));
             }
-            let block = Block::encode(topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
+            let stored = topology.to_stored().expect("it was just built");
+            let block = Block::encode(stored, &batch.parents[nodes.clone()], &batch.payloads, nodes);
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
                 entry.rows.push(Term::kind(salt, kind.name).row(ids.end - 1));

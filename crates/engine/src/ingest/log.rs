@@ -231,8 +231,7 @@ impl Log {
             tally.add(&entry.tally);
             held.push((entry.blocks, entry.memory));
         }
-        let head = |item: &Item| if let Item::Block(block) = item { Some(block.head.clone()) } else { None };
-        let (heads, nodes) = (items.iter().filter_map(head).collect::<Vec<_>>(), tally.nodes());
+        let nodes = tally.nodes();
         let (number, turn) = self.state.lock().next_slot();
         let header = SlotHeader {
             number,
@@ -257,7 +256,8 @@ impl Log {
         let start = RecentSlots::start_of(&file);
         self.commit(file, number, turn).await?;
         self.recent.push(start);
-        heads.into_iter().for_each(|head| storage.cache_head(self.partition.key.tree, head));
+        let blocks = held.iter().flat_map(|(blocks, _)| blocks);
+        blocks.for_each(|block| storage.cache_topology(self.partition.key.tree, block.clone()));
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&self.nudger.tree.name)).inc_by(nodes);
         storage.metrics.log_slots.inc();

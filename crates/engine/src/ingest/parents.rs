@@ -4,13 +4,13 @@
 //! store can say that a parent is unknown.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -21,18 +21,19 @@ use tokio::time::sleep;
 
 use crate::base::fault::broken_links;
 use crate::base::id;
+use crate::base::wire::{Reader, Writer};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Reply, Request};
-use crate::format::block::Head;
 use crate::lsm::Storage;
 use crate::skiptree::{Ancestry, Levels, Topology};
 
 /// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
 /// makes this node busier too.
 const OWNER_PATIENCE: Duration = Duration::from_millis(700);
-/// Two calls to one owner are this far apart, since a call costs as much as a batch however little it asks.
-const CALL_INTERVAL: Duration = Duration::from_millis(2);
+/// A node's calls to all owners together are about this far apart, since a call costs as much as several batches
+/// however little it asks. The first call to an owner does not wait, and no later one for longer than the second figure.
+const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(30);
 /// To one owner. It answers a call on one thread, which is too little when every parent is another writer's.
 const CALLS_IN_FLIGHT: usize = 16;
 /// Of one batch.
@@ -40,11 +41,93 @@ const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
 /// All batches together get a lookup for each of these bytes. Most only wait for a read that they share.
 const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 
+/// Enough for most packed ancestries.
+const USUAL_BYTES: usize = 160;
+
 /// An owner's address, and a tree's id and salt.
 type Asked = (String, u64, u64);
 
-/// Boxed, since a table has up to twice as many places as entries.
-pub type Ancestries = FxHashMap<NodeId, Box<Ancestry>>;
+/// Packed, one after another, so that a parent costs no allocation.
+#[derive(Default)]
+pub struct Ancestries {
+    places: FxHashMap<NodeId, Range<usize>>,
+    packed: Vec<u8>,
+    thin: Vec<NodeId>,
+}
+
+impl Ancestries {
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn byte_len(&self) -> usize {
+        self.packed.len()
+    }
+
+    pub fn packed(&self, id: NodeId) -> Option<&[u8]> {
+        Some(&self.packed[self.places.get(&id)?.clone()])
+    }
+
+    pub fn extend(&mut self, other: Ancestries) {
+        if self.is_empty() {
+            return *self = other;
+        }
+        for (id, place) in other.places {
+            self.add_packed(id, &other.packed[place]);
+        }
+    }
+
+    fn get(&self, id: NodeId) -> Result<Ancestry> {
+        let mut ancestry = Ancestry::default();
+        self.packed(id).and_then(|packed| ancestry.unpack_over(packed)).ok_or_else(|| broken_links(id))?;
+        Ok(ancestry)
+    }
+
+    /// Says whether `pack` has appended one. It replaces any that `id` had.
+    fn add(&mut self, id: NodeId, pack: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let start = self.packed.len();
+        pack(&mut self.packed);
+        let place = start..self.packed.len();
+        if place.is_empty() {
+            return false;
+        }
+        self.thin.extend(Ancestry::is_packed_thin(&self.packed[start..]).then_some(id));
+        self.places.insert(id, place);
+        true
+    }
+
+    fn add_packed(&mut self, id: NodeId, packed: &[u8]) -> bool {
+        self.add(id, |out| out.extend_from_slice(packed))
+    }
+}
+
+/// Finds ancestries without waiting. It is fastest for ids in order.
+struct AtHand<'a> {
+    storage: &'a Storage,
+    tree: u64,
+    levels: Levels,
+    /// In order.
+    pending: &'a [Arc<Topology>],
+    last: Option<Arc<Topology>>,
+    spare: Ancestry,
+}
+
+impl<'a> AtHand<'a> {
+    fn new(storage: &'a Storage, tree: u64, levels: Levels, pending: &'a [Arc<Topology>]) -> Self {
+        AtHand { storage, tree, levels, pending, last: None, spare: Ancestry::default() }
+    }
+
+    /// Appends nothing if it is not at hand.
+    fn pack(&mut self, id: NodeId, out: &mut Vec<u8>) {
+        if !self.last.as_ref().is_some_and(|last| last.ids().contains(&id)) {
+            self.last =
+                block_of(self.pending, id).cloned().or_else(|| self.storage.cached_topology(self.tree, id));
+        }
+        if let Some(block) = &self.last {
+            block.pack_ancestry(id, self.levels, &mut self.spare, out);
+        }
+    }
+}
 
 pub struct Parents {
     membership: Arc<Membership>,
@@ -56,7 +139,8 @@ pub struct Parents {
 
 struct Question {
     ids: Vec<NodeId>,
-    answer: oneshot::Sender<Vec<Bytes>>,
+    /// Their part of a [`Reply::Ancestries`].
+    answer: oneshot::Sender<Bytes>,
 }
 
 /// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
@@ -68,18 +152,22 @@ pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<No
 }
 
 /// Looks in `blocks`, which are in order.
-pub fn ancestry_in(blocks: &[Arc<Topology>], id: NodeId, levels: Levels) -> Option<Ancestry> {
-    blocks.get(blocks.partition_point(|block| block.ids().end <= id))?.ancestry(id, levels)
+pub fn block_of(blocks: &[Arc<Topology>], id: NodeId) -> Option<&Arc<Topology>> {
+    blocks
+        .get(blocks.partition_point(|block| block.ids().end <= id))
+        .filter(|block| block.ids().contains(&id))
 }
 
 /// Answers [`Request::Ancestries`].
-pub fn ancestries_at_hand(storage: &Storage, tree: u64, salt: u64, ids: &[NodeId]) -> Vec<Bytes> {
-    let encode = |&id: &NodeId| {
-        let mut bytes = Vec::new();
-        storage.cached_head(tree, id)?.topology.ancestry(id, Levels { salt })?.encode(id, &mut bytes);
-        Some(bytes.into())
-    };
-    ids.iter().map(|id| encode(id).unwrap_or_default()).collect()
+pub fn ancestries_at_hand(storage: &Storage, tree: u64, salt: u64, ids: &[NodeId]) -> Bytes {
+    let mut at_hand = AtHand::new(storage, tree, Levels { salt }, &[]);
+    let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
+    for &id in ids {
+        packed.clear();
+        at_hand.pack(id, &mut packed);
+        answers.field(&packed);
+    }
+    answers.into()
 }
 
 impl Parents {
@@ -99,13 +187,16 @@ impl Parents {
         pending: &[Arc<Topology>],
     ) -> Result<Ancestries> {
         let mut found = self.look_up_as_held(tree, ids, pending).await?;
-        let bases = found.values().filter_map(|ancestry| ancestry.base()).collect_vec();
-        if !bases.is_empty() {
+        if !found.thin.is_empty() {
+            let thin = std::mem::take(&mut found.thin);
+            let base_of = |ancestry: &Ancestry, id| ancestry.base().ok_or_else(|| broken_links(id));
+            let bases = thin.iter().map(|&id| base_of(&found.get(id)?, id)).try_collect()?;
             // A base is whole in its newest block. One that is cached from before a merge may be thin itself.
             let bases = Box::pin(self.look_up(tree, bases, &[])).await?;
-            for (&id, ancestry) in found.iter_mut().filter(|(_, ancestry)| ancestry.is_thin) {
-                let base = ancestry.base().and_then(|base| bases.get(&base));
-                ancestry.complete(base.ok_or_else(|| broken_links(id))?, tree.levels());
+            for id in thin {
+                let mut ancestry = found.get(id)?;
+                ancestry.complete(&bases.get(base_of(&ancestry, id)?)?, tree.levels());
+                found.add(id, |out| ancestry.pack(out));
             }
         }
         Ok(found)
@@ -119,26 +210,23 @@ impl Parents {
     ) -> Result<Ancestries> {
         ids.sort_unstable();
         ids.dedup();
-        let mut found = Ancestries::with_capacity_and_hasher(ids.len(), Default::default());
-        let (metrics, wanted, mut last) = (&tree.storage.metrics, ids.len(), None::<Arc<Head>>);
-        ids.retain(|&id| {
-            let ancestry = ancestry_in(pending, id, tree.levels()).or_else(|| {
-                let head = last.take().filter(|head| head.ids().contains(&id));
-                last = head.or_else(|| tree.storage.cached_head(tree.id, id));
-                last.as_ref()?.topology.ancestry(id, tree.levels())
-            });
-            ancestry.map(|ancestry| found.insert(id, ancestry.into())).is_none()
-        });
-        metrics.parents_cached.inc_by(found.len() as u64);
+        let (storage, wanted, mut found) = (&tree.storage, ids.len(), Ancestries::default());
+        found.places.reserve(wanted);
+        found.packed.reserve(USUAL_BYTES * wanted);
+        {
+            let mut at_hand = AtHand::new(storage, tree.id, tree.levels(), pending);
+            ids.retain(|&id| !found.add(id, |out| at_hand.pack(id, out)));
+        }
+        let missing = ids.len();
+        storage.metrics.parents_cached.inc_by((wanted - missing) as u64);
         if ids.is_empty() {
             return Ok(found);
         }
 
-        let answers = Box::pin(self.ask_owners(tree, &ids)).await;
-        metrics.parents_from_owners.inc_by(answers.len() as u64);
-        found.extend(answers);
-        metrics.parents_from_store.inc_by((wanted - found.len()) as u64);
-        ids.retain(|id| !found.contains_key(id));
+        Box::pin(self.ask_owners(tree, &ids, &mut found)).await;
+        ids.retain(|id| !found.places.contains_key(id));
+        storage.metrics.parents_from_owners.inc_by((missing - ids.len()) as u64);
+        storage.metrics.parents_from_store.inc_by(ids.len() as u64);
         if !ids.is_empty() {
             Box::pin(self.read_from_store(tree, ids, &mut found)).await?;
         }
@@ -156,13 +244,13 @@ impl Parents {
         while let Some((id, head)) = reads.next().await {
             if let Some(head) = head? {
                 let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
-                found.insert(id, ancestry.into());
+                found.add(id, |out| ancestry.pack(out));
             }
         }
         Ok(())
     }
 
-    async fn ask_owners(self: &Arc<Self>, tree: &Tree, ids: &[NodeId]) -> Vec<(NodeId, Box<Ancestry>)> {
+    async fn ask_owners(self: &Arc<Self>, tree: &Tree, ids: &[NodeId], found: &mut Ancestries) {
         let roster = self.membership.roster();
         let mut by_owner = BTreeMap::<&str, Vec<NodeId>>::new();
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
@@ -174,26 +262,16 @@ impl Parents {
                 by_owner.entry(&owner.url).or_default().extend(ids);
             }
         }
-        let ask = async |(owner, ids): (&str, Vec<NodeId>)| {
-            let answers = self.enqueue(tree, owner, ids.clone()).await.unwrap_or_default();
-            ids.into_iter()
-                .zip(answers)
-                .filter_map(|(id, bytes)| Some((id, Box::new(Ancestry::decode(id, &bytes)?))))
-                .collect_vec()
-        };
-        let mut asks = Vec::new();
-        for question in by_owner {
-            asks.push(ask(question));
+        let answers =
+            by_owner.iter().map(|(owner, ids)| self.enqueue(tree, owner, ids.clone())).collect_vec();
+        for (ids, answer) in by_owner.into_values().zip(answers) {
+            let answer = answer.await.unwrap_or_default();
+            let mut fields = Reader(&answer);
+            ids.into_iter().for_each(|id| _ = found.add_packed(id, fields.field().unwrap_or_default()));
         }
-        join_all(asks).await.concat()
     }
 
-    fn enqueue(
-        self: &Arc<Self>,
-        tree: &Tree,
-        owner: &str,
-        ids: Vec<NodeId>,
-    ) -> oneshot::Receiver<Vec<Bytes>> {
+    fn enqueue(self: &Arc<Self>, tree: &Tree, owner: &str, ids: Vec<NodeId>) -> oneshot::Receiver<Bytes> {
         let (key, (answer, answered)) = ((owner.to_owned(), tree.id, tree.salt), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
@@ -212,7 +290,8 @@ impl Parents {
             if !questions.is_empty() {
                 runtime.spawn(self.clone().call(key.clone(), questions).map(|()| place));
             }
-            sleep(CALL_INTERVAL).await;
+            let owners = self.waiting.lock().len() as u32;
+            sleep(CALL_INTERVAL.end.min(owners * CALL_INTERVAL.start)).await;
         }
     }
 
@@ -225,9 +304,11 @@ impl Parents {
             // Those that came meanwhile have waited too, so they also go to the store.
             return drop(self.take_waiting(&key, false));
         };
-        let mut answers = answers.into_iter();
+        let mut fields = Reader(&answers);
         for Question { ids, answer } in questions {
-            let _ = answer.send(answers.by_ref().take(ids.len()).collect());
+            let rest = fields.0;
+            ids.iter().for_each(|_| _ = fields.field());
+            let _ = answer.send(answers.slice_ref(&rest[..rest.len() - fields.0.len()]));
         }
     }
 

@@ -175,7 +175,7 @@ impl Partition {
                 Ok(head)
             }
         };
-        self.storage.heads.loads.run(&self.storage.runtime, (file, entry.first_id), trace, read).await
+        self.storage.head_reads.run(&self.storage.runtime, (file, entry.first_id), trace, read).await
     }
 }
 

@@ -4,12 +4,12 @@
 //! *absence* needs a proof that the view is fresh; [`Partition::prove`] gives it.
 
 mod archive;
+mod block_cache;
 mod blocks;
 mod body;
 mod bulk;
 mod continuity;
 mod file_blocks;
-mod head_cache;
 mod holes;
 pub mod kinds;
 pub mod lost_manifest;
@@ -26,10 +26,10 @@ pub mod table;
 mod tail;
 mod view;
 
+pub use block_cache::BlockCache;
 pub use body::{Body, BodyPart};
 pub use bulk::{Visit, Visitor};
 pub use file_blocks::{FileBlocks, StampedHead};
-pub use head_cache::HeadCache;
 pub use holes::{Holes, MOST_STRAYS};
 pub use partition::Partition;
 pub use region::{Region, RegionFile};

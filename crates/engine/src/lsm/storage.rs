@@ -6,11 +6,13 @@ use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Role};
 use tokio::time::Instant;
 
-use super::head_cache::HeadCache;
+use super::BlockCache;
 use crate::base::metrics::Metrics;
-use crate::base::{Budget, Environment, Runtime, Settings};
+use crate::base::{Budget, Environment, Flights, Runtime, Settings};
 use crate::cluster::Membership;
 use crate::format::block::Head;
+use crate::format::names::FileKey;
+use crate::skiptree::Topology;
 use crate::store::{Cache, Store, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
@@ -29,7 +31,11 @@ pub struct Storage {
     pub whole_slots: Option<Budget>,
     /// When a query last wanted keys.
     pub(super) keys_sought: Mutex<Option<Instant>>,
-    pub(super) heads: HeadCache,
+    pub(super) heads: BlockCache<Head>,
+    pub(super) head_reads: Flights<(FileKey, NodeId), Arc<Head>>,
+    /// All that an append needs of its parents' blocks: of those that this node has committed, and of heads that were
+    /// asked for again. A head that is read once does not push these out.
+    topologies: BlockCache<Topology>,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub(super) indexes: Cache,
     /// The bodies of blocks, as they are stored.
@@ -48,7 +54,9 @@ impl Storage {
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
             whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
             keys_sought: Mutex::default(),
-            heads: HeadCache::new(shares.heads),
+            heads: BlockCache::new(shares.heads),
+            head_reads: Flights::default(),
+            topologies: BlockCache::new(shares.parents),
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),
             settings,
@@ -60,6 +68,20 @@ impl Storage {
     /// The head of the block that holds `id`, if it is in memory.
     pub fn cached_head(&self, tree: u64, id: NodeId) -> Option<Arc<Head>> {
         self.heads.get(tree, id)
+    }
+
+    /// The same for a parent.
+    pub fn cached_topology(&self, tree: u64, id: NodeId) -> Option<Arc<Topology>> {
+        self.topologies.get(tree, id).or_else(|| {
+            let topology = Arc::new(self.heads.get(tree, id)?.topology.clone());
+            self.cache_topology(tree, topology.clone());
+            Some(topology)
+        })
+    }
+
+    /// The block must be committed.
+    pub fn cache_topology(&self, tree: u64, topology: Arc<Topology>) {
+        self.topologies.insert(tree, topology);
     }
 
     /// For a while, the heads that owners send come with their keys.

@@ -14,7 +14,7 @@ use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::levels::{Span, SpanName, Spans};
-use crate::lsm::HeadCache;
+use crate::lsm::BlockCache;
 use crate::skiptree::SpanKey;
 use crate::store::{Cache, Cached};
 
@@ -22,7 +22,7 @@ use crate::store::{Cache, Cached};
 pub const RECALL_BYTES: u64 = 3 << 20;
 
 pub struct Recall {
-    heads: HeadCache,
+    heads: BlockCache<Head>,
     /// Also those that were not found. Blocks stand in for a span, so that is never wrong.
     rows: Cache<NodeId>,
     spans: Cache<SpanName>,
@@ -37,7 +37,7 @@ impl Recall {
     pub fn new(budget: &Budget, tree: &Tree) -> Option<Recall> {
         let runtime = &tree.storage.runtime;
         budget.try_reserve(RECALL_BYTES).map(|memory| Recall {
-            heads: HeadCache::new(RECALL_BYTES / 2),
+            heads: BlockCache::new(RECALL_BYTES / 2),
             rows: Cache::new(RECALL_BYTES / 12, runtime.clone()),
             spans: Cache::new(RECALL_BYTES / 6, runtime.clone()),
             _memory: memory,

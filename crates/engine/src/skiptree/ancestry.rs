@@ -1,5 +1,7 @@
 //! What a node knows about its ancestors.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -57,10 +59,23 @@ impl Ancestry {
         self.anchors.iter().rev().nth(1).copied()
     }
 
-    /// Turns the ancestry of `node` into that of a child in the same block.
-    pub fn descend(&mut self, node: NodeId, levels: Levels) {
-        self.push_on_tower(Link { depth: self.depth, id: node }, levels);
-        self.depth += 1;
+    /// Turns the ancestry of the first of these nodes, each the parent of the next, into that of the last one's child
+    /// in the same block.
+    pub fn descend(&mut self, nodes: Range<NodeId>, levels: Levels) {
+        // Only a node that is higher than all below it stays in the tower.
+        let (mut stays, mut lowest) = (SmallVec::<[Link; 16]>::new(), 0);
+        for id in nodes.clone().rev() {
+            let level = levels.of(id);
+            if level >= lowest {
+                stays.push(Link { depth: self.depth + (id - nodes.start) as u32, id });
+                lowest = level + 1;
+            }
+        }
+        if let Some(highest) = stays.pop() {
+            self.push_on_tower(highest, levels);
+            self.tower.extend(stays.into_iter().rev());
+        }
+        self.depth += (nodes.end - nodes.start) as u32;
     }
 
     /// Turns the whole ancestry of `node` into that of a child in another block.
@@ -87,7 +102,8 @@ impl Ancestry {
             self.trail.clear();
         }
         self.trail.push(exit);
-        self.descend(node, levels);
+        self.push_on_tower(exit, levels);
+        self.depth += 1;
         marked
     }
 
@@ -255,6 +271,26 @@ mod tests {
 
     const SPACING: Spacing = Spacing { least: 64, dense_trail: 512 };
 
+    fn repacked(ancestry: &Ancestry) -> Ancestry {
+        let (mut bytes, mut again) = (Vec::new(), Ancestry::default());
+        ancestry.pack(&mut bytes);
+        assert_eq!(Ancestry::is_packed_thin(&bytes), ancestry.is_thin);
+        assert_eq!(again.unpack_over(&bytes[..bytes.len() - 1]), None);
+        again.unpack_over(&bytes).unwrap();
+        again
+    }
+
+    #[test]
+    fn a_descent_through_many_nodes_is_one_through_each() {
+        let (levels, mut at_once, mut singly) =
+            (Levels { salt: 7 }, Ancestry::default(), Ancestry::default());
+        for nodes in (0..500).map(|n| n << 32..(n << 32) + id::mix(n) % 300) {
+            nodes.clone().for_each(|node| singly.descend(node..node + 1, levels));
+            at_once.descend(nodes, levels);
+            assert_eq!(at_once, singly);
+        }
+    }
+
     #[test]
     fn a_tower_holds_the_nearest_ancestor_of_every_level() {
         let levels = Levels { salt: 7 };
@@ -270,11 +306,12 @@ mod tests {
             let mut bytes = Vec::new();
             ancestry.encode(node, &mut bytes);
             assert_eq!(Ancestry::decode(node, &bytes).as_ref(), Some(&ancestry));
+            assert_eq!(repacked(&ancestry), ancestry);
 
             if depth % 30 == 29 {
                 ancestry.cross(node, levels, SPACING);
             } else {
-                ancestry.descend(node, levels);
+                ancestry.descend(node..node + 1, levels);
             }
         }
     }
@@ -288,7 +325,7 @@ mod tests {
             if id::mix(!depth).is_multiple_of(mean_stay) {
                 marks.extend(ancestry.cross(node, levels, SPACING));
             } else {
-                ancestry.descend(node, levels);
+                ancestry.descend(node..node + 1, levels);
             }
         }
         (path, marks)
@@ -306,6 +343,8 @@ mod tests {
                 assert_eq!(Ancestry::decode(*node, &bytes).as_ref(), Some(&thin));
                 assert_eq!(Ancestry::decode_place(*node, &bytes), Some((whole.depth, whole.parent())));
                 assert_eq!((thin.parent(), thin.marked_anchor()), (whole.parent(), whole.marked_anchor()));
+
+                assert_eq!((&repacked(&thin), &repacked(whole)), (&thin, whole));
 
                 if thin.is_thin {
                     let (id, mut base) = path[thin.trail[0].depth as usize].clone();
@@ -329,7 +368,7 @@ mod tests {
                 if depth % stay == stay - 1 {
                     marks.extend(ancestry.cross(node, levels, SPACING));
                 } else {
-                    ancestry.descend(node, levels);
+                    ancestry.descend(node..node + 1, levels);
                 }
             }
             let distances = marks.iter().tuple_windows().map(|(a, b)| b.depth - a.depth);

@@ -38,6 +38,7 @@
 mod ancestry;
 mod coverage;
 mod descent;
+mod packed;
 mod stored;
 mod topology;
 

@@ -16,7 +16,7 @@ pub async fn is_right(tree: &Tree, topology: &Topology, id: NodeId) -> Outcome<b
     }
     let of_parent = whole_ancestry(tree, parent).await?;
     Ok(of_parent.zip(completed(tree, Some(entry)).await?).is_some_and(|(mut expected, entry)| {
-        expected.descend(parent, tree.levels());
+        expected.descend(parent..parent + 1, tree.levels());
         (expected.depth, expected.tower) == (entry.depth, entry.tower)
     }))
 }

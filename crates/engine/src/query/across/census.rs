@@ -73,7 +73,9 @@ impl Census {
         let mut census = Census::default();
         for (hits, row) in found.iter().flat_map(|hits| (0..hits.rows.len()).map(move |row| (hits, row))) {
             let (node, (mut ancestry, ids)) = (hits.link(row), hits.stay(row)?);
-            ids.iter().take_while(|&id| id != node.id).for_each(|id| ancestry.descend(id, stored.levels));
+            ids.iter()
+                .take_while(|&id| id != node.id)
+                .for_each(|id| ancestry.descend(id..id + 1, stored.levels));
             let links = match ancestry.is_thin {
                 true => vec![UNKNOWN],
                 false => shared_links(&ancestry.tower, stored).map(|link| link.id).collect_vec(),

@@ -1,0 +1,202 @@
+//! Blocks' heads or topologies by the ids that they hold. No file is named, so compaction invalidates nothing.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use rootline_protocol::NodeId;
+use rustc_hash::FxHashMap;
+
+use crate::base::id;
+use crate::format::block::Head;
+use crate::skiptree::Topology;
+
+const SHARDS: usize = 32;
+/// What the queues and the allocator spend on an entry, and the map on a stream.
+const ENTRY_BYTES: u64 = 96;
+const STREAM_BYTES: u64 = 160;
+/// A block is spared for another round after this many uses. The batch or two that continue a block use it
+/// and never come back, and sparing it would halve the time that new ones have.
+const USES_TO_STAY: u8 = 3;
+
+/// A tree's incarnation and an id.
+type Key = (u64, NodeId);
+
+pub trait OfBlock {
+    fn topology(&self) -> &Topology;
+    fn bytes(&self) -> u64;
+    /// Whether it should replace another of the same ids.
+    fn has_more_than(&self, _other: &Self) -> bool {
+        false
+    }
+}
+
+impl OfBlock for Topology {
+    fn topology(&self) -> &Topology {
+        self
+    }
+
+    fn bytes(&self) -> u64 {
+        (size_of::<Topology>() + self.memory_bytes()) as u64
+    }
+}
+
+impl OfBlock for Head {
+    fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    fn bytes(&self) -> u64 {
+        self.memory_bytes() as u64
+    }
+
+    fn has_more_than(&self, other: &Head) -> bool {
+        self.keys.is_some() && other.keys.is_none()
+    }
+}
+
+/// Holds committed blocks only, and evicts by the clock algorithm.
+pub struct BlockCache<T> {
+    shards: Vec<Mutex<Shard<T>>>,
+    bytes: AtomicU64,
+    capacity: u64,
+    /// The blocks' first ids. One for all shards: they fill unevenly, so evicting from each in turn would empty some.
+    clock: Mutex<VecDeque<Key>>,
+}
+
+/// By [`id::stream_start`], each stream's blocks in order.
+type Shard<T> = FxHashMap<Key, VecDeque<Entry<T>>>;
+
+struct Entry<T> {
+    /// Of its first id.
+    sequence: u32,
+    uses: u8,
+    block: Arc<T>,
+}
+
+impl<T: OfBlock> Entry<T> {
+    fn ids(&self) -> Range<NodeId> {
+        self.block.topology().ids()
+    }
+}
+
+impl<T: OfBlock> BlockCache<T> {
+    pub fn new(capacity: u64) -> Self {
+        let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
+        BlockCache { shards, bytes: 0.into(), capacity, clock: Mutex::default() }
+    }
+
+    pub fn get(&self, tree: u64, id: NodeId) -> Option<Arc<T>> {
+        let mut shard = self.shard(tree, id).lock();
+        let entries = shard.get_mut(&(tree, id::stream_start(id)))?;
+        let entry = entries.get_mut(starting_by(entries, id).checked_sub(1)?)?;
+        entry.ids().contains(&id).then(|| {
+            entry.uses = entry.uses.saturating_add(1);
+            entry.block.clone()
+        })
+    }
+
+    pub fn insert(&self, tree: u64, block: Arc<T>) {
+        let ids = block.topology().ids();
+        let mut shard = self.shard(tree, ids.start).lock();
+        let entries = shard.entry((tree, id::stream_start(ids.start))).or_insert_with(|| {
+            self.bytes.fetch_add(STREAM_BYTES, Relaxed);
+            VecDeque::new()
+        });
+        // A merge only joins blocks, so two that overlap are nested. The larger one stays.
+        let mut at = starting_by(entries, ids.start);
+        if let Some(before) = at.checked_sub(1).map(|before| &entries[before]) {
+            let old = before.ids();
+            if old.end >= ids.end && !(old == ids && block.has_more_than(&before.block)) {
+                return;
+            }
+            at -= usize::from(old.start == ids.start);
+        }
+        for inside in entries.drain(at..starting_by(entries, ids.end - 1)) {
+            self.bytes.fetch_sub(inside.block.bytes(), Relaxed);
+        }
+        self.bytes.fetch_add(block.bytes() + ENTRY_BYTES, Relaxed);
+        entries.insert(at, Entry { sequence: id::sequence(ids.start), uses: 0, block });
+        drop(shard);
+        self.clock.lock().push_back((tree, ids.start));
+        while self.bytes.load(Relaxed) > self.capacity && self.advance_clock() {}
+    }
+
+    /// False if there is nothing to evict.
+    fn advance_clock(&self) -> bool {
+        let Some((tree, first_id)) = self.clock.lock().pop_front() else { return false };
+        let (mut shard, stream) = (self.shard(tree, first_id).lock(), (tree, id::stream_start(first_id)));
+        let mut freed = ENTRY_BYTES;
+        if let Some(entries) = shard.get_mut(&stream)
+            && let Ok(at) = entries.binary_search_by_key(&id::sequence(first_id), |entry| entry.sequence)
+        {
+            if std::mem::take(&mut entries[at].uses) >= USES_TO_STAY {
+                self.clock.lock().push_back((tree, first_id));
+                return true;
+            }
+            freed += entries.remove(at).map_or(0, |entry| entry.block.bytes());
+            if entries.is_empty() {
+                shard.remove(&stream);
+                freed += STREAM_BYTES;
+            } else if entries.capacity() > 3 * entries.len() + 1 {
+                entries.shrink_to(2 * entries.len());
+            }
+        }
+        self.bytes.fetch_sub(freed, Relaxed);
+        true
+    }
+
+    fn shard(&self, tree: u64, id: NodeId) -> &Mutex<Shard<T>> {
+        &self.shards[id::mix(tree ^ id::stream_start(id)) as usize % SHARDS]
+    }
+}
+
+/// How many of a stream's entries start at or before `id`. Most lookups are for one of the last few.
+fn starting_by<T>(entries: &VecDeque<Entry<T>>, id: NodeId) -> usize {
+    let starts_by = |entry: &Entry<T>| entry.sequence <= id::sequence(id);
+    let later = entries.iter().rev().take(8).position(starts_by);
+    later.map_or_else(|| entries.partition_point(starts_by), |later| entries.len() - later)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn block(ids: Range<NodeId>) -> Arc<Topology> {
+        let mut topology = Topology::starting_at(ids.start);
+        topology.push_entry(&Default::default());
+        (ids.start..ids.end - 1).for_each(|parent| topology.push_child(parent));
+        Arc::new(topology)
+    }
+
+    #[test]
+    fn a_full_cache_keeps_the_newest_blocks_of_every_stream_and_those_in_use() {
+        let newest = |round| (0..50).map(move |stream| id::new(0, stream, round));
+        let cache = BlockCache::new(1000 * (block(0..1).bytes() + ENTRY_BYTES));
+        for id in (0..=400).flat_map(newest) {
+            cache.insert(7, block(id..id + 1));
+            assert!(cache.get(7, 0).is_some());
+        }
+        assert!((390..=400).flat_map(newest).all(|id| cache.get(7, id).is_some()));
+        assert!(newest(370).all(|id| cache.get(7, id).is_none()));
+    }
+
+    #[test]
+    fn the_largest_block_of_an_id_is_found_in_any_order_and_all_its_bytes_are_given_back() {
+        let (mut cache, mut largest) = (BlockCache::new(u64::MAX), [0; 1024]);
+        for random in (0..600).map(id::mix) {
+            let nodes = 1 << (random % 4);
+            let start = (random >> 8) % 1024 / nodes * nodes;
+            cache.insert(7, block(start..start + nodes));
+            (start..start + nodes).for_each(|id| largest[id as usize] = nodes.max(largest[id as usize]));
+            assert!((0..1024).map(|id| cache.get(7, id).map_or(0, |block| block.len() as u64)).eq(largest));
+        }
+        cache.capacity = 0;
+        cache.insert(8, block(0..1));
+        assert_eq!(cache.bytes.into_inner(), 0);
+        assert!(cache.shards.iter().all(|shard| shard.lock().is_empty()));
+    }
+}
