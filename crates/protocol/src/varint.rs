@@ -36,25 +36,54 @@ impl Number for i64 {
     }
 }
 
-#[inline]
+/// The bit of each byte that says that another follows.
+const MORE: u64 = 0x8080_8080_8080_8080;
+
+/// A longer number is written as one word, since a loop's end would be mispredicted.
+#[inline(always)]
 pub fn put_number(out: &mut Vec<u8>, number: impl Number) {
     let mut wire = number.to_wire();
-    while wire >= 0x80 {
-        out.push(wire as u8 | 0x80);
-        wire >>= 7;
+    if wire < 0x80 {
+        return out.push(wire as u8);
     }
-    out.push(wire as u8);
+    if wire >> 56 > 0 {
+        out.extend([wire as u8 | 0x80, (wire >> 7) as u8 | 0x80]);
+        wire >>= 14;
+    }
+    let word = wire & 0x0fff_ffff | (wire & 0x00ff_ffff_f000_0000) << 4;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let unused = word.leading_zeros() / 8;
+    out.extend_from_slice(&(word | MORE >> (8 * unused + 8)).to_le_bytes());
+    out.truncate(out.len() - unused as usize);
 }
 
 /// `None` if the number is cut, too long, or too large for its type.
-#[inline]
+#[inline(always)]
 pub fn take_number<N: Number>(rest: &mut &[u8]) -> Option<N> {
+    let word = rest.first_chunk().map_or(MORE, |&word| u64::from_le_bytes(word));
+    if word & 0x80 == 0 {
+        *rest = &rest[1..];
+        return N::from_wire(word & 0x7f);
+    }
+    let ends = !word & MORE;
+    if ends == 0 {
+        return N::from_wire(take_bytewise(rest)?);
+    }
+    *rest = &rest[ends.trailing_zeros() as usize / 8 + 1..];
+    let word = word & (ends ^ (ends - 1));
+    let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+    N::from_wire(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
+}
+
+fn take_bytewise(rest: &mut &[u8]) -> Option<u64> {
     let (mut wire, mut shift) = (0, 0);
     while shift < u64::BITS {
         let byte = *rest.split_off_first()?;
         wire |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return N::from_wire(wire);
+            return Some(wire);
         }
         shift += 7;
     }
@@ -76,6 +105,10 @@ mod tests {
             put_number(&mut bytes, number);
             assert_eq!(take_number(&mut &bytes[..]), Some(number));
             assert_eq!(take_number::<i64>(&mut &bytes[..bytes.len() - 1]), None);
+            assert_eq!(bytes.len() as u32, (number.to_wire().ilog2() + 1).div_ceil(7));
+            bytes.extend([0xff; 8]);
+            let mut rest = &bytes[..];
+            assert_eq!((take_number(&mut rest), rest.len()), (Some(number), 8));
         }
         assert_eq!(take_number::<u16>(&mut &[0x80, 0x80, 0x04][..]), None);
     }

@@ -16,7 +16,7 @@ pub trait Writer {
 }
 
 impl Writer for Vec<u8> {
-    #[inline]
+    #[inline(always)]
     fn number(&mut self, number: impl Number) {
         put_number(self, number);
     }
@@ -31,7 +31,7 @@ impl Writer for Vec<u8> {
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn number<N: Number>(&mut self) -> Option<N> {
         take_number(&mut self.0)
     }

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use rootline_protocol::{NodeId, Payloads, Result};
 use tokio::time::Instant;
 
-use super::{Body, BodyPart, Partition, Source, View};
+use super::{Body, BodyPart, Partition, Slot, Source, View};
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Trace, id};
 use crate::format::block::Head;
@@ -179,9 +179,20 @@ impl Partition {
     }
 }
 
+/// Searches from both ends, since an old node would otherwise be sought in every slot.
 fn in_tail(view: &View, id: NodeId) -> Option<Location> {
-    let in_slot = |slot: &Arc<super::Slot>| {
-        Some(Location { file: view.key.slot(slot.header.number), entry: *slot.index.around(id).0? })
-    };
-    view.tail.iter().rev().find_map(in_slot)
+    let at = |slot: &Slot, &entry| Location { file: view.key.slot(slot.header.number), entry };
+    let (mut slots, mut best) = (view.tail.iter(), None);
+    while let Some(newest) = slots.next_back() {
+        if let Some(entry) = newest.index.around(id).0 {
+            return Some(at(newest, entry));
+        }
+        let Some(oldest) = slots.next() else { break };
+        let (before, after) = oldest.index.around(id);
+        best = before.map(|entry| at(oldest, entry)).or(best);
+        if after.is_some() {
+            break;
+        }
+    }
+    best
 }

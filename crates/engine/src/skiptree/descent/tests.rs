@@ -47,7 +47,7 @@ impl Path {
                     },
                 ));
             } else {
-                ancestry.descend(parent, stored.levels);
+                ancestry.descend(parent..parent + 1, stored.levels);
             }
             // The next block may also be the same stream's.
             path.ids.push(if crosses && dice.random() {
