@@ -23,6 +23,7 @@ mod load;
 mod losses;
 mod merging;
 mod named_streams;
+mod parents;
 mod properties;
 mod reads;
 mod refusals;

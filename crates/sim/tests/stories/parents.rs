@@ -1,0 +1,69 @@
+//! What an append pays for parents in other blocks.
+
+use std::ops::Range;
+
+use futures::future::join_all;
+use rootline_engine::Settings;
+use rootline_protocol::NodeId;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{fall_silent, inputs};
+use rootline_sim::{Cluster, Tree};
+
+use crate::kit::*;
+
+/// Numbers a child of each of these.
+fn fork(tree: &Tree, stream: NodeId, parents: impl Iterator<Item = NodeId>) -> Range<NodeId> {
+    let mut model = tree.model.lock();
+    let start = model.next_id(stream);
+    parents.for_each(|parent| _ = model.add(stream, Some(parent), inputs::payload(tree.dice())));
+    start..model.next_id(stream)
+}
+
+#[test]
+fn old_parents_that_are_read_once_do_not_push_out_the_new() {
+    story(|world| async move {
+        let settings =
+            Settings { block_nodes: 100, most_cache_bytes: 40_000, ..Settings::for_memory(256 << 20) };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let old = Pen::start(&tree, 10_000).await;
+        fall_silent(&cluster).await;
+        cluster.restart("ingest-0").await;
+        let (mut new, mut forks) = (Pen::start(&tree, 10).await, Pen::open(&tree, "query-0").await);
+        fall_silent(&cluster).await;
+        forks.send(fork(&tree, forks.stream, (old.stream..old.leaf()).step_by(100))).await;
+
+        let mut requests = world.store.requests_during(async { _ = new.write(10).await }).await;
+        requests.retain(|request| request.is_from("ingest-0"));
+        assert_eq!(reads_of(&requests, Object::Data), 0);
+    });
+}
+
+#[test]
+fn many_batches_share_a_call_to_their_parents_owner_and_read_no_block() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [2, 1, 0]).await;
+        wait(2.0).await;
+        let tree = &Tree::create(&cluster, "main", 2).await;
+        let (mut old, mut new) = (pen_in(tree, 0).await, pen_in(tree, 1).await);
+        old.write(400).await;
+        new.write(1).await;
+        assert_ne!(old.owner, new.owner);
+
+        let (owner, calls) = (&new.owner, *world.network.calls.lock());
+        let append = |nth: u64| {
+            let ids = fork(tree, new.stream, [nth, 399 - nth].into_iter().map(|node| old.stream + node));
+            async move {
+                wait(nth as f64 / 1000.0).await;
+                tree.append(owner, ids).await.unwrap();
+            }
+        };
+        let requests =
+            world.store.requests_during(async { drop(join_all((0..200).map(append)).await) }).await;
+        let calls = *world.network.calls.lock() - calls;
+        assert!(calls < 70, "{calls} calls");
+        assert_eq!(reads_of(&requests, Object::Data), 0);
+        for leaf in (new.stream + 1..new.stream + 401).step_by(37) {
+            tree.path("query-0", leaf).await.unwrap();
+        }
+    });
+}
