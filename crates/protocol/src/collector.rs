@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use crate::error::bad_request;
 use crate::payloads::put_event;
-use crate::{Batch, Code, Error, Event, NodeId, Result, Rows, limits, rules};
+use crate::{Batch, Code, Error, NodeId, Result, Rows, limits, rules};
 
 /// `Payloads` counts in 32 bits. This leaves room for the node that passes the bound.
 const REPLY_BYTES: usize = u32::MAX as usize - 2 * limits::BATCH_BYTES;
@@ -54,16 +54,19 @@ impl Collector {
         }
     }
 
-    pub fn add_event(&mut self, event: Event<'_>) -> Result<()> {
-        rules::check_event(self.event_count, event).map_err(|error| self.in_event("", error))?;
-        put_event(&mut self.events, event);
+    /// `kind` must be text.
+    #[inline]
+    pub fn add_event(&mut self, kind: &[u8], time: Option<i64>, body: &[u8]) -> Result<()> {
+        rules::check_event(self.event_count, kind, body).map_err(|error| self.in_event("", error))?;
+        put_event(&mut self.events, kind, time, body);
         self.event_count += 1;
         rules::check_batch_bytes(self.events.len()).map_err(|error| self.in_node("", error))
     }
 
-    /// Ends a node with the events added since the last one. `link` is its parent or its depth.
-    pub fn end_node(&mut self, id: NodeId, link: Option<u64>, key: Option<&str>) -> Result<()> {
-        rules::check_key_length(key.map_or(0, str::len)).map_err(|error| self.in_node("key", error))?;
+    /// Ends a node with the events added since the last one. `link` is its parent or its depth, and `key` must be text.
+    #[inline]
+    pub fn end_node(&mut self, id: NodeId, link: Option<u64>, key: Option<&[u8]>) -> Result<()> {
+        rules::check_key_length(key.map_or(0, <[u8]>::len)).map_err(|error| self.in_node("key", error))?;
         self.rows.payloads.push_encoded(key, &self.events);
         match self.side {
             Side::Append => self.end_appended(id, link)?,
@@ -93,6 +96,7 @@ impl Collector {
         self.nodes
     }
 
+    #[inline]
     fn end_appended(&mut self, id: NodeId, parent: Option<NodeId>) -> Result<()> {
         rules::check_batch_nodes(self.nodes + 1)
             .and_then(|()| rules::check_batch_bytes(self.rows.payloads.byte_len()))

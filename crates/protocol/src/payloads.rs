@@ -45,7 +45,13 @@ impl<'a> Payload<'a> {
 
     #[inline]
     pub fn key(self) -> Option<&'a str> {
-        str::from_utf8(take_key(&mut { self.0 })??).ok()
+        str::from_utf8(self.raw_key()?).ok()
+    }
+
+    /// For a key that is only being hashed or moved, and so is not checked for being text.
+    #[inline]
+    pub fn raw_key(self) -> Option<&'a [u8]> {
+        take_key(&mut { self.0 })?
     }
 
     #[inline]
@@ -64,7 +70,6 @@ impl<'a> Payload<'a> {
 
     fn is_well_formed(self) -> bool {
         let mut rest = self.0;
-        let is_text = |bytes: &[u8]| bytes.is_ascii() || str::from_utf8(bytes).is_ok();
         let mut valid = rest.is_empty() || take_key(&mut rest).is_some_and(|key| key.is_none_or(is_text));
         while valid && !rest.is_empty() {
             valid = take_event(&mut rest).is_some_and(|event| is_text(event.kind));
@@ -131,16 +136,17 @@ impl Payloads {
     pub fn push<'a>(&mut self, key: Option<&str>, events: impl IntoIterator<Item = Event<'a>>) {
         let mut events = events.into_iter().peekable();
         if key.is_some() || events.peek().is_some() {
-            put_key(&mut self.bytes, key);
+            put_key(&mut self.bytes, key.map(str::as_bytes));
         }
         for event in events {
-            put_event(&mut self.bytes, event);
+            put_event(&mut self.bytes, event.kind.as_bytes(), event.time, event.body);
         }
         self.end_node();
     }
 
     /// Adds a node whose events were written by [`put_event`].
-    pub(crate) fn push_encoded(&mut self, key: Option<&str>, events: &[u8]) {
+    #[inline]
+    pub(crate) fn push_encoded(&mut self, key: Option<&[u8]>, events: &[u8]) {
         if key.is_some() || !events.is_empty() {
             put_key(&mut self.bytes, key);
         }
@@ -165,7 +171,7 @@ impl Payloads {
     pub fn push_with_key(&mut self, key: Option<&str>, payload: Payload<'_>) {
         let mut events = payload.0;
         take_key(&mut events);
-        self.push_encoded(key, events);
+        self.push_encoded(key.map(str::as_bytes), events);
     }
 
     /// Adds a copy of another node with its key, and only the events that `keep` accepts.
@@ -218,19 +224,29 @@ impl Payloads {
     }
 }
 
-fn put_key(bytes: &mut Vec<u8>, key: Option<&str>) {
-    put_number(bytes, key.map_or(0, |key| key.len() + 1));
-    bytes.extend_from_slice(key.unwrap_or_default().as_bytes());
+/// For short texts the first test is several times as fast as the second.
+#[inline]
+pub(crate) fn is_text(bytes: &[u8]) -> bool {
+    bytes.is_ascii() || str::from_utf8(bytes).is_ok()
 }
 
-pub(crate) fn put_event(bytes: &mut Vec<u8>, event: Event<'_>) {
-    bytes.push(u8::try_from(event.kind.len()).expect("a kind has at most 255 bytes"));
-    bytes.extend_from_slice(event.kind.as_bytes());
-    put_number(bytes, event.body.len() * 2 + usize::from(event.time.is_some()));
-    if let Some(time) = event.time {
+#[inline]
+fn put_key(bytes: &mut Vec<u8>, key: Option<&[u8]>) {
+    put_number(bytes, key.map_or(0, |key| key.len() + 1));
+    if let Some(key) = key {
+        bytes.extend_from_slice(key);
+    }
+}
+
+#[inline]
+pub(crate) fn put_event(bytes: &mut Vec<u8>, kind: &[u8], time: Option<i64>, body: &[u8]) {
+    bytes.push(u8::try_from(kind.len()).expect("a kind has at most 255 bytes"));
+    bytes.extend_from_slice(kind);
+    put_number(bytes, body.len() * 2 + usize::from(time.is_some()));
+    if let Some(time) = time {
         put_number(bytes, time);
     }
-    bytes.extend_from_slice(event.body);
+    bytes.extend_from_slice(body);
 }
 
 #[inline]

@@ -31,7 +31,8 @@ pub(crate) fn decimal_id(text: &str) -> Result<NodeId> {
 pub fn validate_node<'a>(key: Option<&str>, events: impl IntoIterator<Item = Event<'a>>) -> Result<()> {
     check_key_length(key.map_or(0, str::len)).map_err(|error| error.at("key"))?;
     for (index, event) in events.into_iter().enumerate() {
-        check_event(index, event).map_err(|error| error.at(format_args!("events[{index}]")))?;
+        check_event(index, event.kind.as_bytes(), event.body)
+            .map_err(|error| error.at(format_args!("events[{index}]")))?;
     }
     Ok(())
 }
@@ -82,15 +83,17 @@ pub(crate) fn check_body_length(bytes: usize) -> Result<()> {
 }
 
 /// Checks a node's event number `index`, counted from 0.
-pub(crate) fn check_event(index: usize, event: Event<'_>) -> Result<()> {
-    at_most(index + 1, limits::NODE_EVENTS, "a node", "events")?;
-    check_kind_length(event.kind.len())?;
-    check_body_length(event.body.len())?;
-    // Neither could be named in `kinds=`.
-    if event.kind.is_empty() || event.kind.bytes().any(|byte| byte == b',') {
-        return Err(bad_request(format!("kind {} is empty or has a comma", quoted(event.kind))));
+#[inline]
+pub(crate) fn check_event(index: usize, kind: &[u8], body: &[u8]) -> Result<()> {
+    #[cold]
+    fn unnameable(kind: &[u8]) -> Error {
+        bad_request(format!("kind {} is empty or has a comma", quoted(&String::from_utf8_lossy(kind))))
     }
-    Ok(())
+    at_most(index + 1, limits::NODE_EVENTS, "a node", "events")?;
+    check_kind_length(kind.len())?;
+    check_body_length(body.len())?;
+    // Neither could be named in `kinds=`.
+    if kind.is_empty() || kind.contains(&b',') { Err(unnameable(kind)) } else { Ok(()) }
 }
 
 #[inline]

@@ -9,11 +9,27 @@ use arrow_schema::DataType;
 
 use crate::collector::{Collector, Side};
 use crate::error::{bad_request, quoted};
+use crate::payloads::is_text;
 use crate::rules::{check_key_length, check_kind_length};
-use crate::{Error, Event, Result};
+use crate::{Error, Result};
 
 /// Gives a row's value, or `None` for a null.
 type Column<'a, T> = Box<dyn Fn(usize) -> Option<T> + 'a>;
+/// A row as it was sent.
+pub(super) struct Node<'a> {
+    pub id: Option<i128>,
+    pub link: Option<i128>,
+    /// If a reply has that column.
+    pub parent: Option<Option<i128>>,
+    pub key: Option<&'a [u8]>,
+    pub events: Range<usize>,
+}
+
+pub(super) struct Event<'a> {
+    pub kind: Option<&'a [u8]>,
+    pub time: Option<i128>,
+    pub body: Option<&'a [u8]>,
+}
 
 pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> {
     let link_name = nodes.side.link_name();
@@ -23,58 +39,50 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
     let parents = parents.map(|parents| integers("parent", Some(parents))).transpose()?;
     let keys = binaries("key", batch.column_by_name("key"))?;
     let (event_ranges, items) = lists("events", batch.column_by_name("events"))?;
-    let events = Events::new(items)?;
-    for row in 0..batch.num_rows() {
-        for item in event_ranges(row).unwrap_or_default() {
-            let event = events.get(item).map_err(|(field, error)| nodes.in_event(field, error))?;
-            nodes.add_event(event)?;
+    let items = typed(items)
+        .map(|items| items.as_struct_opt().ok_or_else(|| wrong_type("events[]", items, "a struct")))
+        .transpose()?;
+    let field = |name| items.and_then(|items| items.column_by_name(name));
+    let kinds = binaries("events[].kind", field("kind"))?;
+    let times = integers("events[].time", field("time"))?;
+    let bodies = binaries("events[].body", field("body"))?;
+    let node = |row| Node {
+        id: ids(row),
+        link: links(row),
+        parent: parents.as_ref().map(|parents| parents(row)),
+        key: keys(row),
+        events: event_ranges(row).unwrap_or_default(),
+    };
+    let event = |item| {
+        items?.is_valid(item).then(|| Event { kind: kinds(item), time: times(item), body: bodies(item) })
+    };
+    collect_with(batch.num_rows(), node, event, nodes)
+}
+
+pub(super) fn collect_with<'a>(
+    rows: usize,
+    node: impl Fn(usize) -> Node<'a>,
+    event: impl Fn(usize) -> Option<Event<'a>>,
+    nodes: &mut Collector,
+) -> Result<()> {
+    for Node { id, link, parent, key, events } in (0..rows).map(node) {
+        for event in events.map(&event) {
+            let Event { kind, time, body } = present(event).map_err(|error| nodes.in_event("", error))?;
+            let kind = present(kind).and_then(|kind| check_kind_length(kind.len()).and_then(|()| text(kind)));
+            let kind = kind.map_err(|error| nodes.in_event("kind", error))?;
+            let time = time.map(narrow).transpose().map_err(|error| nodes.in_event("time", error))?;
+            nodes.add_event(kind, time, present(body).map_err(|error| nodes.in_event("body", error))?)?;
         }
-        let id = present(ids(row)).and_then(narrow).map_err(|error| nodes.in_node("id", error))?;
-        let link = links(row).map(narrow).transpose().map_err(|error| nodes.in_node(link_name, error))?;
-        if let Some(parents) = &parents {
-            let parent = parents(row).map(narrow).transpose();
-            nodes.add_parent(parent.map_err(|error| nodes.in_node("parent", error))?);
+        let id = present(id).and_then(narrow).map_err(|error| nodes.in_node("id", error))?;
+        let link =
+            link.map(narrow).transpose().map_err(|error| nodes.in_node(nodes.side.link_name(), error))?;
+        if let Some(parent) = parent {
+            nodes.add_parent(parent.map(narrow).transpose().map_err(|error| nodes.in_node("parent", error))?);
         }
-        let key = keys(row).map(|key| check_key_length(key.len()).and_then(|()| text(key))).transpose();
+        let key = key.map(|key| check_key_length(key.len()).and_then(|()| text(key))).transpose();
         nodes.end_node(id, link, key.map_err(|error| nodes.in_node("key", error))?)?;
     }
     Ok(())
-}
-
-struct Events<'a> {
-    /// `None` if the lists' items have the type null.
-    items: Option<&'a arrow_array::StructArray>,
-    kinds: Column<'a, &'a [u8]>,
-    times: Column<'a, i128>,
-    bodies: Column<'a, &'a [u8]>,
-}
-
-impl<'a> Events<'a> {
-    fn new(items: Option<&'a ArrayRef>) -> Result<Self> {
-        let items = typed(items)
-            .map(|items| items.as_struct_opt().ok_or_else(|| wrong_type("events[]", items, "a struct")))
-            .transpose()?;
-        let field = |name| items.and_then(|items| items.column_by_name(name));
-        Ok(Events {
-            items,
-            kinds: binaries("events[].kind", field("kind"))?,
-            times: integers("events[].time", field("time"))?,
-            bodies: binaries("events[].body", field("body"))?,
-        })
-    }
-
-    /// An error comes with the field that it is about.
-    #[inline]
-    fn get(&self, item: usize) -> Result<Event<'a>, (&'static str, Error)> {
-        present(self.items.filter(|items| items.is_valid(item))).map_err(|error| ("", error))?;
-        let kind = present((self.kinds)(item));
-        let kind = kind.and_then(|kind| check_kind_length(kind.len()).and_then(|()| text(kind)));
-        Ok(Event {
-            kind: kind.map_err(|error| ("kind", error))?,
-            time: (self.times)(item).map(narrow).transpose().map_err(|error| ("time", error))?,
-            body: present((self.bodies)(item)).map_err(|error| ("body", error))?,
-        })
-    }
 }
 
 fn present<T>(value: Option<T>) -> Result<T> {
@@ -85,8 +93,9 @@ fn narrow<T: TryFrom<i128>>(number: i128) -> Result<T> {
     T::try_from(number).map_err(|_| bad_request(format!("{number} is out of range")))
 }
 
-fn text(bytes: &[u8]) -> Result<&str> {
-    str::from_utf8(bytes).map_err(|_| bad_request("is not UTF-8"))
+#[inline]
+fn text(bytes: &[u8]) -> Result<&[u8]> {
+    if is_text(bytes) { Ok(bytes) } else { Err(bad_request("is not UTF-8")) }
 }
 
 /// A column of the type null reads like an absent one.

@@ -18,7 +18,7 @@ use bytes::Bytes;
 
 use super::{malformed, schema, write};
 use crate::collector::Collector;
-use crate::{Event, Payloads, Result, Rows, limits};
+use crate::{Payloads, Result, Rows, limits};
 
 static SCHEMA: LazyLock<SchemaRef> = LazyLock::new(|| {
     let columns = [("gap", DataType::UInt32), ("jump", DataType::Int64), ("nodes", DataType::UInt32)];
@@ -76,7 +76,7 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
             return Err(malformed("a run is empty, or passes the longest path"));
         }
         let items = offsets[row] as usize..offsets[row + 1] as usize;
-        let key = keys.is_valid(row).then(|| keys.value(row));
+        let key = keys.is_valid(row).then(|| keys.value(row).as_bytes());
         if items.is_empty() && key.is_none() {
             nodes.add_bare_nodes(first_id, first..depth);
             continue;
@@ -84,7 +84,7 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
         nodes.add_bare_nodes(first_id, first..depth - 1);
         for item in items {
             let time = times.is_valid(item).then(|| times.value(item));
-            nodes.add_event(Event { kind: kinds.value(item), time, body: bodies.value(item) })?;
+            nodes.add_event(kinds.value(item).as_bytes(), time, bodies.value(item))?;
         }
         nodes.end_node(id.wrapping_sub(1), Some(u64::from(depth) - 1), key)?;
     }

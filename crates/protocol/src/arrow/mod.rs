@@ -7,6 +7,7 @@ mod columns;
 pub(crate) mod compact;
 mod frames;
 mod last_schema;
+mod plain;
 mod read;
 mod schema;
 mod sizes;

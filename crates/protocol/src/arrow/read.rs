@@ -1,7 +1,7 @@
 //! Decodes a stream message by message, adding up what each would expand to before expanding it.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use arrow_array::ArrayRef;
 use arrow_buffer::Buffer;
@@ -10,7 +10,7 @@ use arrow_schema::SchemaRef;
 use bytes::Bytes;
 
 use super::frames::{END_MARKER, Frame, Frames};
-use super::{columns, compact, last_schema, malformed, schema, sizes};
+use super::{columns, compact, last_schema, malformed, plain, schema, sizes};
 use crate::collector::{Collector, Side};
 use crate::{Result, limits, rules};
 
@@ -90,6 +90,11 @@ impl Reader {
         let (body, version) = (Buffer::from(frame.body()), header.version());
         if let Some(batch) = header.header_as_record_batch() {
             self.admit(batch, &body, nodes.side)?;
+            if Arc::ptr_eq(&schema, &schema::LOOSE_APPEND)
+                && let Some(collected) = plain::collect(batch, &body, nodes)
+            {
+                return collected;
+            }
             let decoded = read_record_batch(&body, batch, schema, &self.dictionaries, None, &version);
             let decoded = decoded.map_err(|cause| sizes::undecodable(cause, batch, &body))?;
             nodes.reserve(decoded.num_rows(), body.len());

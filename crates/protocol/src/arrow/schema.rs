@@ -27,6 +27,10 @@ pub(super) static APPEND: LazyLock<SchemaRef> = LazyLock::new(|| {
     ])
 });
 
+/// What [`for_decoding`] gives for it.
+pub(super) static LOOSE_APPEND: LazyLock<SchemaRef> =
+    LazyLock::new(|| Arc::new(Schema::new(loosen_all(APPEND.fields()).expect("our own schema"))));
+
 pub(super) static REPLY: LazyLock<SchemaRef> = LazyLock::new(|| {
     with_payload(vec![
         Field::new("depth", DataType::UInt32, false),
@@ -70,7 +74,7 @@ pub(super) fn for_decoding(schema: &Schema, side: Side) -> Result<SchemaRef> {
     {
         check_names(event, &["kind", "body"], &["time"]).map_err(|error| error.at("events"))?;
     }
-    Ok(Arc::new(Schema::new(fields)))
+    Ok(if fields == *LOOSE_APPEND.fields() { LOOSE_APPEND.clone() } else { Arc::new(Schema::new(fields)) })
 }
 
 fn check_names(fields: &Fields, required: &[&str], optional: &[&str]) -> Result<()> {

@@ -75,7 +75,7 @@ pub(super) fn undecodable(cause: ArrowError, batch: arrow_ipc::RecordBatch<'_>, 
     }
 }
 
-fn bytes_of<'a>(buffer: &arrow_ipc::Buffer, body: &'a [u8]) -> Option<&'a [u8]> {
+pub(super) fn bytes_of<'a>(buffer: &arrow_ipc::Buffer, body: &'a [u8]) -> Option<&'a [u8]> {
     body.get(usize::try_from(buffer.offset()).ok()?..)?.get(..usize::try_from(buffer.length()).ok()?)
 }
 

@@ -8,7 +8,7 @@ use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqA
 
 use crate::collector::{Collector, Side};
 use crate::error::bad_request;
-use crate::{Error, Event, NodeId, Result, rules};
+use crate::{Error, NodeId, Result, rules};
 
 pub(crate) fn read_nodes(json: &[u8], nodes: &mut Collector) -> Result<()> {
     let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
@@ -215,10 +215,10 @@ impl State<'_> {
                 if self.nodes.side == Side::Reply && seen & Slot::Parent.bit() != 0 {
                     self.nodes.add_parent(found.parent.take());
                 }
-                self.nodes.end_node(found.id, link, key)
+                self.nodes.end_node(found.id, link, key.map(str::as_bytes))
             }
             Slot::Event if std::mem::take(&mut found.has_body) => {
-                self.nodes.add_event(Event { kind: &found.kind, time: found.time.take(), body: &found.body })
+                self.nodes.add_event(found.kind.as_bytes(), found.time.take(), &found.body)
             }
             Slot::Event => Err(self.place(bad_request("needs \"body\" or \"body_base64\": a string"))),
             _ => Ok(()),
