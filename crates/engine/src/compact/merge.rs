@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, NodeId, Result};
 
 use super::summary::LogSummary;
 use crate::base::fault::{Outcome, broken_links};
@@ -32,6 +32,11 @@ const UNIT_BYTES: usize = 512 << 10;
 const UNITS_IN_FLIGHT: usize = 4;
 /// Joining larger blocks saves 3% of their bytes, and doubles the merge's CPU.
 const JOINED_NODES: usize = 256;
+/// Blocks of this share of a full one, 4 KiB, are joined without being compressed again, which would save an eighth
+/// of their bytes and be most of the merge's CPU.
+const PARTS_IN_A_BLOCK: usize = 24;
+/// Rows are sorted together, this many from each input at a time.
+const ROWS_AT_ONCE: usize = 1024;
 /// A small run that is made from the log is soon merged again, so it gets excerpts only of kinds that are this much rarer.
 const RARER_IN_LOG: usize = 4;
 
@@ -121,10 +126,7 @@ pub async fn merge(
     });
     let (of_children, children) = sort.await;
     let rows = inputs.iter().map(|files| scan::rows(&storage, files.clone()));
-    let mut rows = Sorted::new(rows.chain([stream::iter([Ok(children)]).boxed()]), |row| *row).await?;
-    while let Some(row) = rows.next().await? {
-        writer.push_row(row).await?;
-    }
+    merge_rows(&storage, rows.chain([stream::iter([Ok(children)]).boxed()]).collect(), &mut writer).await?;
     let (written, sum) = writer.finish().await?;
     if sum != sums.into_iter().chain([of_children]).sum() {
         return Err(Code::Corrupt.error(format!(
@@ -156,7 +158,7 @@ async fn merge_items(
     is_log: bool,
     writer: &mut RunWriter,
 ) -> Result<Vec<Row>> {
-    let (mut items, mut children) = (Sorted::new(inputs.into_iter(), Item::first_id).await?, Vec::new());
+    let (mut items, mut children) = (Sorted::new(inputs).await?, Vec::new());
     let mut units = FuturesOrdered::new();
     let (mut unit, mut unit_bytes) = (Vec::<Group>::new(), 0);
     loop {
@@ -172,8 +174,10 @@ async fn merge_items(
         if ended || (group.is_some() && unit_bytes >= UNIT_BYTES) {
             let (runtime, groups) = (storage.runtime.clone(), std::mem::take(&mut unit));
             let to_decode = groups.iter().map(Group::bytes_to_decode).sum();
+            let part_bytes = storage.settings.block_bytes / PARTS_IN_A_BLOCK;
             let join = move || {
-                let items: Vec<_> = groups.into_iter().map(Group::join).collect::<Result<_>>()?;
+                let joined = groups.into_iter().map(|group| group.join(part_bytes));
+                let items: Vec<_> = joined.collect::<Result<_>>()?;
                 let rows = if is_log { rows_for_children(&items)? } else { Vec::new() };
                 Result::<_>::Ok((items, rows))
             };
@@ -193,6 +197,28 @@ async fn merge_items(
         if ended {
             return Ok(children);
         }
+    }
+}
+
+/// Every node may have a row, so they are not taken one by one.
+async fn merge_rows(storage: &Storage, scans: Vec<Scan<Row>>, writer: &mut RunWriter) -> Result<()> {
+    let mut inputs = Input::open(scans).await?;
+    loop {
+        let ahead =
+            |input: &Input<Row>| input.window.as_slice().iter().take(ROWS_AT_ONCE).next_back().copied();
+        let Some(last) = inputs.iter().filter_map(ahead).min() else { return Ok(()) };
+        let mut rows = Vec::new();
+        for input in &mut inputs {
+            let due = input.window.as_slice().partition_point(|row| *row <= last);
+            rows.extend(input.window.by_ref().take(due));
+            input.peek().await?;
+        }
+        let sort = storage.runtime.compute(size_of_val(&rows[..]), move || {
+            // This sort finds the sorted pieces, and only merges them.
+            rows.sort();
+            rows
+        });
+        writer.push_rows(&sort.await).await?;
     }
 }
 
@@ -258,23 +284,22 @@ impl Group {
         }
     }
 
-    fn join(self) -> Result<Item> {
+    fn join(self, part_bytes: usize) -> Result<Item> {
         match self {
             Group::Seal(seal) => Ok(seal),
             Group::Blocks { mut blocks, .. } if blocks.len() == 1 => Ok(Item::Block(blocks.remove(0))),
-            Group::Blocks { blocks, .. } => {
-                Block::join(&blocks).map(Item::Block).ok_or_else(|| broken_links(blocks[0].head.ids().start))
-            }
+            Group::Blocks { blocks, .. } => Block::join(&blocks, part_bytes)
+                .map(Item::Block)
+                .ok_or_else(|| broken_links(blocks[0].head.ids().start)),
         }
     }
 }
 
 /// Merges sorted scans into one order.
-struct Sorted<T, K> {
-    inputs: Vec<Input<T>>,
-    /// The key of each input's next value, and the input.
-    heap: BinaryHeap<Reverse<(K, usize)>>,
-    key: fn(&T) -> K,
+struct Sorted {
+    inputs: Vec<Input<Item>>,
+    /// The first id of each input's next item, and the input.
+    heap: BinaryHeap<Reverse<(NodeId, usize)>>,
 }
 
 struct Input<T> {
@@ -283,6 +308,15 @@ struct Input<T> {
 }
 
 impl<T> Input<T> {
+    async fn open(scans: Vec<Scan<T>>) -> Outcome<Vec<Self>> {
+        let mut inputs: Vec<_> = scans
+            .into_iter()
+            .map(|scan| Input { window: Vec::new().into_iter(), scan: scan.fuse() })
+            .collect();
+        try_join_all(inputs.iter_mut().map(Input::peek)).await?;
+        Ok(inputs)
+    }
+
     async fn peek(&mut self) -> Outcome<Option<&T>> {
         while self.window.len() == 0
             && let Some(window) = self.scan.try_next().await?
@@ -293,24 +327,22 @@ impl<T> Input<T> {
     }
 }
 
-impl<T, K: Ord> Sorted<T, K> {
-    async fn new(scans: impl Iterator<Item = Scan<T>>, key: fn(&T) -> K) -> Outcome<Self> {
-        let mut inputs: Vec<_> =
-            scans.map(|scan| Input { window: Vec::new().into_iter(), scan: scan.fuse() }).collect();
-        let firsts = try_join_all(inputs.iter_mut().map(Input::peek)).await?;
+impl Sorted {
+    async fn new(scans: Vec<Scan<Item>>) -> Outcome<Self> {
+        let inputs = Input::open(scans).await?;
+        let firsts = inputs.iter().map(|input| input.window.as_slice().first());
         let heap = firsts
-            .into_iter()
             .enumerate()
-            .filter_map(|(input, first)| Some(Reverse((key(first?), input))))
+            .filter_map(|(input, first)| Some(Reverse((first?.first_id(), input))))
             .collect();
-        Ok(Sorted { inputs, heap, key })
+        Ok(Sorted { inputs, heap })
     }
 
-    async fn next(&mut self) -> Outcome<Option<T>> {
+    async fn next(&mut self) -> Outcome<Option<Item>> {
         let Some(Reverse((_, index))) = self.heap.pop() else { return Ok(None) };
         let input = &mut self.inputs[index];
         let value = input.window.next();
-        self.heap.extend(input.peek().await?.map(|next| Reverse(((self.key)(next), index))));
+        self.heap.extend(input.peek().await?.map(|next| Reverse((next.first_id(), index))));
         Ok(value)
     }
 }

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::contents::{Contents, decode_body, encode_body, encode_body_with_keys_apart};
+use super::contents::{Contents, decode_body, encode_body, encode_body_with_keys_apart, join_bodies};
 use super::stamps::{Stamp, Stamps};
 use super::tally::Sum;
 use crate::base::id::mix;
@@ -76,16 +76,8 @@ impl Block {
     ) -> Block {
         let sum = sum_nodes(topology.ids(), parents, payloads, nodes.start);
         let contents = Contents::of(payloads, nodes.clone());
-        let mut head = Vec::with_capacity(topology.byte_len() + contents.byte_len() + 64);
-        head.extend(sum.0.to_le_bytes());
-        topology.encode(&mut head);
-        contents.encode(&mut head);
         let encode_body = if contents.has_keys_apart() { encode_body_with_keys_apart } else { encode_body };
-        Block {
-            head: Arc::new(Head { topology, contents, sum, stamps: Stamps::default(), keys: None }),
-            head_frame: frame(head).into(),
-            body_frame: encode_body(payloads, nodes).into(),
-        }
+        Block::of(topology, contents, sum, encode_body(payloads, nodes))
     }
 
     /// Checks both checksums, and leaves the body compressed.
@@ -110,24 +102,42 @@ impl Block {
         self
     }
 
-    /// Joins stamped blocks of consecutive ids into one. Its sum is computed afresh from the nodes.
-    pub fn join(blocks: &[Block]) -> Option<Block> {
-        let mut topology = Topology::starting_at(blocks.first()?.head.ids().start);
-        let bytes = blocks.iter().map(|block| block.head.contents.bytes).sum();
-        let mut payloads = Payloads::with_capacity(0, bytes);
-        for block in blocks {
-            topology.extend(&block.head.topology)?;
-            let more = decode_body(&block.body_frame)?;
-            payloads.extend_from(&more, 0..more.len());
-        }
-        let parents = topology.parents().filter(|parents| parents.len() == payloads.len())?;
+    /// Joins stamped blocks of consecutive ids into one. If they have `part_bytes` of payloads on average, their
+    /// bodies become its parts. Otherwise they are compressed anew, as one.
+    pub fn join(blocks: &[Block], part_bytes: usize) -> Option<Block> {
         let heads = blocks.iter().map(|block| &block.head);
-        let stamps = heads.flat_map(|head| head.stamps.iter(head.topology.len(), Stamp::default()));
+        let mut topology = Topology::starting_at(blocks.first()?.head.ids().start);
+        heads.clone().try_for_each(|head| topology.extend(&head.topology))?;
+        let stamps = heads.clone().flat_map(|head| head.stamps.iter(head.topology.len(), Stamp::default()));
         let stamps = stamps
             .map(|(nodes, stamp)| (nodes.len(), stamp))
             .coalesce(|a, b| if a.1 == b.1 { Ok((a.0 + b.0, a.1)) } else { Err((a, b)) });
-        let joined = Block::encode(topology, &parents, &payloads, 0..parents.len());
+        let bytes = heads.clone().map(|head| head.contents.bytes).sum();
+        let are_alike = heads.clone().map(|head| head.contents.has_keys_apart()).all_equal();
+        let joined = if are_alike && bytes / blocks.len() >= part_bytes {
+            let bodies = blocks.iter().map(|block| (block.head.topology.len(), &block.body_frame[..]));
+            let body = join_bodies(&bodies.collect_vec())?;
+            let contents = heads.clone().map(|head| (head.topology.len(), &head.contents)).collect_vec();
+            Block::of(topology, Contents::join(&contents, &body)?, heads.map(|head| head.sum).sum(), body)
+        } else {
+            let mut payloads = Payloads::with_capacity(topology.len(), bytes);
+            for block in blocks {
+                let more = decode_body(&block.body_frame)?;
+                payloads.extend_from(&more, 0..more.len());
+            }
+            let parents = topology.parents().filter(|parents| parents.len() == payloads.len())?;
+            Block::encode(topology, &parents, &payloads, 0..parents.len())
+        };
         Some(joined.with_stamps(Stamps::new(stamps)))
+    }
+
+    fn of(topology: Topology, contents: Contents, sum: Sum, body: Vec<u8>) -> Block {
+        let mut encoded = Vec::with_capacity(topology.byte_len() + contents.byte_len() + 64);
+        encoded.extend(sum.0.to_le_bytes());
+        topology.encode(&mut encoded);
+        contents.encode(&mut encoded);
+        let head = Arc::new(Head { topology, contents, sum, stamps: Stamps::default(), keys: None });
+        Block { head, head_frame: frame(encoded).into(), body_frame: body.into() }
     }
 
     pub fn byte_len(&self) -> usize {
@@ -150,6 +160,7 @@ mod tests {
     use rootline_protocol::Event;
 
     use super::*;
+    use crate::format::contents::decode_some;
     use crate::format::file::{FileWriter, Index, Item};
 
     /// A block of 1,000 nodes, its entry in a file, and their payloads.
@@ -165,6 +176,61 @@ mod tests {
             (Block::encode(topology, &[None; 1000], &payloads, 0..1000), FileWriter::default());
         file.push_item(Item::Block(block.clone()));
         (block, Index::decode(&file.finish(None, 0).bytes).unwrap(), payloads)
+    }
+
+    /// Stamped blocks of 100 nodes each, and all their payloads. `faults` of a block's nodes have one.
+    fn blocks(faults: &[u64], is_keyed: impl Fn(u64) -> bool) -> (Vec<Block>, Payloads) {
+        let (mut blocks, mut payloads) = (Vec::new(), Payloads::default());
+        for (slot, &faults) in (0..).zip(faults) {
+            let mut topology = Topology::starting_at(100 * slot);
+            for id in 100 * slot..100 * slot + 100 {
+                topology.push_entry(&Default::default());
+                let (key, kind) =
+                    (format!("{:016x}", mix(id)), if id % 100 < faults { "fault" } else { "log" });
+                payloads.push(
+                    is_keyed(id).then_some(&key),
+                    [Event { kind, time: None, body: &key.as_bytes()[..9] }],
+                );
+            }
+            let block =
+                Block::encode(topology, &[None; 100], &payloads, payloads.len() - 100..payloads.len());
+            blocks.push(block.stamped(Stamp { slot, ms: 0 }));
+        }
+        (blocks, payloads)
+    }
+
+    #[test]
+    fn a_block_that_keeps_its_parts_reads_as_one_that_was_compressed_anew() {
+        let keys: [fn(u64) -> bool; 4] = [|_| false, |_| true, |id| id == 150, |id| id < 100];
+        // A burst of faults fits the joined block's digest, and not its own.
+        for (faults, is_keyed) in [[1, 0, 2, 1], [1, 30, 0, 0]].into_iter().cartesian_product(keys) {
+            let (blocks, payloads) = blocks(&faults, is_keyed);
+            let halves = blocks.chunks(2).map(|half| Block::join(half, 0).unwrap()).collect_vec();
+            let anew = Block::join(&blocks, usize::MAX).unwrap();
+            let kinds = |head: &Head| {
+                let kinds =
+                    head.contents.kinds().map(|kind| (kind.name.to_owned(), kind.events, kind.in_digest));
+                (kinds.sorted().collect_vec(), head.contents.digest(400), head.contents.key_bytes, head.sum)
+            };
+            for kept in [&blocks, &halves].map(|parts| Block::join(parts, 0).unwrap()) {
+                let Block { head, body_frame, .. } = Block::open(kept.head_frame, kept.body_frame).unwrap();
+                assert_eq!((kinds(&head), &head.stamps.0), (kinds(&anew.head), &anew.head.stamps.0));
+                assert_eq!(decode_body(&body_frame).as_ref(), Some(&payloads));
+                let (wanted, mut some) = ([399..400, 98..102], Payloads::default());
+                wanted.iter().for_each(|nodes| some.extend_from(&payloads, nodes.clone()));
+                assert_eq!(decode_some(&body_frame, 400, wanted.iter().cloned()), Some(some));
+                assert_eq!(decode_some(&body_frame, 401, wanted.iter().cloned()), None);
+            }
+        }
+    }
+
+    #[test]
+    fn only_small_blocks_are_compressed_again_when_they_are_joined() {
+        let (blocks, _) = blocks(&[1; 4], |_| false);
+        let part = unframe(&blocks[2].body_frame).unwrap();
+        let is_kept =
+            |bytes| memchr::memmem::find(&Block::join(&blocks, bytes).unwrap().body_frame, part).is_some();
+        assert_eq!([1000, 2000].map(is_kept), [true, false]);
     }
 
     #[test]

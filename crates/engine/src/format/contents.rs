@@ -10,14 +10,16 @@
 //! body = events    or    frame(0, length of the keys: u32, keys, events)
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use itertools::Itertools;
 use rootline_protocol::{Keys, Payload, Payloads};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::file::Extent;
 use super::keys::{self, KeyList};
+use super::parts::{self, Part};
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 
 /// The digest takes kinds, rarest first, up to this share of all event bytes...
@@ -47,48 +49,91 @@ pub struct Kind<'a> {
     pub in_digest: bool,
 }
 
+impl Kind<'_> {
+    fn encode(name: &[u8], events: u64, in_digest: bool, out: &mut Vec<u8>) {
+        out.field(name);
+        out.number(events << 1 | u64::from(in_digest));
+    }
+}
+
 impl Contents {
     pub fn of(payloads: &Payloads, nodes: Range<usize>) -> Self {
-        let mut sizes = FxHashMap::<&[u8], (usize, u64)>::with_capacity_and_hasher(14, FxBuildHasher);
-        for event in nodes.clone().flat_map(|node| payloads.get(node).raw_events()) {
-            let (bytes, events) = sizes.entry(event.kind).or_default();
-            *bytes += event.kind.len() + event.body.len() + 4;
-            *events += 1;
-        }
-        let mut by_size: Vec<_> =
-            sizes.iter().map(|(&kind, &(bytes, events))| (bytes, kind, events)).collect();
-        by_size.sort_unstable();
-
-        let total: usize = by_size.iter().map(|kind| kind.0).sum();
-        let room = (total / DIGEST_SHARE).clamp(DIGEST_BYTES.start, DIGEST_BYTES.end);
-        let (mut kinds, mut rare, mut used) =
-            (Vec::with_capacity(256), FxHashSet::with_capacity_and_hasher(sizes.len(), FxBuildHasher), 0);
-        for (bytes, kind, events) in by_size {
-            used += bytes;
-            if used <= room {
-                rare.insert(kind);
-            }
-            kinds.field(kind);
-            kinds.number(events << 1 | u64::from(used <= room));
-        }
-
-        let key_bytes = nodes.clone().filter_map(|node| payloads.get(node).key()).map(str::len).sum();
-        let (key_bytes, keys) = if key_bytes > DIGEST_BYTES.start.max(nodes.len()) {
-            (key_bytes, Keys::None)
+        let keys = nodes.clone().filter_map(|node| payloads.get(node).raw_key());
+        let key_bytes: usize = keys.map(<[u8]>::len).sum();
+        if key_bytes > DIGEST_BYTES.start.max(nodes.len()) {
+            Contents { key_bytes, ..Contents::digesting(payloads, nodes, Keys::None) }
         } else {
-            (0, Keys::All)
-        };
+            Contents::digesting(payloads, nodes, Keys::All)
+        }
+    }
+
+    /// `keys` are those that go into the digest.
+    fn digesting(payloads: &Payloads, nodes: Range<usize>, keys: Keys) -> Self {
+        // Each kind's bytes, name, events and number; and each event's node and that number.
+        let mut numbers = FxHashMap::<&[u8], usize>::with_capacity_and_hasher(14, FxBuildHasher);
+        let (mut sizes, mut events) = (Vec::with_capacity(14), Vec::with_capacity(2 * nodes.len()));
+        for node in nodes.clone() {
+            for event in payloads.get(node).raw_events() {
+                let number = *numbers.entry(event.kind).or_insert_with(|| {
+                    sizes.push((0, event.kind, 0u64, sizes.len()));
+                    sizes.len() - 1
+                });
+                sizes[number].0 += event.kind.len() + event.body.len() + 4;
+                sizes[number].2 += 1;
+                events.push((node as u32, number as u32));
+            }
+        }
+        sizes.sort_unstable();
+
+        let room = digest_room(sizes.iter().map(|kind| kind.0).sum());
+        let (mut kinds, mut is_rare, mut used) = (Vec::with_capacity(256), vec![false; sizes.len()], 0);
+        for (bytes, name, events, number) in sizes {
+            used += bytes;
+            is_rare[number] = used <= room;
+            Kind::encode(name, events, is_rare[number], &mut kinds);
+        }
+
         let mut digest = Payloads::with_capacity(nodes.len(), room);
-        for payload in nodes.clone().map(|node| payloads.get(node)) {
-            digest.push_narrowed(payload, keys, |event| rare.contains(event.kind));
+        let rare = events.iter().filter(|event| is_rare[event.1 as usize]).map(|event| event.0 as usize);
+        let keyed = nodes.clone().filter(|&node| keys == Keys::All && payloads.get(node).raw_key().is_some());
+        for node in rare.merge(keyed).dedup() {
+            digest.push_empty(node - nodes.start - digest.len());
+            digest.push_narrowed(payloads.get(node), keys, |event| is_rare[numbers[event.kind]]);
         }
-        let digest = if digest.byte_len() == 0 { Vec::new() } else { pack(&digest, 0..nodes.len()) };
-        Contents {
-            bytes: payloads.bytes_of(nodes).len(),
-            key_bytes,
-            kinds: kinds.into(),
-            digest: digest.into(),
+        digest.push_empty(nodes.len() - digest.len());
+        let bytes = payloads.bytes_of(nodes).len();
+        Contents { bytes, key_bytes: 0, kinds: kinds.into(), digest: pack_digest(&digest) }
+    }
+
+    /// Of the `body` that [`join_bodies`] has made of blocks with so many nodes and such contents. That is decoded
+    /// only if they differ on which kinds are rare.
+    pub fn join(blocks: &[(usize, &Contents)], body: &[u8]) -> Option<Self> {
+        let bytes = blocks.iter().map(|(_, contents)| contents.bytes).sum();
+        let key_bytes = blocks.iter().map(|(_, contents)| contents.key_bytes).sum();
+        // Each kind's events, and the number of blocks that leave it out of their digest.
+        let mut kinds = BTreeMap::<&str, (u64, usize)>::new();
+        for kind in blocks.iter().flat_map(|(_, contents)| contents.kinds()) {
+            let (events, left_out) = kinds.entry(kind.name).or_default();
+            (*events, *left_out) = (*events + kind.events, *left_out + usize::from(!kind.in_digest));
         }
+        let mut digest = Payloads::with_capacity(blocks.iter().map(|(nodes, _)| nodes).sum(), 0);
+        for &(nodes, contents) in blocks {
+            digest.extend_from(&contents.digest(nodes)?, 0..nodes);
+        }
+        let agree = kinds.values().all(|&(_, left_out)| left_out == 0 || left_out == blocks.len());
+        if !agree || digest.byte_len() > digest_room(bytes) {
+            let events = decode_body(split(body)?.1).filter(|events| events.len() == digest.len())?;
+            return Some(Contents {
+                bytes,
+                key_bytes,
+                ..Contents::digesting(&events, 0..events.len(), Keys::All)
+            });
+        }
+        let mut encoded = Vec::new();
+        for (name, (events, left_out)) in kinds {
+            Kind::encode(name.as_bytes(), events, left_out == 0, &mut encoded);
+        }
+        Some(Contents { bytes, key_bytes, kinds: encoded.into(), digest: pack_digest(&digest) })
     }
 
     pub fn has_keys_apart(&self) -> bool {
@@ -122,7 +167,7 @@ impl Contents {
 
     /// About the most that the digest holds, uncompressed and without keys.
     pub fn most_digest_bytes(&self) -> usize {
-        (self.bytes / DIGEST_SHARE).clamp(DIGEST_BYTES.start, DIGEST_BYTES.end).min(self.bytes)
+        digest_room(self.bytes).min(self.bytes)
     }
 
     pub fn byte_len(&self) -> usize {
@@ -152,14 +197,42 @@ impl Contents {
     }
 }
 
+fn digest_room(bytes: usize) -> usize {
+    (bytes / DIGEST_SHARE).clamp(DIGEST_BYTES.start, DIGEST_BYTES.end)
+}
+
+fn pack_digest(digest: &Payloads) -> Box<[u8]> {
+    if digest.byte_len() == 0 { Box::default() } else { pack(digest, 0..digest.len()).into() }
+}
+
 /// One frame, with whatever keys the payloads have.
 pub fn encode_body(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
     frame(pack(payloads, nodes))
 }
 
 pub fn encode_body_with_keys_apart(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
-    let keys = keys::encode(nodes.clone().map(|node| payloads.get(node)).map(Payload::key));
-    let events = encode_body(&without_keys(payloads, nodes.clone()), 0..nodes.len());
+    let keys = keys::encode(nodes.clone().map(|node| payloads.get(node)).map(Payload::raw_key));
+    body_of(&keys, &encode_body(&without_keys(payloads, nodes.clone()), 0..nodes.len()))
+}
+
+/// Joins the bodies of blocks of so many nodes without decompressing them. All or none must have their keys apart.
+pub fn join_bodies(bodies: &[Part]) -> Option<Vec<u8>> {
+    let (mut keys, mut events) = (Vec::new(), Vec::new());
+    for &(nodes, body) in bodies {
+        let (of_keys, of_events) = split(body)?;
+        events.push((nodes, unframe(of_events)?));
+        if let Some(of_keys) = of_keys {
+            keys.push((nodes, unframe(of_keys)?));
+        }
+    }
+    let events = frame(parts::join(&events));
+    if keys.is_empty() {
+        return Some(events);
+    }
+    (keys.len() == bodies.len()).then(|| body_of(&frame(parts::join(&keys)), &events))
+}
+
+fn body_of(keys: &[u8], events: &[u8]) -> Vec<u8> {
     let mut body = Vec::with_capacity((KEYS_START + CHECKSUM_BYTES) as usize + keys.len() + events.len());
     body.push(HAS_KEYS_APART);
     body.extend((keys.len() as u32).to_le_bytes());
@@ -205,16 +278,26 @@ pub fn decode_body(body: &[u8]) -> Option<Payloads> {
     Some(KeyList::decode(keys, payloads.len())?.add_to(&payloads, 0..))
 }
 
-/// Only the `wanted` nodes of a body that holds `nodes`, which saves checking the others' events.
+/// Only the `wanted` nodes of a body that holds `nodes`, which saves checking the others' events, and
+/// decompressing the parts that have none of them.
 pub fn decode_some(
     body: &[u8],
     nodes: usize,
     wanted: impl Iterator<Item = Range<usize>> + Clone,
 ) -> Option<Payloads> {
     let (keys, events) = split(body)?;
-    let (ends, bytes) = expand(unframe(events)?).filter(|(ends, _)| ends.len() == nodes)?;
-    let (mut kept_ends, mut kept) = (Vec::new(), Vec::new());
+    let parts = parts::split((nodes, unframe(events)?))?;
+    let mut firsts = vec![0];
+    parts.iter().for_each(|(nodes, _)| firsts.push(firsts[firsts.len() - 1] + nodes));
+    (firsts[parts.len()] == nodes).then_some(())?;
+    let (mut expanded, mut kept_ends, mut kept) = (vec![None; parts.len()], Vec::new(), Vec::new());
     for node in wanted.clone().flatten() {
+        let at = firsts.partition_point(|&first| first <= node) - 1;
+        let (&(nodes, packed), node) = (parts.get(at)?, node - firsts[at]);
+        let (ends, bytes) = match &mut expanded[at] {
+            Some(part) => part,
+            unread => unread.insert(expand(packed).filter(|(ends, _)| ends.len() == nodes)?),
+        };
         let start = node.checked_sub(1).map_or(Some(&0), |before| ends.get(before))?;
         kept.extend_from_slice(bytes.get(*start as usize..*ends.get(node)? as usize)?);
         kept_ends.push(u32::try_from(kept.len()).ok()?);
@@ -235,8 +318,14 @@ pub(super) fn pack(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
 }
 
 pub(super) fn unpack(packed: &[u8]) -> Option<Payloads> {
-    let (ends, bytes) = expand(packed)?;
-    Payloads::from_encoded(ends, bytes)
+    let unpack = |(_, packed)| expand(packed).and_then(|(ends, bytes)| Payloads::from_encoded(ends, bytes));
+    let mut parts = parts::split((0, packed))?.into_iter().map(unpack);
+    let mut payloads = parts.next()??;
+    for part in parts {
+        let part = part.filter(|part| u32::try_from(payloads.byte_len() + part.byte_len()).is_ok())?;
+        payloads.extend_from(&part, 0..part.len());
+    }
+    Some(payloads)
 }
 
 /// Where each payload ends, and their bytes.

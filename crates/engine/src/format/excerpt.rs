@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use rootline_protocol::{NodeId, Payloads};
+use rootline_protocol::{Event, NodeId, Payloads};
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
@@ -136,12 +136,11 @@ pub fn extend_excerpts(
             continue;
         }
         let nodes = head.topology.len();
+        let (keys, events) = split(body_frame)?;
+        let keys = if let Some(keys) = keys { Some(KeyList::decode(keys, nodes)?) } else { None };
         let payloads = match head.contents.digest_has(Some(kinds)) {
-            true => match (head.contents.digest(nodes)?, split(body_frame)?.0) {
-                (digest, Some(keys)) => KeyList::decode(keys, nodes)?.add_to(&digest, 0..),
-                (digest, None) => digest,
-            },
-            false => decode_body(body_frame).filter(|payloads| payloads.len() == nodes)?,
+            true => head.contents.digest(nodes)?,
+            false => decode_body(events).filter(|payloads| payloads.len() == nodes)?,
         };
         for (positions, stamp) in head.stamps.iter(nodes, Stamp::default()) {
             for node in positions.filter(|&node| !payloads.get(node).as_bytes().is_empty()) {
@@ -151,7 +150,9 @@ pub fn extend_excerpts(
                     if excerpt.ids.last() != Some(&id) {
                         excerpt.ids.push(id);
                         excerpt.stamps.push(stamp);
-                        excerpt.payloads.push_filtered(payload, |event| position(event.kind).is_some());
+                        let key = keys.as_ref().map_or(payload.key(), |keys| keys.get(node));
+                        let is_rare = |event: &Event| position(event.kind.as_bytes()).is_some();
+                        excerpt.payloads.push(key, payload.events().filter(is_rare));
                         excerpt.starts.push(excerpt.ancestries.len() as u32);
                         head.topology.ancestry(id, levels)?.encode(id, &mut excerpt.ancestries);
                     }

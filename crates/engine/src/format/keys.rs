@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rootline_protocol::{Format, Payload, Payloads, Rows, reply};
 
+use super::parts;
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
 
 /// The first byte of a frame.
@@ -14,23 +15,32 @@ const HEX: u8 = 1;
 /// As every Arrow message begins.
 const ARROW: u8 = 0xff;
 
-pub fn encode<'a>(keys: impl Iterator<Item = Option<&'a str>>) -> Vec<u8> {
-    let (mut lengths, mut bytes, mut are_even) = (Vec::new(), Vec::new(), true);
+pub fn encode<'a>(keys: impl Iterator<Item = Option<&'a [u8]>>) -> Vec<u8> {
+    let nodes = keys.size_hint().0;
+    let (mut lengths, mut bytes) = (Vec::with_capacity(nodes), Vec::with_capacity(32 * nodes));
+    let mut are_even = true;
     for key in keys {
         lengths.number(key.map_or(0, |key| key.len() + 1));
-        bytes.extend_from_slice(key.unwrap_or_default().as_bytes());
+        bytes.extend_from_slice(key.unwrap_or_default());
         are_even &= bytes.len() % 2 == 0;
     }
     // Neither loop branches on a digit, which would be mispredicted every other time.
     let is_digit = |byte: u8| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(b'a') < 6);
     let is_hex = are_even && bytes.iter().fold(true, |all, &byte| all & is_digit(byte));
     if is_hex {
-        let value = |digit: u8| (digit & 15) + 9 * (digit >> 6);
-        bytes = bytes.as_chunks().0.iter().map(|&[high, low]| value(high) << 4 | value(low)).collect();
+        // On both digits of a byte at once, which the compiler does for many bytes at once.
+        let byte = |&pair: &[u8; 2]| {
+            let digits = u16::from_le_bytes(pair);
+            let values = (digits & 0x0f0f) + 9 * (digits >> 6 & 0x0101);
+            (values << 4 | values >> 8) as u8
+        };
+        bytes = bytes.as_chunks().0.iter().map(byte).collect();
     }
-    let mut encoded = vec![if is_hex { HEX } else { TEXT }];
-    encoded.field(&compress(&lengths));
-    encoded.extend(compress(&bytes));
+    let (lengths, bytes) = (compress(&lengths), compress(&bytes));
+    let mut encoded = Vec::with_capacity(lengths.len() + bytes.len() + 16);
+    encoded.push(if is_hex { HEX } else { TEXT });
+    encoded.field(&lengths);
+    encoded.extend_from_slice(&bytes);
     frame(encoded)
 }
 
@@ -52,37 +62,47 @@ impl KeyList {
     /// `None` unless the frame is sound, and of this many nodes.
     pub fn decode(frame: &[u8], nodes: usize) -> Option<Self> {
         let mut keys = KeyList { text: String::new(), places: Vec::with_capacity(nodes) };
-        let encoded = unframe(frame)?;
+        for (nodes, encoded) in parts::split((nodes, unframe(frame)?))? {
+            let end = keys.places.len() + nodes;
+            keys.add_part(encoded).filter(|()| keys.places.len() == end)?;
+        }
+        (keys.places.len() == nodes).then_some(keys)
+    }
+
+    fn add_part(&mut self, encoded: &[u8]) -> Option<()> {
         let (&form, fields) = encoded.split_first()?;
         if form == ARROW {
             let rows = reply::decode_arrow_part(Bytes::copy_from_slice(encoded)).ok()?;
             for key in rows.payloads.iter().map(Payload::key) {
-                let start = keys.text.len() as u32;
-                keys.text.extend(key);
-                keys.places.push(key.map(|_| start..keys.text.len() as u32));
+                let start = self.text.len() as u32;
+                self.text.extend(key);
+                self.places.push(key.map(|_| start..self.text.len() as u32));
             }
-            return Some(keys).filter(|keys| keys.places.len() == nodes);
+            return Some(());
         }
         let mut fields = Reader(fields);
         let (lengths, bytes) = (decompress(fields.field()?)?, decompress(fields.0)?);
         let text = match form {
             TEXT => bytes,
             HEX => {
-                let mut digits = vec![0; 2 * bytes.len()];
-                hex::encode_to_slice(bytes, &mut digits).ok().map(|()| digits)?
+                let digits = |&byte: &u8| {
+                    let values = u16::from(byte >> 4) | u16::from(byte & 15) << 8;
+                    (values + 0x3030 + 39 * ((values + 0x0606) >> 4 & 0x0101)).to_le_bytes()
+                };
+                bytes.iter().map(digits).collect::<Vec<_>>().into_flattened()
             }
             _ => return None,
         };
-        keys.text = String::from_utf8(text).ok()?;
-        let (mut lengths, mut end) = (Reader(&lengths), 0u32);
+        let (mut lengths, mut end) = (Reader(&lengths), u32::try_from(self.text.len()).ok()?);
+        self.text.push_str(str::from_utf8(&text).ok()?);
         while !lengths.0.is_empty() {
             let (start, length) = (end, lengths.number::<u32>()?.checked_sub(1));
             end = end
                 .checked_add(length.unwrap_or(0))
-                .filter(|&end| keys.text.is_char_boundary(end as usize))?;
-            keys.places.push(length.map(|_| start..end));
+                .filter(|&end| self.text.is_char_boundary(end as usize))?;
+            self.places.push(length.map(|_| start..end));
         }
-        (keys.places.len() == nodes && end as usize == keys.text.len()).then_some(keys)
+        (end as usize == self.text.len()).then_some(())
     }
 
     pub fn get(&self, node: usize) -> Option<&str> {
@@ -120,7 +140,7 @@ mod tests {
             let mut payloads = Payloads::default();
             list.iter().for_each(|&key| payloads.push(key, []));
             let arrow = (!list.is_empty()).then(|| encode_arrow(&payloads));
-            for frame in arrow.into_iter().chain([encode(list.iter().copied())]) {
+            for frame in arrow.into_iter().chain([encode(payloads.iter().map(Payload::raw_key))]) {
                 let keys = KeyList::decode(&frame, list.len()).unwrap();
                 assert_eq!((0..list.len()).map(|node| keys.get(node)).collect_vec(), list);
                 assert!(KeyList::decode(&frame, list.len() + 1).is_none());
@@ -132,7 +152,7 @@ mod tests {
     fn a_key_of_32_hex_digits_takes_about_16_bytes() {
         let keys = (0..1024).map(|node| format!("{:016x}{:016x}", mix(node), mix(!node))).collect_vec();
         for (nodes, most) in [(94, 16.5), (1024, 16.05)] {
-            let bytes = encode(keys[..nodes].iter().map(|key| Some(&key[..]))).len();
+            let bytes = encode(keys[..nodes].iter().map(|key| Some(key.as_bytes()))).len();
             assert!(bytes as f64 <= most * nodes as f64, "{bytes} bytes for {nodes} keys");
         }
     }

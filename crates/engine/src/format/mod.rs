@@ -14,6 +14,7 @@ pub mod keys;
 pub mod levels;
 pub mod manifest;
 pub mod names;
+mod parts;
 pub mod record;
 pub mod roster;
 pub mod rows;

@@ -36,21 +36,23 @@ impl Term {
     pub const STREAM: Term = Term([u64::MAX, u64::MAX]);
 
     pub fn kind(salt: u64, kind: &str) -> Term {
-        Term::hashed(1, salt, kind)
+        Term::hashed(1, salt, kind.as_bytes())
     }
 
     /// Other keys may have it too.
-    pub fn key(salt: u64, key: &str) -> Term {
+    #[inline]
+    pub fn key(salt: u64, key: impl AsRef<[u8]>) -> Term {
         Term([Term::whole_key(salt, key).0[0], 0])
     }
 
     /// Formats 1 to 3 wrote this one.
-    pub fn whole_key(salt: u64, key: &str) -> Term {
-        Term::hashed(2, salt, key)
+    #[inline]
+    pub fn whole_key(salt: u64, key: impl AsRef<[u8]>) -> Term {
+        Term::hashed(2, salt, key.as_ref())
     }
 
-    fn hashed(tag: u64, salt: u64, text: &str) -> Term {
-        let hash = xxh3_128_with_seed(text.as_bytes(), salt);
+    fn hashed(tag: u64, salt: u64, text: &[u8]) -> Term {
+        let hash = xxh3_128_with_seed(text, salt);
         Term([tag << 62 | (hash >> 66) as u64, hash as u64])
     }
 
@@ -212,7 +214,7 @@ mod tests {
             id::new(3, 70_000 + (node % 500) as u32, (mix(node % 500) % 1_000_000 + node / 500) as u32)
         };
         let keys =
-            (0..450_000).map(|node| Term::key(7, &node.to_string()).row(id(node))).sorted().collect_vec();
+            (0..450_000).map(|node| Term::key(7, node.to_string()).row(id(node))).sorted().collect_vec();
         let others = [[0, 0, 0], [0, 0, 9], [1, 5, 8], [1, 5, 8], [1, 6, 2], [2, 0, u64::MAX], [u64::MAX; 3]];
         for rows in [&keys[5000..6024], &others, &[]] {
             assert_eq!(decode_page(&encode_page(rows)).unwrap(), rows);

@@ -92,17 +92,17 @@ fn encode_keys(payloads: &Payloads, contents: &Contents, is_arrow: bool) -> KeyF
     let digest = contents.digest(payloads.len()).expect("it was just encoded");
     let of_digest = || {
         let key =
-            |(payload, rare): (_, Payload)| Payload::key(payload).filter(|_| !rare.as_bytes().is_empty());
+            |(payload, rare): (_, Payload)| Payload::raw_key(payload).filter(|_| !rare.as_bytes().is_empty());
         payloads.iter().zip(digest.iter()).map(key)
     };
     let are_few =
-        of_digest().flatten().map(str::len).sum::<usize>() <= contents.key_bytes / DIGEST_KEYS_SHARE;
+        of_digest().flatten().map(<[u8]>::len).sum::<usize>() <= contents.key_bytes / DIGEST_KEYS_SHARE;
     KeyFrames {
         of_digest: if are_few { keys::encode(of_digest()) } else { Vec::new() },
         all: if is_arrow {
             keys::encode_arrow(payloads)
         } else {
-            keys::encode(payloads.iter().map(Payload::key))
+            keys::encode(payloads.iter().map(Payload::raw_key))
         },
     }
 }

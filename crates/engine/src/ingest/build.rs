@@ -111,7 +111,7 @@ impl Draft {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
             for (id, node) in ids.clone().zip(nodes.clone()) {
-                entry.rows.extend(batch.payloads.get(node).key().map(|key| Term::key(salt, key).row(id)));
+                entry.rows.extend(batch.payloads.get(node).raw_key().map(|key| Term::key(salt, key).row(id)));
             }
             let stored = topology.to_stored().expect("it was just built");
             let block = Block::encode(stored, &batch.parents[nodes.clone()], &batch.payloads, nodes);

@@ -65,14 +65,17 @@ impl RunWriter {
         self.end_file_if_full().await
     }
 
-    pub async fn push_row(&mut self, row: Row) -> Result<()> {
-        self.page.push(row);
-        if self.page.len() < self.storage.settings.page_rows {
-            return Ok(());
+    pub async fn push_rows(&mut self, mut rows: &[Row]) -> Result<()> {
+        let page_rows = self.storage.settings.page_rows;
+        while let Some(rest_of_page) = rows.split_off(..page_rows - self.page.len()) {
+            self.page.extend_from_slice(rest_of_page);
+            self.file.push_page(&self.page);
+            self.page.clear();
+            tokio::task::coop::consume_budget().await;
+            self.end_file_if_full().await?;
         }
-        self.file.push_page(&std::mem::take(&mut self.page));
-        tokio::task::coop::consume_budget().await;
-        self.end_file_if_full().await
+        self.page.extend_from_slice(rows);
+        Ok(())
     }
 
     /// Returns the files, once all are durable, and the sum of what they hold.
