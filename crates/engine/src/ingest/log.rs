@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, Shared, join, ready, try_join};
+use futures::future::{BoxFuture, Shared, join, join_all, try_join};
 use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::pace::Pace;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
-use crate::base::{Reservation, Trace};
+use crate::base::{Reservation, Runtime, Trace};
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
@@ -34,6 +34,9 @@ const SILENCE: Duration = Duration::from_millis(400);
 const BUSY_AFTER: Duration = Duration::from_secs(1);
 /// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
 const MEMORY_IN_SLOTS: usize = 256;
+/// Entries are made once there is this much work. One after another they take far less CPU than each by itself,
+/// since they find the compressor in its caches.
+const WORK_AT_ONCE: usize = 512 << 10;
 
 /// What is committed whole or not at all.
 #[derive(Default)]
@@ -107,12 +110,28 @@ impl State {
 }
 
 struct Group {
-    entries: Vec<BoxFuture<'static, Entry>>,
+    entries: Entries,
     bytes: usize,
     /// When an entry last came that was not the first.
     last_joined: Option<Instant>,
     succeeded: oneshot::Sender<()>,
     commit: Commit,
+}
+
+#[derive(Default)]
+struct Entries {
+    begun: Vec<BoxFuture<'static, Vec<Entry>>>,
+    /// Those that come after them, and the work of making these.
+    unmade: Vec<Box<dyn FnOnce() -> Entry + Send>>,
+    work: usize,
+}
+
+impl Entries {
+    fn begin(&mut self, runtime: &Runtime) {
+        let unmade = std::mem::take(&mut self.unmade);
+        let make = move || unmade.into_iter().map(|make| make()).collect();
+        self.begun.push(runtime.start_computing(std::mem::take(&mut self.work), make).boxed());
+    }
 }
 
 impl Log {
@@ -134,19 +153,25 @@ impl Log {
         self.state.lock().failed
     }
 
-    /// Queues an entry of about `bytes`, which may still be in the making, behind all earlier ones. If one of
-    /// those fails, so does this.
-    pub fn push(
+    /// Queues an entry behind all earlier ones. If one of those fails, so does this.
+    pub fn push(self: &Arc<Self>, entry: Entry) -> Commit {
+        self.push_unmade(0, 0, || entry)
+    }
+
+    /// The same for one of about `bytes` that takes `work` to make, as [`Runtime::compute`] counts it.
+    pub fn push_unmade(
         self: &Arc<Self>,
         bytes: usize,
-        entry: impl Future<Output = Entry> + Send + 'static,
+        work: usize,
+        make: impl FnOnce() -> Entry + Send + 'static,
     ) -> Commit {
-        let (storage, entry) = (&self.partition.storage, entry.boxed());
+        let (storage, make) = (&self.partition.storage, Box::new(make));
         let mut state = self.state.lock();
-        if state.waiting.back().is_none_or(|group| group.bytes >= storage.settings.slot_bytes) {
+        let is_first = state.waiting.back().is_none_or(|group| group.bytes >= storage.settings.slot_bytes);
+        if is_first {
             let (succeeded, outcome) = oneshot::channel();
             state.waiting.push_back(Group {
-                entries: Vec::new(),
+                entries: Entries::default(),
                 bytes: 0,
                 last_joined: None,
                 succeeded,
@@ -155,8 +180,12 @@ impl Log {
         }
         let group = state.waiting.back_mut().expect("a group was just ensured");
         group.bytes += bytes;
-        group.last_joined = (!group.entries.is_empty()).then(Instant::now);
-        group.entries.push(entry);
+        group.last_joined = (!is_first).then(Instant::now);
+        group.entries.unmade.push(make);
+        group.entries.work += work;
+        if group.entries.work >= WORK_AT_ONCE {
+            group.entries.begin(&storage.runtime);
+        }
         if self.is_full(group) {
             self.filled.notify_waiters();
         }
@@ -171,7 +200,7 @@ impl Log {
 
     /// Waits until all that is queued is durable, and proves that nobody else has taken the log over.
     pub async fn barrier(self: &Arc<Self>) -> Result<()> {
-        self.push(0, ready(Entry::default())).wait().await
+        self.push(Entry::default()).wait().await
     }
 
     async fn write_waiting(self: Arc<Self>) {
@@ -220,12 +249,12 @@ impl Log {
         group
     }
 
-    async fn write(&self, entries: Vec<BoxFuture<'_, Entry>>, bytes: usize) -> Result<()> {
+    async fn write(&self, mut entries: Entries, bytes: usize) -> Result<()> {
         let storage = &self.partition.storage;
         let (mut items, mut rows, mut tally, mut held) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
-        for entry in entries {
-            let entry = entry.await;
+        entries.begin(&storage.runtime);
+        for entry in join_all(entries.begun).await.into_iter().flatten() {
             items.extend(entry.items);
             rows.extend(entry.rows);
             tally.add(&entry.tally);

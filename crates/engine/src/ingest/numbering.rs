@@ -7,7 +7,6 @@
 //! Each opened stream is an index row, which is how a taken number is known. Formats 1 and 2 **counted** a
 //! partition's streams instead, in the bank of its own number, and began each at sequence 0.
 
-use std::future::ready;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -62,7 +61,7 @@ impl Numbering {
         }
         let first_id = free.ids.start;
         free.ids.start += id::new(0, 1, 0);
-        let commit = log.push(0, ready(Entry { rows: vec![Term::STREAM.row(first_id)], ..Entry::default() }));
+        let commit = log.push(Entry { rows: vec![Term::STREAM.row(first_id)], ..Entry::default() });
         free.commit = Some(commit.clone());
         Ok((first_id, commit))
     }

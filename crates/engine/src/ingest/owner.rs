@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, ready, try_join};
+use futures::future::{BoxFuture, try_join};
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
@@ -126,7 +126,7 @@ impl Owner {
         let next_id = turn.next_id;
         let items =
             if std::mem::replace(&mut turn.sealed, true) { Vec::new() } else { vec![Item::Seal(next_id)] };
-        let commit = self.log.push(0, ready(Entry { items, ..Entry::default() }));
+        let commit = self.log.push(Entry { items, ..Entry::default() });
         stream.finish(turn, commit, Vec::new()).await
     }
 
@@ -225,7 +225,7 @@ impl Owner {
         let (blocks, bytes) = (draft.blocks.clone(), draft.stored_bytes(batch));
         let (salt, new) = (self.tree.salt, batch.clone());
         let encode = move || Entry { memory: Some(memory), ..draft.encode(salt, &new) };
-        let commit = self.log.push(bytes, storage.runtime.start_computing(size, encode));
+        let commit = self.log.push_unmade(bytes, size, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
     }

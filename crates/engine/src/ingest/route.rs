@@ -4,18 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{COMMAND_DEADLINE, Ingest, Routed, build, partition_of};
 use crate::base::Backoff;
 use crate::catalog::Tree;
-use crate::cluster::{Command, Reply, Request};
+use crate::cluster::{Command, Reply, Request, Roster};
 use crate::format::roster::Member;
 
 /// A new roster ends a pause.
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_millis(400));
-/// How often a command that waits for an owner looks again at who that is.
-const REROUTE_INTERVAL: Duration = Duration::from_millis(100);
+/// A command that waits for an owner looks again at who that is with each new roster, and this often, since the
+/// tree may have grown. Few appends wait so long.
+const REROUTE_INTERVAL: Duration = Duration::from_millis(400);
 /// What any command costs its owner, in the bytes of a batch that cost as much.
 const COMMAND_WORK: usize = 32 << 10;
 
@@ -30,7 +31,7 @@ impl Ingest {
                 Some(owner) => tokio::select! {
                     biased;
                     result = self.run_at(owner, &tree, &command) => result,
-                    moved = self.until_moved(&tree, partition, owner) => Err(moved),
+                    moved = self.until_moved(&tree, partition, owner, roster.clone()) => Err(moved),
                 },
             };
             // The client of a node that is cut off does better to try another.
@@ -71,11 +72,18 @@ impl Ingest {
         }
     }
 
-    async fn until_moved(&self, tree: &Tree, partition: u16, owner: &Member) -> Error {
+    async fn until_moved(
+        &self,
+        tree: &Tree,
+        partition: u16,
+        owner: &Member,
+        mut roster: Arc<Roster>,
+    ) -> Error {
         loop {
-            sleep(REROUTE_INTERVAL).await;
+            let _either_way = timeout(REROUTE_INTERVAL, self.membership.changed_from(&roster)).await;
             self.membership.note_client();
-            if tree.keeper(&self.membership.roster(), Role::Ingest, partition) != Some(owner) {
+            roster = self.membership.roster();
+            if tree.keeper(&roster, Role::Ingest, partition) != Some(owner) {
                 return Error::unavailable(format!("the partition has left {}", owner.url));
             }
         }

@@ -25,6 +25,8 @@ const BYTES_PER_CORE: usize = 2 << 20;
 const APPEND_BYTES: usize = 32 << 10;
 /// So many times the tickets may stay at any pace, or one pause of the machine would refuse them.
 const ALWAYS_STAYING: usize = 8;
+/// Used tickets wait until they are this share of all, since a trip costs a tenth of an append.
+const TRIPS: usize = 8;
 /// The longest that a refused caller is asked to stay away.
 const LONGEST_PAUSE: Duration = Duration::from_secs(6);
 
@@ -135,7 +137,7 @@ impl Door {
             let state = &mut *self.state.lock();
             state.out -= bytes;
             self.let_in(state);
-            state.is_returning = state.used > 0;
+            state.is_returning = state.used >= self.bytes / TRIPS;
             if !state.is_returning {
                 return;
             }
@@ -176,7 +178,7 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         let state = &mut *self.door.state.lock();
         state.used += self.bytes;
-        if !std::mem::replace(&mut state.is_returning, true) {
+        if state.used >= self.door.bytes / TRIPS && !std::mem::replace(&mut state.is_returning, true) {
             tokio::spawn(self.door.clone().return_tickets());
         }
     }
