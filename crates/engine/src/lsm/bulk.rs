@@ -15,9 +15,9 @@ use super::blocks::Location;
 use crate::base::fault::Outcome;
 use crate::base::wire::unframe;
 use crate::base::{Budget, Trace, id};
-use crate::format::file::{BlockEntry, Extent};
-use crate::format::names::{FileName, job_of};
-use crate::store::{self, JOB_GAP_BYTES};
+use crate::format::file::{BlockEntry, Extent, Index};
+use crate::format::names::{FileKey, FileName, job_of};
+use crate::store::{self, JOB_GAP_BYTES, Stored};
 
 const LOOKUPS_IN_FLIGHT: usize = 32;
 const READS_IN_FLIGHT: usize = 64;
@@ -105,14 +105,29 @@ impl Partition {
         wanted: &[(NodeId, N)],
         mut positions: Range<usize>,
     ) -> Result<Vec<Located>> {
-        let (trace, mut blocks) = (Trace::default(), Vec::new());
+        let (trace, mut blocks) = (Trace::default(), Vec::<Located>::new());
         while !positions.is_empty() {
-            let next = self.despite_compaction(&trace, || self.locate_first(wanted, positions.clone())).await;
-            let next = self.unless_damaged(next)?.flatten();
+            let mut next = blocks.last().and_then(|(last, _)| self.locate_in(last.file, wanted, &positions));
+            if next.is_none() {
+                let first = || self.locate_first(wanted, positions.clone());
+                next = self.unless_damaged(self.despite_compaction(&trace, first).await)?.flatten();
+            }
             positions.start = next.as_ref().map_or(positions.start + 1, |(_, held)| held.end);
             blocks.extend(next);
         }
         Ok(blocks)
+    }
+
+    /// A stream's next block is mostly in the same file, and then needs no search of the runs and the archive.
+    fn locate_in<N>(
+        &self,
+        file: FileKey,
+        wanted: &[(NodeId, N)],
+        positions: &Range<usize>,
+    ) -> Option<Located> {
+        let (index, id) = (self.storage.indexes.get::<Index>(&Stored(file, 0))?, wanted[positions.start].0);
+        let entry = *index.around(id).0.filter(|entry| entry.ids().contains(&id))?;
+        Some(holding(Location { file, entry }, wanted, positions))
     }
 
     async fn locate_first<N>(
@@ -120,9 +135,8 @@ impl Partition {
         wanted: &[(NodeId, N)],
         positions: Range<usize>,
     ) -> Outcome<Option<Located>> {
-        let (start, wanted) = (positions.start, &wanted[positions]);
-        let location = self.locate(wanted[0].0, &Trace::default()).await?;
-        Ok(location.map(|at| (at, start..start + wanted.partition_point(|(id, _)| *id < at.entry.ids().end))))
+        let location = self.locate(wanted[positions.start].0, &Trace::default()).await?;
+        Ok(location.map(|at| holding(at, wanted, &positions)))
     }
 
     /// Blocks that a merge has moved meanwhile are located again.
@@ -163,4 +177,10 @@ impl Partition {
             read => read.map(Some),
         }
     }
+}
+
+/// A block, with the first of these positions and all the next that it holds.
+fn holding<N>(at: Location, wanted: &[(NodeId, N)], positions: &Range<usize>) -> Located {
+    let held = wanted[positions.clone()].iter().take_while(|(id, _)| *id < at.entry.ids().end).count();
+    (at, positions.start..positions.start + held)
 }

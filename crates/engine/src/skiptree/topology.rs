@@ -211,6 +211,18 @@ impl Topology {
         Some(self.places()?.into_iter().map(|(_, parent)| parent).collect())
     }
 
+    /// For every node, how many ids before it its parent is, or 0 for an entry. It decodes no ancestry.
+    pub fn steps(&self) -> Vec<u16> {
+        let mut steps = vec![1; self.len()];
+        for chain in &self.chains {
+            steps[chain.start as usize] = match chain.origin {
+                Origin::Fork { parent } => u16::try_from(chain.start - parent).unwrap_or(0),
+                Origin::Entry(_) => 0,
+            };
+        }
+        steps
+    }
+
     /// The first node of each entry, and its parent.
     pub fn entry_parents(&self) -> impl Iterator<Item = Option<(NodeId, Option<NodeId>)>> {
         let entries = self.chains.iter().filter_map(|chain| match &chain.origin {

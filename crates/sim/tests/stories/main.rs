@@ -21,6 +21,7 @@ mod lifecycle;
 mod liveness;
 mod load;
 mod losses;
+mod lowest_level;
 mod merging;
 mod named_streams;
 mod parents;

@@ -1,7 +1,8 @@
 //! Finds the ids of many stretches at once, in a few passes over the heads of their blocks.
 //!
 //! Each pass looks up every known node whose parent is not known. Trails name the nodes where a path left
-//! its blocks, and starts name the trails before, so two passes are enough for most stretches.
+//! its blocks, and starts name the trails before, so two passes are enough for most stretches. Where lineages
+//! share their blocks, the first meets nearly all of those. It keeps their [`Steps`], so the second reads little.
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use crate::skiptree::{Link, StoredLevels};
 
 /// No stream is long enough to reach it.
 pub const UNKNOWN: NodeId = NodeId::MAX;
+const PAGE_IDS: usize = 512;
 
 /// Whatever damage hides is left out, or [`UNKNOWN`].
 #[derive(Default)]
@@ -25,6 +27,12 @@ pub struct Climbed {
     /// Of one stretch after another.
     pub ids: Vec<NodeId>,
     pub tops: FxHashMap<NodeId, Above>,
+}
+
+/// The parents within the blocks that have been read, in pages of ids, as `Topology::steps` gives them.
+struct Steps {
+    pages: FxHashMap<NodeId, Box<[u16; PAGE_IDS]>>,
+    most_pages: usize,
 }
 
 /// Where a node stands.
@@ -38,18 +46,21 @@ struct Position {
 }
 
 impl Job {
-    pub(super) async fn climb(&self, stretches: &Arc<Vec<Stretch>>) -> Result<Climbed> {
+    /// `room` is the memory that it may use beside the ids.
+    pub(super) async fn climb(&self, stretches: &Arc<Vec<Stretch>>, room: u64) -> Result<Climbed> {
         let (all, stored) = (stretches.clone(), self.stored);
         let count = stretches.iter().map(|stretch| stretch.depths().len()).sum();
         let start = move || {
             let (mut ids, mut end) = (vec![UNKNOWN; count], 0);
             for stretch in all.iter() {
                 end += stretch.depths().len();
-                for link in stretch.known.iter().chain([&stretch.end]) {
+                for link in stretch.known.iter().chain(stretch.ends()) {
                     ids[end - 1 - (stretch.end.depth - link.depth) as usize] = link.id;
                 }
             }
-            Arc::new(Mutex::new(Climbed { ids, tops: FxHashMap::default() }))
+            let most_pages = room as usize / size_of::<[u16; PAGE_IDS]>();
+            let steps = Steps { pages: FxHashMap::default(), most_pages };
+            Arc::new(Mutex::new((Climbed { ids, tops: FxHashMap::default() }, steps)))
         };
         let climbed = self.runtime().compute(count * size_of::<NodeId>(), start).await;
         // The tops' blocks lie among those of the first pass.
@@ -58,7 +69,8 @@ impl Job {
         loop {
             let (known, all, mut edges) = (climbed.clone(), stretches.clone(), std::mem::take(&mut tops));
             let plan = move || {
-                add_edges(&known.lock().ids, &all, &mut asked, &mut edges);
+                let (known, steps) = &mut *known.lock();
+                add_edges(&mut known.ids, &all, steps, &mut asked, &mut edges);
                 (edges, asked)
             };
             let wanted;
@@ -68,15 +80,16 @@ impl Job {
             }
             let known = climbed.clone();
             let visit = move |visits: &[Visit<Option<Position>>]| {
-                let (ancestors, tops) = look_up(visits, stored);
-                let known = &mut *known.lock();
+                let (ancestors, tops, blocks) = look_up(visits, stored);
+                let (known, steps) = &mut *known.lock();
                 ancestors.into_iter().for_each(|(index, id)| known.ids[index as usize] = id);
                 known.tops.extend(tops);
+                blocks.iter().for_each(|(first, block)| steps.keep(*first, block));
                 Ok(())
             };
             self.visit_blocks(|entry| entry.head, || wanted, visit).await?;
         }
-        let mut climbed = std::mem::take(&mut *climbed.lock());
+        let mut climbed = std::mem::take(&mut climbed.lock().0);
         let tops = stretches.iter().filter_map(|stretch| Some(stretch.top?.id));
         let thin = tops.filter(|top| !climbed.tops.contains_key(top)).collect();
         climbed.tops.extend(self.above(thin).await?);
@@ -84,18 +97,39 @@ impl Job {
     }
 }
 
-/// The known nodes whose parents are not. One in a damaged block is asked for only once.
+impl Steps {
+    fn keep(&mut self, mut first: NodeId, mut steps: &[u16]) {
+        while !steps.is_empty() && self.pages.len() < self.most_pages {
+            let (page, at) = (first / PAGE_IDS as u64, first as usize % PAGE_IDS);
+            let (here, rest) = steps.split_at(steps.len().min(PAGE_IDS - at));
+            let page = self.pages.entry(page).or_insert_with(|| Box::new([0; PAGE_IDS]));
+            page[at..at + here.len()].copy_from_slice(here);
+            (first, steps) = (first + here.len() as u64, rest);
+        }
+    }
+
+    fn parent(&self, id: NodeId) -> Option<NodeId> {
+        let step = self.pages.get(&(id / PAGE_IDS as u64))?[id as usize % PAGE_IDS];
+        (step > 0).then(|| id - u64::from(step))
+    }
+}
+
+/// The known nodes whose parents are not, even from the `steps`. One in a damaged block is asked for only once.
 fn add_edges(
-    ids: &[NodeId],
+    ids: &mut [NodeId],
     stretches: &[Stretch],
+    steps: &Steps,
     asked: &mut [bool],
     edges: &mut Vec<(NodeId, Option<Position>)>,
 ) {
     let mut start = 0;
     for depths in stretches.iter().map(Stretch::depths) {
-        for (index, depth) in (start..).zip(depths.clone()).skip(1) {
-            let is_edge = ids[index] != UNKNOWN && ids[index - 1] == UNKNOWN;
-            if is_edge && !std::mem::replace(&mut asked[index], true) {
+        for (index, depth) in (start..start + depths.len()).zip(depths.clone()).skip(1).rev() {
+            if ids[index] == UNKNOWN || ids[index - 1] != UNKNOWN {
+                continue;
+            } else if let Some(parent) = steps.parent(ids[index]) {
+                ids[index - 1] = parent;
+            } else if !std::mem::replace(&mut asked[index], true) {
                 edges.push((
                     ids[index],
                     Some(Position { index: index as u32, depth, first_depth: depths.start }),
@@ -106,12 +140,14 @@ fn add_edges(
     }
 }
 
-type Found = (Vec<(u32, NodeId)>, Vec<(NodeId, Above)>);
+type Found = (Vec<(u32, NodeId)>, Vec<(NodeId, Above)>, Vec<(NodeId, Vec<u16>)>);
 
-/// The ancestors in their own stretches that these blocks name, by index, and the tops that are not thin.
+/// The ancestors in their own stretches that these blocks name, by index, the tops that are not thin,
+/// and each block's first id and steps.
 fn look_up(visits: &[Visit<Option<Position>>], stored: StoredLevels) -> Found {
-    let (mut ancestors, mut tops) = Found::default();
+    let (mut ancestors, mut tops, mut steps) = Found::default();
     for (visit, head) in visits.iter().filter_map(|visit| Some((visit, Head::decode(visit.frame)?))) {
+        steps.push((head.ids().start, head.topology.steps()));
         for &(id, position) in visit.wanted {
             let Some(Position { index, depth, first_depth }) = position else {
                 let whole = head.topology.ancestry(id, stored.levels).filter(|ancestry| !ancestry.is_thin);
@@ -126,5 +162,5 @@ fn look_up(visits: &[Visit<Option<Position>>], stored: StoredLevels) -> Found {
             ancestors.extend(links.map(|link| (index - (depth - link.depth), link.id)));
         }
     }
-    (ancestors, tops)
+    (ancestors, tops, steps)
 }

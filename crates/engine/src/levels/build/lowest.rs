@@ -12,7 +12,7 @@ use super::climb::{Climbed, UNKNOWN};
 use super::copy::{Copies, Draft, Nodes};
 use super::forks::Forks;
 use super::gather::{Chunk, Order};
-use super::stretches::{Above, Stretch};
+use super::stretches::{Above, Stretch, join};
 use super::{Job, even_parts};
 use crate::format::span_row::SpanRow;
 use crate::skiptree::{Link, STORED_LEVELS};
@@ -41,10 +41,15 @@ impl Job {
         let room = self.memory.bytes() - (BUCKETS_IN_FLIGHT as u64 + 1) * self.bucket_bytes();
         let mut pending = even_parts(stretches, room, |stretch| self.bytes(stretch, true));
         pending.reverse();
-        while let Some(mut stretches) = pending.pop() {
-            // Neighbours in a file must be in one bucket.
-            stretches.sort_unstable_by_key(|stretch| (stretch.cell, stretch.end));
-            let stretches = Arc::new(stretches);
+        while let Some(stretches) = pending.pop() {
+            let (stored, work) = (self.stored, size_of_val(&stretches[..]));
+            let arrange = move || {
+                let mut stretches = join(stretches, stored);
+                // Neighbours in a file must be in one bucket.
+                stretches.sort_unstable_by_key(|stretch| (stretch.cell, stretch.end.id));
+                Arc::new(stretches)
+            };
+            let stretches = self.runtime().compute(work, arrange).await;
             match self.copy_stretches(&stretches, room).await {
                 // Payloads were larger than those of the stretches' last blocks.
                 Err(error) if error.code == Code::TooLarge => {
@@ -72,7 +77,8 @@ impl Job {
         let guess = if is_compressed { total(true).min(room) } else { plain };
         let _memory = self.memory.reserve(guess + plain.min(self.memory.bytes() - room)).await;
 
-        let (ids, spans) = self.cut(stretches).await?;
+        // The payloads' memory is free until then.
+        let (ids, spans) = self.cut(stretches, guess / 2).await?;
         let spans = self.unbuilt(0, spans, |span| (span.rows[0].key, span.is_old)).await?;
         let (paths, forks, drafts) = self.draft(&ids, stretches, spans).await;
         let alone = (stretches.len() == 1).then(|| drafts.clone());
@@ -93,9 +99,9 @@ impl Job {
     }
 
     /// The ids of the stretches, and their spans, each once and as a path of its own.
-    async fn cut(&self, stretches: &Arc<Vec<Stretch>>) -> Result<(Arc<Vec<NodeId>>, Vec<Path>)> {
+    async fn cut(&self, stretches: &Arc<Vec<Stretch>>, room: u64) -> Result<(Arc<Vec<NodeId>>, Vec<Path>)> {
         let (Climbed { ids, tops }, stretches, stored) =
-            (self.climb(stretches).await?, stretches.clone(), self.stored);
+            (self.climb(stretches, room).await?, stretches.clone(), self.stored);
         let work = size_of_val(&ids[..]);
         let cut = move || {
             let (mut spans, mut seen, root) = (Vec::new(), FxHashSet::default(), Above::default());
@@ -113,7 +119,7 @@ impl Job {
                 for row in stretch.cut(&ids[start..end], above, stored) {
                     let index = |depth| start as u32 + depth - depths.start;
                     let ids = index(row.depths().start)..index(row.depths().end);
-                    let is_old = above.is_old && row.key.node != stretch.end;
+                    let is_old = above.is_old && !stretch.ends().contains(&row.key.node);
                     if seen.insert(row.key.node.id) {
                         spans.push(Path { rows: vec![row], ids, stretch: number, is_old });
                     }

@@ -1,4 +1,5 @@
-//! Finds how far up each marked anchor's path must be copied, and cuts that stretch into spans.
+//! Finds how far up each marked anchor's path must be copied, joins stretches that follow one another, and cuts
+//! them into spans.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,14 +10,19 @@ use rootline_protocol::{NodeId, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Job;
+use crate::base::id;
 use crate::format::block::Head;
 use crate::format::span_row::SpanRow;
+use crate::format::stamps::Stamp;
 use crate::lsm::Visit;
-use crate::skiptree::{Ancestry, Link, StoredLevels};
+use crate::skiptree::{Ancestry, Link, STORED_LEVELS, StoredLevels};
 
 /// A stretch that is longer than this many spans ends early if others have its upper part too. Thin branches of a
 /// thick trunk then share that.
 const LONG_SPANS: u32 = 2;
+
+/// A row links to its top and to the anchors that this one's block names.
+const LINKED_ANCHORS: usize = 3;
 
 /// A block whose file is older than this many jobs of its partition may have rows deep in the tables.
 const OLD_JOBS: u64 = 512;
@@ -30,6 +36,7 @@ pub struct Above {
     /// With the starts.
     trail: Vec<Link>,
     sizes: Sizes,
+    written_ms: u64,
     pub is_old: bool,
 }
 
@@ -45,16 +52,24 @@ pub struct Sizes {
 pub struct Stretch {
     pub end: Link,
     pub top: Option<Link>,
+    /// The ends of the stretches that were joined to it from above, in order.
+    joints: Vec<Link>,
     /// The end's nearest ancestor in the next level.
     pub cell: Option<NodeId>,
     /// Some of the nodes between.
-    pub known: Box<[Link]>,
+    pub known: Vec<Link>,
     pub sizes: Sizes,
+    /// Of its end, unless its top is in the same stream.
+    moved_ms: Option<u64>,
 }
 
 impl Stretch {
     pub fn depths(&self) -> Range<u32> {
         self.top.map_or(0, |top| top.depth + 1)..self.end.depth + 1
+    }
+
+    pub fn ends(&self) -> impl Iterator<Item = &Link> {
+        self.joints.iter().chain([&self.end])
     }
 
     /// Its spans, given its `ids` and what lies above its top.
@@ -68,20 +83,56 @@ impl Stretch {
             pass(&mut tower, top);
             anchors.push(top);
         }
+        let mut ends = self.ends().peekable();
         for node in self.depths().zip(ids).map(|(depth, &id)| Link { depth, id }) {
-            if stored.reaches(0, node.id) || node == self.end {
+            let is_end = ends.next_if_eq(&&node).is_some();
+            if stored.reaches(0, node.id) || is_end {
                 let (key, links) = (stored.key(0, node, &tower), stored.links(0, &tower, &anchors));
                 rows.push(SpanRow::hole(key, links));
                 pass(&mut tower, node);
+            }
+            if is_end {
+                anchors.push(node);
+                anchors.drain(..anchors.len().saturating_sub(LINKED_ANCHORS));
             }
         }
         rows
     }
 }
 
+/// Makes one of a stretch and the only one below it, until they are long enough for every level. So the more
+/// a job has of a path, the fewer copies it makes, and the less the levels above have to copy again.
+pub fn join(mut stretches: Vec<Stretch>, stored: StoredLevels) -> Vec<Stretch> {
+    let (below, mut open) = (stretches.iter().counts_by(|stretch| stretch.top), FxHashMap::default());
+    let mut joined = Vec::<Stretch>::new();
+    stretches.sort_unstable_by_key(|stretch| stretch.end);
+    for stretch in stretches {
+        let (end, mut at) = (stretch.end, joined.len());
+        match open.remove(&stretch.top) {
+            Some(above) => {
+                at = above;
+                let above = &mut joined[at];
+                above.joints.push(std::mem::replace(&mut above.end, end));
+                above.joints.extend(stretch.joints);
+                above.known.extend(stretch.known);
+                above.sizes.plain = above.sizes.plain.max(stretch.sizes.plain);
+                above.sizes.compressed = above.sizes.compressed.max(stretch.sizes.compressed);
+            }
+            None => joined.push(stretch),
+        }
+        if below.get(&Some(end)) == Some(&1) && !stored.is_long(STORED_LEVELS - 1, joined[at].depths().len())
+        {
+            open.insert(Some(end), at);
+        }
+    }
+    joined
+}
+
 impl Job {
-    /// The stretches that end at those `ends` that have no span, in the same order, and then the ones above
-    /// those that end early.
+    /// The stretches that end at those `ends` that have no span, and the ones above those that end early.
+    ///
+    /// Neighbours need the same blocks. Paths that stay in a stream share them with the others of that stream,
+    /// and paths that move share them with all others of their time.
     pub(super) async fn stretches(&self, mut ends: Vec<Link>) -> Result<Vec<Stretch>> {
         let (mut stretches, mut seen, stored) = (Vec::new(), FxHashSet::default(), self.stored);
         ends.retain(|end| seen.insert(end.id));
@@ -114,10 +165,17 @@ impl Job {
                 ends.extend(early.filter(|link| seen.insert(link.id)));
                 let (top, cell) = (early.or(anchor), stored.nearest(1, &above.tower).map(|root| root.id));
                 let known = above.trail.iter().copied().filter(|&link| Some(link) > top).collect();
-                stretches.push(Stretch { end, top, cell, known, sizes: above.sizes });
+                let moved_ms = top.filter(|top| !id::same_stream(top.id, end.id)).map(|_| above.written_ms);
+                let (joints, sizes) = (Vec::new(), above.sizes);
+                stretches.push(Stretch { end, top, joints, cell, known, sizes, moved_ms });
             }
         }
-        Ok(stretches)
+        let work = size_of_val(&stretches[..]);
+        let sort = move || {
+            stretches.sort_unstable_by_key(|stretch| (stretch.moved_ms, stretch.end.id));
+            stretches
+        };
+        Ok(self.runtime().compute(work, sort).await)
     }
 
     /// Leaves out the nodes of damaged blocks.
@@ -161,6 +219,7 @@ impl Job {
 impl Above {
     pub fn of<N>(ancestry: &Ancestry, visit: &Visit<N>, head: &Head, stored: StoredLevels) -> Above {
         let each = |bytes: usize| bytes.div_ceil(head.topology.len()) as u32;
+        let stamps = head.stamps.iter(head.topology.len(), Stamp::default());
         Above {
             tower: stored.links(0, &ancestry.tower, &[]),
             anchors: ancestry.anchors.to_vec(),
@@ -170,6 +229,7 @@ impl Above {
                 plain: each(head.contents.bytes) + 4,
                 compressed: each(visit.entry.body.len as usize),
             },
+            written_ms: stamps.last().map_or(0, |(_, stamp)| stamp.ms),
             is_old: visit.jobs_ago > OLD_JOBS,
         }
     }
