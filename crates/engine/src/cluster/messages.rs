@@ -127,7 +127,7 @@ pub enum Reply {
         value: NodeId,
         incarnation: u64,
     },
-    /// A field for each id asked for: its packed ancestry, or nothing if that is not at hand.
+    /// Compressed, a field for each id asked for: its packed ancestry, or nothing if that is not at hand.
     Ancestries(Bytes),
     Failed(Error),
     /// One for each nudge.

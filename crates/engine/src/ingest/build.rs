@@ -3,8 +3,6 @@
 //! It takes two steps, because a stream's next batch has to wait only for the first: [`build`] links the nodes
 //! to their ancestors, and [`Draft::encode`] compresses their events.
 
-use std::sync::Arc;
-
 use itertools::Itertools;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 
@@ -15,10 +13,12 @@ use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::rows::{Term, mark};
-use crate::skiptree::{Ancestry, Spacing, Topology};
+use crate::skiptree::{Ancestry, Packer, Spacing, Topology};
 
 /// About how much smaller a topology that is full of entries gets when it is stored thin.
 const THINNING: usize = 3;
+/// A block is stored thin if it has more than an entry for this many nodes.
+const NODES_PER_WHOLE_ENTRY: usize = 8;
 
 /// The work of building a batch, as [`crate::base::runtime::Runtime::compute`] counts it.
 pub fn work_bytes(batch: &Batch) -> usize {
@@ -36,20 +36,25 @@ pub fn memory_bytes(batch: &Batch) -> u64 {
 pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestries) -> Result<Draft> {
     let (settings, levels) = (&tree.storage.settings, tree.levels());
     let spacing = Spacing { least: settings.anchor_spacing, dense_trail: settings.dense_trail };
-    let mut draft = Draft::default();
-    let mut topology =
-        Topology::packed(first_id, batch.len().min(settings.block_nodes), 2 * ancestries.byte_len());
+    let (mut draft, mut blocks, mut packed) = (Draft::default(), Vec::new(), Vec::new());
+    let begin = |id| {
+        let (entries, nodes) = entries_ahead(batch, id, settings.block_nodes);
+        (Topology::with_capacity(id, entries, 64 * entries), entries * NODES_PER_WHOLE_ENTRY > nodes)
+    };
+    let (mut topology, mut is_thin) = begin(first_id);
+    let mut packer = Packer::with_capacity(batch.len().min(settings.block_nodes), 2 * ancestries.byte_len());
     // The last entry's in this block.
     let (mut ancestry, mut entered_from) = (Ancestry::default(), None);
     let mut depths: Vec<u32> = Vec::with_capacity(batch.len());
     for id in first_id..batch.end_id() {
         let position = (id - batch.first_id) as usize;
         let is_full = topology.len() >= settings.block_nodes
-            || topology.byte_len() >= THINNING * settings.block_topology_bytes
+            || packer.byte_len() >= THINNING * settings.block_topology_bytes
             || batch.payloads.bytes_of(position - topology.len()..position + 1).len() > settings.block_bytes;
         if is_full && topology.len() > 0 {
-            draft.blocks.push(topology.cut().into());
-            entered_from = None;
+            blocks.push(packer.finish(&topology));
+            draft.topologies.push(topology);
+            ((topology, is_thin), entered_from) = (begin(id), None);
         }
 
         let depth = match batch.parents[position] {
@@ -59,23 +64,32 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
             }
             Some(parent) if entered_from == Some(parent) => {
                 topology.push_sibling();
+                packer.push_sibling();
                 ancestry.depth
             }
             Some(parent) => {
                 let decoded = match ancestries.packed(parent) {
-                    Some(packed) => ancestry.unpack_over(packed),
-                    None => block_of(&draft.blocks, parent)
-                        .ok_or_else(|| unknown_parent(id, parent))?
-                        .ancestry_over(parent, levels, &mut ancestry),
+                    Some(packed) => ancestry.unpack_over(packed, levels),
+                    None => {
+                        let block = block_of(&blocks, parent).ok_or_else(|| unknown_parent(id, parent))?;
+                        packed.clear();
+                        block.copy_ancestry(parent, levels, &mut packed);
+                        ancestry.unpack_over(&packed, levels)
+                    }
                 };
                 entered_from = Some(decoded.map(|()| parent).ok_or_else(|| broken_links(parent))?);
                 let marked = ancestry.cross(parent, levels, spacing);
                 draft.entry.rows.extend(marked.map(mark));
+                packer.push_entry(&ancestry);
+                if is_thin {
+                    ancestry.thin();
+                }
                 topology.push_entry(&ancestry);
                 ancestry.depth
             }
             None => {
                 topology.push_entry(&Ancestry::default());
+                packer.push_entry(&Ancestry::default());
                 entered_from = None;
                 0
             }
@@ -87,34 +101,43 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
         depths.push(depth);
         draft.entry.tally.count_nodes(levels.of(id) as usize, 1);
     }
-    draft.blocks.push(topology.cut().into());
+    blocks.push(packer.finish(&topology));
+    draft.topologies.push(topology);
+    draft.entry.blocks = blocks.into();
     draft.entry.tally.max_depth = depths.into_iter().max().unwrap_or(0);
     Ok(draft)
+}
+
+/// About how many entries a block that begins at `first_id` will have, and how many nodes. Siblings count as one.
+fn entries_ahead(batch: &Batch, first_id: NodeId, block_nodes: usize) -> (usize, usize) {
+    let parents = &batch.parents[(first_id - batch.first_id) as usize..];
+    let parents = &parents[..parents.len().min(block_nodes)];
+    let is_outside = |parent: &&NodeId| !(first_id..batch.end_id()).contains(parent);
+    (parents.iter().flatten().filter(is_outside).dedup().count(), parents.len())
 }
 
 /// The blocks of a batch, still without their payloads.
 #[derive(Default)]
 pub struct Draft {
-    pub blocks: Vec<Arc<Topology>>,
-    entry: Entry,
+    topologies: Vec<Topology>,
+    pub entry: Entry,
 }
 
 impl Draft {
     /// About its size in a log slot, if events shrink to half.
     pub fn stored_bytes(&self, batch: &Batch) -> usize {
-        batch.payloads.byte_len() / 2 + self.blocks.iter().map(|block| block.byte_len()).sum::<usize>()
+        batch.payloads.byte_len() / 2 + self.topologies.iter().map(Topology::byte_len).sum::<usize>()
     }
 
     pub fn encode(self, salt: u64, batch: &Batch) -> Entry {
-        let Draft { blocks, mut entry } = self;
-        for topology in &blocks {
+        let Draft { topologies, mut entry } = self;
+        for topology in topologies {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
             for (id, node) in ids.clone().zip(nodes.clone()) {
                 entry.rows.extend(batch.payloads.get(node).raw_key().map(|key| Term::key(salt, key).row(id)));
             }
-            let stored = topology.to_stored().expect("it was just built");
-            let block = Block::encode(stored, &batch.parents[nodes.clone()], &batch.payloads, nodes);
+            let block = Block::encode(topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
                 entry.rows.push(Term::kind(salt, kind.name).row(ids.end - 1));
@@ -122,7 +145,7 @@ impl Draft {
             entry.rows.extend(block.head.contents.kinds().next().map(|_| Term::ANY_EVENT.row(ids.end - 1)));
             entry.items.push(Item::Block(block));
         }
-        Entry { blocks, ..entry }
+        entry
     }
 }
 

@@ -25,7 +25,7 @@ use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::jobs::Nudger;
 use crate::lsm::{Partition, RecentSlots};
-use crate::skiptree::Topology;
+use crate::skiptree::PackedBlock;
 
 /// A log is busy once it has gone without a silence for a while. Until then its owner looks before it writes: a
 /// restore may have spared it and still have lost the parents of its next nodes, and a slot that may stay the last
@@ -45,7 +45,7 @@ pub struct Entry {
     pub rows: Vec<Row>,
     pub tally: Tally,
     /// Both are kept until the commit, for the stream's next batches and against the budget.
-    pub blocks: Vec<Arc<Topology>>,
+    pub blocks: Arc<[PackedBlock]>,
     pub memory: Option<Reservation>,
 }
 
@@ -285,8 +285,8 @@ impl Log {
         let start = RecentSlots::start_of(&file);
         self.commit(file, number, turn).await?;
         self.recent.push(start);
-        let blocks = held.iter().flat_map(|(blocks, _)| blocks);
-        blocks.for_each(|block| storage.cache_topology(self.partition.key.tree, block.clone()));
+        let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
+        blocks.for_each(|block| storage.cache_parents(self.partition.key.tree, block.clone()));
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&self.nudger.tree.name)).inc_by(nodes);
         storage.metrics.log_slots.inc();

@@ -127,7 +127,7 @@ impl Owner {
         let items =
             if std::mem::replace(&mut turn.sealed, true) { Vec::new() } else { vec![Item::Seal(next_id)] };
         let commit = self.log.push(Entry { items, ..Entry::default() });
-        stream.finish(turn, commit, Vec::new()).await
+        stream.finish(turn, commit, Arc::default()).await
     }
 
     pub async fn append(
@@ -222,7 +222,7 @@ impl Owner {
         let draft = storage.runtime.compute(size, work).await?;
 
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
-        let (blocks, bytes) = (draft.blocks.clone(), draft.stored_bytes(batch));
+        let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));
         let (salt, new) = (self.tree.salt, batch.clone());
         let encode = move || Entry { memory: Some(memory), ..draft.encode(salt, &new) };
         let commit = self.log.push_unmade(bytes, size, encode);

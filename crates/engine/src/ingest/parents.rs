@@ -21,12 +21,12 @@ use tokio::time::sleep;
 
 use crate::base::fault::broken_links;
 use crate::base::id;
-use crate::base::wire::{Reader, Writer};
+use crate::base::wire::{Reader, Writer, compress, decompress};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Reply, Request};
 use crate::lsm::Storage;
-use crate::skiptree::{Ancestry, Levels, Topology};
+use crate::skiptree::{Ancestry, Levels, PackedBlock};
 
 /// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
 /// makes this node busier too.
@@ -77,9 +77,11 @@ impl Ancestries {
         }
     }
 
-    fn get(&self, id: NodeId) -> Result<Ancestry> {
+    fn get(&self, id: NodeId, levels: Levels) -> Result<Ancestry> {
         let mut ancestry = Ancestry::default();
-        self.packed(id).and_then(|packed| ancestry.unpack_over(packed)).ok_or_else(|| broken_links(id))?;
+        self.packed(id)
+            .and_then(|packed| ancestry.unpack_over(packed, levels))
+            .ok_or_else(|| broken_links(id))?;
         Ok(ancestry)
     }
 
@@ -107,24 +109,23 @@ struct AtHand<'a> {
     tree: u64,
     levels: Levels,
     /// In order.
-    pending: &'a [Arc<Topology>],
-    last: Option<Arc<Topology>>,
-    spare: Ancestry,
+    pending: &'a [PackedBlock],
+    last: Option<PackedBlock>,
 }
 
 impl<'a> AtHand<'a> {
-    fn new(storage: &'a Storage, tree: u64, levels: Levels, pending: &'a [Arc<Topology>]) -> Self {
-        AtHand { storage, tree, levels, pending, last: None, spare: Ancestry::default() }
+    fn new(storage: &'a Storage, tree: u64, levels: Levels, pending: &'a [PackedBlock]) -> Self {
+        AtHand { storage, tree, levels, pending, last: None }
     }
 
     /// Appends nothing if it is not at hand.
     fn pack(&mut self, id: NodeId, out: &mut Vec<u8>) {
         if !self.last.as_ref().is_some_and(|last| last.ids().contains(&id)) {
             self.last =
-                block_of(self.pending, id).cloned().or_else(|| self.storage.cached_topology(self.tree, id));
+                block_of(self.pending, id).cloned().or_else(|| self.storage.cached_parent(self.tree, id));
         }
         if let Some(block) = &self.last {
-            block.pack_ancestry(id, self.levels, &mut self.spare, out);
+            block.copy_ancestry(id, self.levels, out);
         }
     }
 }
@@ -152,7 +153,7 @@ pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<No
 }
 
 /// Looks in `blocks`, which are in order.
-pub fn block_of(blocks: &[Arc<Topology>], id: NodeId) -> Option<&Arc<Topology>> {
+pub fn block_of(blocks: &[PackedBlock], id: NodeId) -> Option<&PackedBlock> {
     blocks
         .get(blocks.partition_point(|block| block.ids().end <= id))
         .filter(|block| block.ids().contains(&id))
@@ -167,7 +168,7 @@ pub fn ancestries_at_hand(storage: &Storage, tree: u64, salt: u64, ids: &[NodeId
         at_hand.pack(id, &mut packed);
         answers.field(&packed);
     }
-    answers.into()
+    compress(&answers).into()
 }
 
 impl Parents {
@@ -184,18 +185,18 @@ impl Parents {
         self: &Arc<Self>,
         tree: &Arc<Tree>,
         ids: Vec<NodeId>,
-        pending: &[Arc<Topology>],
+        pending: &[PackedBlock],
     ) -> Result<Ancestries> {
         let mut found = self.look_up_as_held(tree, ids, pending).await?;
         if !found.thin.is_empty() {
-            let thin = std::mem::take(&mut found.thin);
+            let (thin, levels) = (std::mem::take(&mut found.thin), tree.levels());
             let base_of = |ancestry: &Ancestry, id| ancestry.base().ok_or_else(|| broken_links(id));
-            let bases = thin.iter().map(|&id| base_of(&found.get(id)?, id)).try_collect()?;
+            let bases = thin.iter().map(|&id| base_of(&found.get(id, levels)?, id)).try_collect()?;
             // A base is whole in its newest block. One that is cached from before a merge may be thin itself.
             let bases = Box::pin(self.look_up(tree, bases, &[])).await?;
             for id in thin {
-                let mut ancestry = found.get(id)?;
-                ancestry.complete(&bases.get(base_of(&ancestry, id)?)?, tree.levels());
+                let mut ancestry = found.get(id, levels)?;
+                ancestry.complete(&bases.get(base_of(&ancestry, id)?, levels)?, levels);
                 found.add(id, |out| ancestry.pack(out));
             }
         }
@@ -206,7 +207,7 @@ impl Parents {
         self: &Arc<Self>,
         tree: &Arc<Tree>,
         mut ids: Vec<NodeId>,
-        pending: &[Arc<Topology>],
+        pending: &[PackedBlock],
     ) -> Result<Ancestries> {
         ids.sort_unstable();
         ids.dedup();
@@ -304,6 +305,7 @@ impl Parents {
             // Those that came meanwhile have waited too, so they also go to the store.
             return drop(self.take_waiting(&key, false));
         };
+        let answers = Bytes::from(decompress(&answers).unwrap_or_default());
         let mut fields = Reader(&answers);
         for Question { ids, answer } in questions {
             let rest = fields.0;

@@ -15,7 +15,7 @@ use super::numbering::Numbering;
 use super::room::REORDERING;
 use crate::base::Trace;
 use crate::base::id;
-use crate::skiptree::Topology;
+use crate::skiptree::PackedBlock;
 
 #[derive(Default)]
 pub struct Stream {
@@ -32,7 +32,7 @@ pub struct Progress {
     pub next_id: NodeId,
     pub sealed: bool,
     /// What may not be committed yet, and so is in no cache. The log holds the blocks until then.
-    pending: Vec<(Commit, Vec<Weak<Topology>>)>,
+    pending: Vec<(Commit, Weak<[PackedBlock]>)>,
 }
 
 pub type Turn<'a> = MappedMutexGuard<'a, Progress>;
@@ -58,9 +58,9 @@ impl Progress {
     }
 
     /// In order.
-    pub fn pending_blocks(&mut self) -> Vec<Arc<Topology>> {
+    pub fn pending_blocks(&mut self) -> Vec<PackedBlock> {
         self.pending.retain(|(commit, _)| !commit.is_done());
-        self.pending.iter().flat_map(|(_, blocks)| blocks).filter_map(Weak::upgrade).collect()
+        self.pending.iter().filter_map(|(_, blocks)| blocks.upgrade()).collect::<Vec<_>>().concat()
     }
 }
 
@@ -121,11 +121,12 @@ impl Stream {
         &self,
         mut turn: Turn<'_>,
         commit: Commit,
-        blocks: Vec<Arc<Topology>>,
+        blocks: Arc<[PackedBlock]>,
     ) -> Result<NodeId> {
         let next_id = blocks.last().map_or(turn.next_id, |block| block.ids().end);
         turn.next_id = next_id;
-        turn.pending.push((commit.clone(), blocks.into_iter().map(|block| Arc::downgrade(&block)).collect()));
+        turn.pending.push((commit.clone(), Arc::downgrade(&blocks)));
+        drop(blocks);
         drop(turn);
         self.advanced.notify_waiters();
         commit.wait().await?;

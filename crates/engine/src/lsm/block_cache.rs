@@ -1,4 +1,4 @@
-//! Blocks' heads or topologies by the ids that they hold. No file is named, so compaction invalidates nothing.
+//! Heads or packed blocks by the ids that they hold. No file is named, so compaction invalidates nothing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,48 +12,59 @@ use rustc_hash::FxHashMap;
 
 use crate::base::id;
 use crate::format::block::Head;
-use crate::skiptree::Topology;
+use crate::skiptree::PackedBlock;
 
 const SHARDS: usize = 32;
 /// What the queues and the allocator spend on an entry, and the map on a stream.
 const ENTRY_BYTES: u64 = 96;
 const STREAM_BYTES: u64 = 160;
-/// A block is spared for another round after this many uses. The batch or two that continue a block use it
-/// and never come back, and sparing it would halve the time that new ones have.
+/// A head is spared for another round after this many uses. Those of one query would halve the time that new heads have.
 const USES_TO_STAY: u8 = 3;
 
 /// A tree's incarnation and an id.
 type Key = (u64, NodeId);
 
-pub trait OfBlock {
-    fn topology(&self) -> &Topology;
+/// A cheap handle.
+pub trait OfBlock: Clone {
+    fn ids(&self) -> Range<NodeId>;
     fn bytes(&self) -> u64;
+    fn stays_after(uses: u8) -> bool;
     /// Whether it should replace another of the same ids.
     fn has_more_than(&self, _other: &Self) -> bool {
         false
     }
 }
 
-impl OfBlock for Topology {
-    fn topology(&self) -> &Topology {
-        self
+impl OfBlock for PackedBlock {
+    fn ids(&self) -> Range<NodeId> {
+        self.ids()
     }
 
     fn bytes(&self) -> u64 {
-        (size_of::<Topology>() + self.memory_bytes()) as u64
+        // The allocator rounds up.
+        self.byte_len() as u64 * 17 / 16
+    }
+
+    /// Most have been used as often as they ever will be. To spare those would be to evict the newest, which have not.
+    fn stays_after(_: u8) -> bool {
+        false
     }
 }
 
-impl OfBlock for Head {
-    fn topology(&self) -> &Topology {
-        &self.topology
+impl OfBlock for Arc<Head> {
+    fn ids(&self) -> Range<NodeId> {
+        self.topology.ids()
     }
 
     fn bytes(&self) -> u64 {
         self.memory_bytes() as u64
     }
 
-    fn has_more_than(&self, other: &Head) -> bool {
+    fn stays_after(uses: u8) -> bool {
+        uses >= USES_TO_STAY
+    }
+
+    fn has_more_than(&self, other: &Self) -> bool {
         self.keys.is_some() && other.keys.is_none()
     }
 }
@@ -74,13 +85,7 @@ struct Entry<T> {
     /// Of its first id.
     sequence: u32,
     uses: u8,
-    block: Arc<T>,
-}
-
-impl<T: OfBlock> Entry<T> {
-    fn ids(&self) -> Range<NodeId> {
-        self.block.topology().ids()
-    }
+    block: T,
 }
 
 impl<T: OfBlock> BlockCache<T> {
@@ -89,18 +94,18 @@ impl<T: OfBlock> BlockCache<T> {
         BlockCache { shards, bytes: 0.into(), capacity, clock: Mutex::default() }
     }
 
-    pub fn get(&self, tree: u64, id: NodeId) -> Option<Arc<T>> {
+    pub fn get(&self, tree: u64, id: NodeId) -> Option<T> {
         let mut shard = self.shard(tree, id).lock();
         let entries = shard.get_mut(&(tree, id::stream_start(id)))?;
         let entry = entries.get_mut(starting_by(entries, id).checked_sub(1)?)?;
-        entry.ids().contains(&id).then(|| {
+        entry.block.ids().contains(&id).then(|| {
             entry.uses = entry.uses.saturating_add(1);
             entry.block.clone()
         })
     }
 
-    pub fn insert(&self, tree: u64, block: Arc<T>) {
-        let ids = block.topology().ids();
+    pub fn insert(&self, tree: u64, block: T) {
+        let ids = block.ids();
         let mut shard = self.shard(tree, ids.start).lock();
         let entries = shard.entry((tree, id::stream_start(ids.start))).or_insert_with(|| {
             self.bytes.fetch_add(STREAM_BYTES, Relaxed);
@@ -109,7 +114,7 @@ impl<T: OfBlock> BlockCache<T> {
         // A merge only joins blocks, so two that overlap are nested. The larger one stays.
         let mut at = starting_by(entries, ids.start);
         if let Some(before) = at.checked_sub(1).map(|before| &entries[before]) {
-            let old = before.ids();
+            let old = before.block.ids();
             if old.end >= ids.end && !(old == ids && block.has_more_than(&before.block)) {
                 return;
             }
@@ -133,7 +138,7 @@ impl<T: OfBlock> BlockCache<T> {
         if let Some(entries) = shard.get_mut(&stream)
             && let Ok(at) = entries.binary_search_by_key(&id::sequence(first_id), |entry| entry.sequence)
         {
-            if std::mem::take(&mut entries[at].uses) >= USES_TO_STAY {
+            if T::stays_after(std::mem::take(&mut entries[at].uses)) {
                 self.clock.lock().push_back((tree, first_id));
                 return true;
             }
@@ -164,20 +169,39 @@ fn starting_by<T>(entries: &VecDeque<Entry<T>>, id: NodeId) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::block::Block;
+    use crate::skiptree::Topology;
 
-    fn block(ids: Range<NodeId>) -> Arc<Topology> {
+    fn topology(ids: Range<NodeId>) -> Topology {
         let mut topology = Topology::starting_at(ids.start);
         topology.push_entry(&Default::default());
         (ids.start..ids.end - 1).for_each(|parent| topology.push_child(parent));
-        Arc::new(topology)
+        topology
+    }
+
+    fn block(ids: Range<NodeId>) -> PackedBlock {
+        PackedBlock::of(&topology(ids)).unwrap()
+    }
+
+    fn head(id: NodeId) -> Arc<Head> {
+        Block::encode(topology(id..id + 1), &[], &Default::default(), 0..0).head
     }
 
     #[test]
-    fn a_full_cache_keeps_the_newest_blocks_of_every_stream_and_those_in_use() {
-        let newest = |round| (0..50).map(move |stream| id::new(0, stream, round));
-        let cache = BlockCache::new(1000 * (block(0..1).bytes() + ENTRY_BYTES));
-        for id in (0..=400).flat_map(newest) {
+    fn blocks_that_have_had_their_children_do_not_outlast_those_that_have_not() {
+        let cache = BlockCache::new(100 * (block(0..1).bytes() + ENTRY_BYTES));
+        for id in 0..1000 {
             cache.insert(7, block(id..id + 1));
+            assert!((0..20).all(|_| cache.get(7, id.saturating_sub(10)).is_some()));
+        }
+    }
+
+    #[test]
+    fn a_full_cache_keeps_the_newest_heads_of_every_stream_and_those_in_use() {
+        let newest = |round| (0..50).map(move |stream| id::new(0, stream, round));
+        let cache = BlockCache::new(1000 * (head(0).bytes() + ENTRY_BYTES));
+        for id in (0..=400).flat_map(newest) {
+            cache.insert(7, head(id));
             assert!(cache.get(7, 0).is_some());
         }
         assert!((390..=400).flat_map(newest).all(|id| cache.get(7, id).is_some()));
@@ -192,7 +216,11 @@ mod tests {
             let start = (random >> 8) % 1024 / nodes * nodes;
             cache.insert(7, block(start..start + nodes));
             (start..start + nodes).for_each(|id| largest[id as usize] = nodes.max(largest[id as usize]));
-            assert!((0..1024).map(|id| cache.get(7, id).map_or(0, |block| block.len() as u64)).eq(largest));
+            assert!(
+                (0..1024)
+                    .map(|id| cache.get(7, id).map_or(0, |block| block.ids().count() as u64))
+                    .eq(largest)
+            );
         }
         cache.capacity = 0;
         cache.insert(8, block(0..1));

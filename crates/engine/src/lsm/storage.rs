@@ -12,7 +12,7 @@ use crate::base::{Budget, Environment, Flights, Runtime, Settings};
 use crate::cluster::Membership;
 use crate::format::block::Head;
 use crate::format::names::FileKey;
-use crate::skiptree::Topology;
+use crate::skiptree::PackedBlock;
 use crate::store::{Cache, Store, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
@@ -31,11 +31,11 @@ pub struct Storage {
     pub whole_slots: Option<Budget>,
     /// When a query last wanted keys.
     pub(super) keys_sought: Mutex<Option<Instant>>,
-    pub(super) heads: BlockCache<Head>,
+    pub(super) heads: BlockCache<Arc<Head>>,
     pub(super) head_reads: Flights<(FileKey, NodeId), Arc<Head>>,
-    /// All that an append needs of its parents' blocks: of those that this node has committed, and of heads that were
-    /// asked for again. A head that is read once does not push these out.
-    topologies: BlockCache<Topology>,
+    /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
+    /// once does not push these out.
+    parents: BlockCache<PackedBlock>,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub(super) indexes: Cache,
     /// The bodies of blocks, as they are stored.
@@ -56,7 +56,7 @@ impl Storage {
             keys_sought: Mutex::default(),
             heads: BlockCache::new(shares.heads),
             head_reads: Flights::default(),
-            topologies: BlockCache::new(shares.parents),
+            parents: BlockCache::new(shares.parents),
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),
             settings,
@@ -71,17 +71,16 @@ impl Storage {
     }
 
     /// The same for a parent.
-    pub fn cached_topology(&self, tree: u64, id: NodeId) -> Option<Arc<Topology>> {
-        self.topologies.get(tree, id).or_else(|| {
-            let topology = Arc::new(self.heads.get(tree, id)?.topology.clone());
-            self.cache_topology(tree, topology.clone());
-            Some(topology)
+    pub fn cached_parent(&self, tree: u64, id: NodeId) -> Option<PackedBlock> {
+        self.parents.get(tree, id).or_else(|| {
+            PackedBlock::of(&self.heads.get(tree, id)?.topology)
+                .inspect(|block| self.cache_parents(tree, block.clone()))
         })
     }
 
     /// The block must be committed.
-    pub fn cache_topology(&self, tree: u64, topology: Arc<Topology>) {
-        self.topologies.insert(tree, topology);
+    pub fn cache_parents(&self, tree: u64, block: PackedBlock) {
+        self.parents.insert(tree, block);
     }
 
     /// For a while, the heads that owners send come with their keys.

@@ -22,7 +22,7 @@ use crate::store::{Cache, Cached};
 pub const RECALL_BYTES: u64 = 3 << 20;
 
 pub struct Recall {
-    heads: BlockCache<Head>,
+    heads: BlockCache<Arc<Head>>,
     /// Also those that were not found. Blocks stand in for a span, so that is never wrong.
     rows: Cache<NodeId>,
     spans: Cache<SpanName>,

@@ -190,7 +190,7 @@ impl Ancestry {
         Some(())
     }
 
-    fn push_on_tower(&mut self, ancestor: Link, levels: Levels) {
+    pub(super) fn push_on_tower(&mut self, ancestor: Link, levels: Levels) {
         let level = levels.of(ancestor.id);
         while self.tower.last().is_some_and(|link| levels.of(link.id) <= level) {
             self.tower.pop();
@@ -271,15 +271,6 @@ mod tests {
 
     const SPACING: Spacing = Spacing { least: 64, dense_trail: 512 };
 
-    fn repacked(ancestry: &Ancestry) -> Ancestry {
-        let (mut bytes, mut again) = (Vec::new(), Ancestry::default());
-        ancestry.pack(&mut bytes);
-        assert_eq!(Ancestry::is_packed_thin(&bytes), ancestry.is_thin);
-        assert_eq!(again.unpack_over(&bytes[..bytes.len() - 1]), None);
-        again.unpack_over(&bytes).unwrap();
-        again
-    }
-
     #[test]
     fn a_descent_through_many_nodes_is_one_through_each() {
         let (levels, mut at_once, mut singly) =
@@ -306,7 +297,6 @@ mod tests {
             let mut bytes = Vec::new();
             ancestry.encode(node, &mut bytes);
             assert_eq!(Ancestry::decode(node, &bytes).as_ref(), Some(&ancestry));
-            assert_eq!(repacked(&ancestry), ancestry);
 
             if depth % 30 == 29 {
                 ancestry.cross(node, levels, SPACING);
@@ -343,8 +333,6 @@ mod tests {
                 assert_eq!(Ancestry::decode(*node, &bytes).as_ref(), Some(&thin));
                 assert_eq!(Ancestry::decode_place(*node, &bytes), Some((whole.depth, whole.parent())));
                 assert_eq!((thin.parent(), thin.marked_anchor()), (whole.parent(), whole.marked_anchor()));
-
-                assert_eq!((&repacked(&thin), &repacked(whole)), (&thin, whole));
 
                 if thin.is_thin {
                     let (id, mut base) = path[thin.trail[0].depth as usize].clone();

@@ -45,6 +45,7 @@ mod topology;
 pub use ancestry::{Ancestry, Link, Spacing};
 pub use coverage::Coverage;
 pub use descent::{Descent, Lookup};
+pub use packed::{PackedBlock, Packer};
 use rootline_protocol::NodeId;
 pub use stored::{STORED_LEVELS, SpanKey, StoredLevels};
 pub use topology::{IdRuns, Topology};

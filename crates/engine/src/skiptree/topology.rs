@@ -3,8 +3,6 @@
 //! A block is a list of **chains**, in each of which every node's parent is the id before it. A chain
 //! forks from a node of the same block, or is an **entry** and stores its first node's ancestry.
 //! Siblings that enter one after another share it.
-//!
-//! An owner builds and keeps a block with **packed** ancestries, which are all whole, and converts it for the store.
 
 use std::ops::Range;
 
@@ -14,9 +12,7 @@ use smallvec::SmallVec;
 use super::{Ancestry, Levels, Link};
 use crate::base::wire::{Reader, Writer, compress, decompress};
 
-/// Ancestries that take more than this for each node of their block are stored thin...
-const THIN_OVER_BYTES: usize = 16;
-/// ...and compressed if they still take more than this, and enough in all to be worth a call.
+/// Ancestries are compressed if they take more than this for each node, and enough in all to be worth a call.
 const COMPRESS_OVER_BYTES: usize = 8;
 const LEAST_COMPRESSED_BYTES: usize = 2048;
 
@@ -28,7 +24,6 @@ pub struct Topology {
     entries: Vec<u8>,
     /// Where the last of them starts.
     last_entry: u32,
-    is_packed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -78,28 +73,13 @@ impl IdRuns {
 
 impl Topology {
     pub fn starting_at(first_id: NodeId) -> Self {
-        Topology {
-            ids: first_id..first_id,
-            chains: Vec::new(),
-            entries: Vec::new(),
-            last_entry: 0,
-            is_packed: false,
-        }
+        Topology::with_capacity(first_id, 0, 0)
     }
 
-    /// An empty packed one, with room for so many entries and bytes of them.
-    pub fn packed(first_id: NodeId, entries: usize, bytes: usize) -> Self {
-        let (chains, entries) = (Vec::with_capacity(entries), Vec::with_capacity(bytes));
-        Topology { chains, entries, is_packed: true, ..Topology::starting_at(first_id) }
-    }
-
-    /// Takes its nodes out as a block with no room to spare, and goes on after them.
-    pub fn cut(&mut self) -> Topology {
-        let block = self.clone();
-        (self.ids.start, self.last_entry) = (self.ids.end, 0);
-        self.chains.clear();
-        self.entries.clear();
-        block
+    /// With room for so many chains, and bytes of their ancestries.
+    pub fn with_capacity(first_id: NodeId, chains: usize, bytes: usize) -> Self {
+        let (chains, entries) = (Vec::with_capacity(chains), Vec::with_capacity(bytes));
+        Topology { ids: first_id..first_id, chains, entries, last_entry: 0 }
     }
 
     pub fn ids(&self) -> Range<NodeId> {
@@ -131,10 +111,7 @@ impl Topology {
     /// Adds a root, or a node whose parent is in another block.
     pub fn push_entry(&mut self, ancestry: &Ancestry) {
         let start = self.entries.len() as u32;
-        match self.is_packed {
-            true => ancestry.pack(&mut self.entries),
-            false => ancestry.encode(self.ids.start, &mut self.entries),
-        }
+        ancestry.encode(self.ids.start, &mut self.entries);
         let (earlier, new) = self.entries.split_at(start as usize);
         if earlier[self.last_entry as usize..] == *new {
             self.entries.truncate(start as usize);
@@ -158,7 +135,7 @@ impl Topology {
             match chain.origin {
                 Origin::Fork { parent } => self.push_child(next.ids.start + u64::from(parent)),
                 Origin::Entry(ref bytes) => {
-                    next.decode_entry(next.entry(bytes), &mut entry)?;
+                    entry.decode_over(next.ids.start, next.entry(bytes))?;
                     match entry.parent().filter(|parent| self.ids.contains(parent)) {
                         // A node whose ancestry is whole may be a base, so it never goes under a thin entry.
                         Some(parent) if entry.is_thin || !self.climb(parent)?.0.is_thin => {
@@ -173,31 +150,11 @@ impl Topology {
         Some(())
     }
 
-    /// A new block as it is stored: with thin ancestries, if the whole ones are much of it.
-    ///
-    /// Only for a block as it was appended: once joined, one entry may stand for many that must stay whole.
-    pub fn to_stored(&self) -> Option<Topology> {
-        let is_thin = self.entries.len() > THIN_OVER_BYTES * self.len();
-        let (mut stored, mut entry) = (Topology::starting_at(self.ids.start), Ancestry::default());
-        stored.chains.reserve(self.chains.len());
-        stored.entries.reserve(self.entries.len());
-        let mut converted = 0;
-        for (index, chain) in self.chains.iter().enumerate() {
-            match &chain.origin {
-                Origin::Fork { .. } => stored.chains.push(chain.clone()),
-                Origin::Entry(bytes) if bytes.end == converted => stored.push_sibling(),
-                Origin::Entry(bytes) => {
-                    self.decode_entry(self.entry(bytes), &mut entry)?;
-                    if is_thin {
-                        entry.thin();
-                    }
-                    stored.push_entry(&entry);
-                    converted = bytes.end;
-                }
-            }
-            stored.ids.end = self.chain_end(index);
-        }
-        Some(stored)
+    /// Where each chain starts and, unless it is an entry, where its parent is.
+    pub(super) fn chains(&self) -> impl ExactSizeIterator<Item = (u32, Option<u32>)> {
+        let parent =
+            |chain: &Chain| if let Origin::Fork { parent } = chain.origin { Some(parent) } else { None };
+        self.chains.iter().map(move |chain| (chain.start, parent(chain)))
     }
 
     /// The first node of each entry.
@@ -229,7 +186,7 @@ impl Topology {
             Origin::Entry(bytes) => Some((self.first_of(chain), self.entry(bytes))),
             Origin::Fork { .. } => None,
         });
-        entries.map(|(id, entry)| Some((id, self.place(entry)?.1)))
+        entries.map(|(id, entry)| Some((id, Ancestry::decode_place(self.ids.start, entry)?.1)))
     }
 
     /// Its nodes that have this parent, in order.
@@ -250,7 +207,7 @@ impl Topology {
                 Origin::Fork { parent } => {
                     (places[*parent as usize].0 + 1, Some(self.ids.start + u64::from(*parent)))
                 }
-                Origin::Entry(bytes) => self.place(self.entry(bytes))?,
+                Origin::Entry(bytes) => Ancestry::decode_place(self.ids.start, self.entry(bytes))?,
             };
             places.push((depth, parent));
             places.extend((depth + 1..).zip((self.first_of(chain)..self.chain_end(index) - 1).map(Some)));
@@ -260,9 +217,8 @@ impl Topology {
 
     /// The path's stay in this block: the ancestry of its entry, and the ids from there down to `id`.
     pub fn climb(&self, id: NodeId) -> Option<(Ancestry, IdRuns)> {
-        let ((entry, runs), mut ancestry) = (self.stay(id)?, Ancestry::default());
-        self.decode_entry(entry, &mut ancestry)?;
-        Some((ancestry, runs))
+        let (entry, runs) = self.stay(id)?;
+        Some((Ancestry::decode(self.ids.start, entry)?, runs))
     }
 
     /// Climbs from a link's node, and checks that the node is as deep as the link says.
@@ -271,35 +227,10 @@ impl Topology {
     }
 
     pub fn ancestry(&self, id: NodeId, levels: Levels) -> Option<Ancestry> {
-        let mut ancestry = Ancestry::default();
-        self.ancestry_over(id, levels, &mut ancestry)?;
-        Some(ancestry)
-    }
-
-    /// The same in place.
-    pub fn ancestry_over(&self, id: NodeId, levels: Levels, ancestry: &mut Ancestry) -> Option<()> {
-        let (entry, runs) = self.stay(id)?;
-        self.decode_entry(entry, ancestry)?;
+        let ((entry, runs), mut ancestry) = (self.stay(id)?, Ancestry::default());
+        ancestry.decode_over(self.ids.start, entry)?;
         runs.0.into_iter().for_each(|run| ancestry.descend(run.start..run.end.min(id), levels));
-        Some(())
-    }
-
-    /// Appends it as [`Ancestry::pack`] does. `spare` is overwritten.
-    pub fn pack_ancestry(
-        &self,
-        id: NodeId,
-        levels: Levels,
-        spare: &mut Ancestry,
-        out: &mut Vec<u8>,
-    ) -> Option<()> {
-        let offset = self.offset(id)?;
-        match self.chain_at(offset) {
-            Chain { start, origin: Origin::Entry(bytes) } if self.is_packed && *start == offset => {
-                out.extend_from_slice(self.entry(bytes))
-            }
-            _ => self.ancestry_over(id, levels, spare).map(|()| spare.pack(out))?,
-        }
-        Some(())
+        Some(ancestry)
     }
 
     pub fn depth(&self, id: NodeId) -> Option<u32> {
@@ -307,7 +238,6 @@ impl Topology {
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        assert!(!self.is_packed, "only the stored form is stored");
         out.number(self.ids.start);
         if self.entries.len() <= LEAST_COMPRESSED_BYTES.max(COMPRESS_OVER_BYTES * self.len()) {
             return self.encode_chains(out);
@@ -329,9 +259,12 @@ impl Topology {
     /// As [`Self::climb`], with the entry still encoded.
     fn stay(&self, id: NodeId) -> Option<(&[u8], IdRuns)> {
         let mut runs = IdRuns::default();
-        let mut offset = self.offset(id)?;
+        let mut offset = self.ids.contains(&id).then(|| (id - self.ids.start) as u32)?;
         loop {
-            let chain = self.chain_at(offset);
+            // Where each node is a chain, the search would be over hundreds, and mostly miss the CPU's cache.
+            let own = self.chains.get(offset as usize).filter(|chain| chain.start == offset);
+            let search = || &self.chains[self.chains.partition_point(|chain| chain.start <= offset) - 1];
+            let chain = own.unwrap_or_else(search);
             runs.0.push(self.first_of(chain)..self.ids.start + u64::from(offset) + 1);
             match &chain.origin {
                 Origin::Fork { parent } => offset = *parent,
@@ -341,16 +274,6 @@ impl Topology {
                 }
             }
         }
-    }
-
-    fn offset(&self, id: NodeId) -> Option<u32> {
-        self.ids.contains(&id).then(|| (id - self.ids.start) as u32)
-    }
-
-    fn chain_at(&self, offset: u32) -> &Chain {
-        // Where each node is a chain, the search would be over hundreds, and mostly miss the CPU's cache.
-        let own = self.chains.get(offset as usize).filter(|chain| chain.start == offset);
-        own.unwrap_or_else(|| &self.chains[self.chains.partition_point(|chain| chain.start <= offset) - 1])
     }
 
     fn encode_chains(&self, out: &mut Vec<u8>) {
@@ -388,7 +311,6 @@ impl Topology {
             chains,
             entries,
             last_entry: entry.start,
-            is_packed: false,
         })
     }
 
@@ -402,17 +324,5 @@ impl Topology {
 
     fn entry(&self, bytes: &Range<u32>) -> &[u8] {
         &self.entries[bytes.start as usize..bytes.end as usize]
-    }
-
-    fn decode_entry(&self, entry: &[u8], ancestry: &mut Ancestry) -> Option<()> {
-        if self.is_packed { ancestry.unpack_over(entry) } else { ancestry.decode_over(self.ids.start, entry) }
-    }
-
-    fn place(&self, entry: &[u8]) -> Option<(u32, Option<NodeId>)> {
-        if !self.is_packed {
-            return Ancestry::decode_place(self.ids.start, entry);
-        }
-        let mut ancestry = Ancestry::default();
-        ancestry.unpack_over(entry).map(|()| (ancestry.depth, ancestry.parent()))
     }
 }
