@@ -84,6 +84,13 @@ impl Process {
         tasks.iter().for_each(AbortHandle::abort);
     }
 
+    /// A task that has ended keeps its memory until this is called, or its place is needed.
+    pub fn forget_ended_tasks(&self) {
+        let tasks = &mut self.state.lock().tasks;
+        tasks.retain(|task| !task.is_finished());
+        tasks.shrink_to_fit();
+    }
+
     pub fn pause(&self) {
         self.state.lock().frozen.get_or_insert_default();
     }

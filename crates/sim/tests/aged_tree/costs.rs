@@ -87,6 +87,7 @@ impl Costs {
         }
         sleep(Duration::from_secs(60)).await;
         for (node, memory) in NODES.into_iter().zip(&mut costs.memory) {
+            cluster.process(node).forget_ended_tasks();
             let before = ALLOCATOR.allocated();
             cluster.kill(node);
             tokio::task::yield_now().await;

@@ -8,7 +8,7 @@ use rootline_engine::Node;
 use rootline_protocol::Code;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
-use rootline_sim::world::World;
+use rootline_sim::world::{Request, World};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
@@ -79,8 +79,19 @@ fn a_lost_manifest_gives_corrupt_and_costs_no_file() {
 
 #[test]
 fn a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again() {
+    let all_reads = &AtomicUsize::new(0);
+    stories(0..1, |world| async move {
+        let (_, mut pen) = merged(&world).await;
+        let merge = async {
+            pen.write(5).await;
+            wait(60.0).await;
+        };
+        let is_read = |request: &&Request| request.is_from("compact-0") && request.reads(Object::Manifest);
+        all_reads.store(world.store.requests_during(merge).await.iter().filter(is_read).count(), Relaxed);
+    });
+    assert!(all_reads.load(Relaxed) >= 10);
     // Some of a merge's reads are those of its swaps.
-    for reads_before in 0..14 {
+    for reads_before in 0..all_reads.load(Relaxed) {
         stories(0..1, |world| async move {
             let (tree, mut pen) = merged(&world).await;
             tree.cluster.excuses_stops.store(true, Relaxed);
