@@ -325,8 +325,8 @@ impl Node {
                 Ok(tail.map_or(Reply::Done, Reply::Tail))
             }
             Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),
-            Request::Offer { nudge, jobs } => {
-                self.0.compactor.accept_offer(nudge, jobs);
+            Request::Offer { nudge, load } => {
+                self.0.compactor.accept_offer(nudge, load);
                 Ok(Reply::Done)
             }
             Request::Liveness(message) => self.0.membership.answer(message),

@@ -90,6 +90,10 @@ impl Host for Machine {
         Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
     }
 
+    fn cores(&self) -> usize {
+        self.cores as usize
+    }
+
     fn busy_time(&self) -> Duration {
         let stolen = std::fs::read_to_string("/proc/stat").ok().and_then(|stat| stolen_from_each_core(&stat));
         let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();

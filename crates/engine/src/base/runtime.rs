@@ -51,6 +51,10 @@ pub trait Host: Send + Sync {
     fn thread_time(&self) -> Duration {
         Duration::ZERO
     }
+    /// How many jobs can compute at once.
+    fn cores(&self) -> usize {
+        1
+    }
     /// A first guess at the store's time. All waiting uses `tokio::time`.
     fn unix_ms(&self) -> u64;
     /// The time that this process has used of each core, and that its machine's host has taken from them. Without
@@ -175,6 +179,10 @@ impl Runtime {
     /// By the store's clock, to within a second or two. For lag figures, pacing and guesses only.
     pub fn unix_ms(&self) -> u64 {
         self.clock.unix_ms()
+    }
+
+    pub fn cores(&self) -> usize {
+        self.host.cores()
     }
 
     pub fn busy_time(&self) -> Duration {

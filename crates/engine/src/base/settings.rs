@@ -79,6 +79,8 @@ pub struct Settings {
     pub stored_levels: [u32; 4],
     /// How much of the logs makes a window. A longer one decompresses each block fewer times.
     pub window_interval: Duration,
+    /// A window's work is cut into shares of so many bytes of nodes for each compact node: about a second of one core.
+    pub share_bytes: u64,
     /// No copy is larger: a query holds several in memory, and reads each with one request.
     pub largest_span_bytes: u64,
 
@@ -205,6 +207,7 @@ impl Settings {
             dense_trail: 512,
             stored_levels: [8, 10, 14, 17],
             window_interval: Duration::from_millis(3500),
+            share_bytes: 48 * MIB,
             largest_span_bytes: 16 * MIB,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
@@ -256,6 +259,7 @@ impl Settings {
             dense_trail: 128,
             stored_levels: [2, 4, 6, 7],
             window_interval: Duration::from_millis(500),
+            share_bytes: 16 << 10,
             largest_span_bytes: 16 << 10,
             ..Settings::for_memory(256 * MIB)
         }

@@ -39,10 +39,10 @@ pub enum Request {
         from: u64,
         with_keys: bool,
     },
-    /// From a compact node that has so many jobs, to another.
+    /// From a compact node that the job would make so busy, in percent, to another.
     Offer {
         nudge: Nudge,
-        jobs: usize,
+        load: usize,
     },
 }
 

@@ -9,6 +9,7 @@ mod archive;
 mod jobs;
 mod merge;
 mod policy;
+mod stamina;
 mod summary;
 mod visit;
 
@@ -27,11 +28,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::base::metrics::tree_label;
 use crate::base::{Shares, Trace};
-use crate::catalog::{Catalog, Tree, lifecycle};
+use crate::catalog::{Catalog, Tree, lifecycle, unknown_tree};
 use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::names::{self, PartitionKey};
-use crate::jobs::{Chores, Outbox, collect};
+use crate::jobs::{Chores, Load, Outbox, collect};
 use crate::levels::Builder;
 use crate::lsm::{Partition, Storage};
 
@@ -48,8 +49,7 @@ pub struct Compactor {
     budgets: Arc<Budgets>,
     /// When the members last changed.
     swept: Mutex<Instant>,
-    /// Each of the large jobs that run holds a clone.
-    large_jobs: Arc<()>,
+    load: Arc<Load>,
     levels: Builder,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
     waiting_since_ms: Mutex<BTreeMap<PartitionKey, (String, u64)>>,
@@ -61,18 +61,27 @@ enum Chore {
     SweepTree {
         tree: String,
     },
+    /// By the tree's id, so that a dropped tree's work takes no request that is meant for its namesake.
     Partition {
         tree: String,
+        id: u64,
         number: u16,
     },
     Levels {
         tree: String,
+        id: u64,
     },
     Packs(PartitionKey),
     /// Finishes a drop, and collects dropped incarnations.
     Retire {
         tree: String,
     },
+}
+
+impl Chore {
+    fn partition(tree: &Tree, number: u16) -> Chore {
+        Chore::Partition { tree: tree.name.clone(), id: tree.id, number }
+    }
 }
 
 impl Compactor {
@@ -83,12 +92,13 @@ impl Compactor {
         outbox: Arc<Outbox>,
         shares: &Shares,
     ) -> Arc<Self> {
+        let load = Load::new(storage.runtime.cores());
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges)),
             swept: Instant::now().into(),
-            large_jobs: Arc::default(),
-            levels: Builder::new(membership.clone(), outbox.clone(), shares.levels),
+            levels: Builder::new(membership.clone(), outbox.clone(), load.clone(), shares.levels),
+            load,
             storage,
             catalog,
             membership,
@@ -136,18 +146,31 @@ impl Compactor {
                 return Ok(());
             }
         }
-        self.nudge(tree.clone(), partition);
+        self.request(match partition {
+            Some(number) => Chore::Partition { tree: tree.clone(), id: incarnation, number },
+            None => Chore::Retire { tree: tree.clone() },
+        });
         Ok(())
     }
 
     /// Looks for the job that a busier compact node has offered.
-    pub fn accept_offer(self: &Arc<Self>, Nudge { tree, partition, .. }: Nudge, busier_than: usize) {
+    pub fn accept_offer(
+        self: &Arc<Self>,
+        Nudge { tree, incarnation: id, partition }: Nudge,
+        their_percent: usize,
+    ) {
         match partition {
-            Some(number) if self.large_jobs() < busier_than => {
-                self.request(Chore::Partition { tree, number })
+            Some(number) if self.load.percent_with_another() < their_percent => {
+                self.request(Chore::Partition { tree, id, number })
             }
             Some(_) => {}
-            None => self.request(Chore::Levels { tree }),
+            None => {
+                self.request(Chore::Levels { tree, id });
+                // A reminder can wait for the next turn, or two members with long jobs would never rest.
+                if their_percent < usize::MAX {
+                    self.levels.wake(id);
+                }
+            }
         }
     }
 
@@ -157,19 +180,8 @@ impl Compactor {
         if policy::is_filling(&partition.known(), &self.storage.settings) {
             // Its tree may have been dropped.
             partition.renew_manifest(&Trace::default());
-            self.request(Chore::Partition { tree: tree.name.clone(), number });
+            self.request(Chore::partition(tree, number));
         }
-    }
-
-    fn large_jobs(&self) -> usize {
-        Arc::strong_count(&self.large_jobs) - 1
-    }
-
-    fn nudge(self: &Arc<Self>, tree: String, partition: Option<u16>) {
-        self.request(match partition {
-            Some(number) => Chore::Partition { tree, number },
-            None => Chore::Retire { tree },
-        });
     }
 
     pub fn report_lag(&self) {
@@ -209,11 +221,8 @@ impl Compactor {
         match chore {
             Chore::Sweep => self.sweep_trees().await,
             Chore::SweepTree { tree } => self.sweep_tree(tree).await,
-            Chore::Partition { tree, number } => {
-                let tree = self.catalog.reopen(tree, &Trace::default()).await?;
-                if *number >= tree.partition_count() {
-                    return Ok(());
-                }
+            Chore::Partition { tree, id, number } => {
+                let tree = self.open(tree, *id).await?;
                 let was_keeper =
                     self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Compact, *number));
                 let result = visit::visit(self, &tree, *number).await;
@@ -221,16 +230,17 @@ impl Compactor {
                 self.note_waiting(&tree, key, None);
                 if !tree.is_still_live().await? {
                     self.storage.runtime.spawn(collect::collect_stragglers(self.storage.clone(), key));
-                    // The visit may have taken requests that were meant for a new tree of this name.
-                    self.request(chore.clone());
                 } else if was_keeper && !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     self.outbox.nudge(&tree, Some(*number));
                 }
                 result
             }
-            Chore::Levels { tree } => {
-                let tree = self.catalog.open(tree, &Trace::default()).await?;
+            Chore::Levels { tree, id } => {
+                let tree = match self.catalog.open(tree, &Trace::default()).await? {
+                    known if known.id == *id => known,
+                    _ => self.open(tree, *id).await?,
+                };
                 let result = self.levels.build(&tree).await;
                 if !tree.is_still_live().await? {
                     // Its jobs may have written after the tree was emptied.
@@ -242,6 +252,12 @@ impl Compactor {
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Retire { tree } => self.retire(tree).await,
         }
+    }
+
+    /// As of now. One that has been dropped is unknown, whatever has its name.
+    async fn open(&self, name: &str, id: u64) -> Result<Arc<Tree>> {
+        let tree = self.catalog.reopen(name, &Trace::default()).await?;
+        if tree.id == id { Ok(tree) } else { Err(unknown_tree(name)) }
     }
 
     /// Whether the partition falls to this node. The tree is opened again, because it may have grown.
@@ -269,7 +285,7 @@ impl Compactor {
         if self.membership.is_me(roster.tree_keeper(name))
             && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())
         {
-            self.nudge(name.to_owned(), None);
+            self.request(Chore::Retire { tree: name.to_owned() });
         }
         if let Some(tree) = tree {
             let kept = (0..tree.partition_count())
@@ -279,7 +295,7 @@ impl Compactor {
                     && policy::is_settled(&partition.known(), &self.storage.settings)
             };
             kept.filter(|&number| !has_settled_since(tree.partition(number)))
-                .for_each(|number| self.nudge(name.to_owned(), Some(number)));
+                .for_each(|number| self.request(Chore::partition(&tree, number)));
         }
         Ok(())
     }
@@ -306,7 +322,7 @@ impl Compactor {
         let compactor = self.clone();
         self.storage.runtime.spawn(async move {
             let _retried_by_the_chore = collect::collect_stragglers(compactor.storage.clone(), key).await;
-            compactor.nudge(name, None);
+            compactor.request(Chore::Retire { tree: name });
         });
         Ok(())
     }

@@ -86,16 +86,32 @@ pub fn is_filling(view: &View, settings: &Settings) -> bool {
     !view.is_closed() && (view.tail_bytes() >= settings.full_run_bytes || view.tail.len() >= MOST_SLOTS)
 }
 
-/// Whether the log has made a full run, and the next is not overdue.
+/// Whether the log has made a full run, and is still growing as far as the manifest shows.
 pub fn is_busy(manifest: &Manifest, runtime: &Runtime, settings: &Settings) -> bool {
-    let due = last_fill(manifest).min(settings.light_merge_interval);
-    let is_recent = runtime.age(manifest.floor_ms()) < due + due / 2 + settings.merge_interval;
-    is_recent && manifest.runs.last().is_some_and(|run| run.bytes() >= settings.full_run_bytes)
+    since_full_run(manifest, runtime, settings)
+        .is_some_and(|(age, fill)| age < fill * 3 / 2 + settings.merge_interval)
+}
+
+/// Whether the log has made a full run, and the next is claimed or not overdue.
+pub fn is_on_time(manifest: &Manifest, runtime: &Runtime, settings: &Settings) -> bool {
+    since_full_run(manifest, runtime, settings).is_some_and(|(age, fill)| {
+        age < fill + settings.merge_interval || manifest.is_claimed(&(manifest.floor..u64::MAX))
+    })
+}
+
+/// If the last run is full, its age and the time in which the next should fill.
+fn since_full_run(
+    manifest: &Manifest,
+    runtime: &Runtime,
+    settings: &Settings,
+) -> Option<(Duration, Duration)> {
+    manifest.runs.last().filter(|run| run.bytes() >= settings.full_run_bytes)?;
+    Some((runtime.age(manifest.floor_ms()), last_fill(manifest).min(settings.light_merge_interval)))
 }
 
 /// How long the log took to gather the last run.
 pub fn last_fill(manifest: &Manifest) -> Duration {
-    Duration::from_millis(manifest.runs.last().map_or(0, |run| run.last_ms.saturating_sub(run.first_ms)))
+    manifest.runs.last().map_or(Duration::ZERO, Run::fill)
 }
 
 /// Runs are archived in order, so a small one goes if a full one is behind it.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use rootline_protocol::{Result, Role};
 use tokio::time::Instant;
 
+use super::stamina::Stamina;
 use super::{Chore, Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
@@ -25,10 +26,8 @@ use crate::lsm::{Partition, View};
 
 /// A partition that wakes up has this many merges before a light log has to wait longer.
 const PROMPT_MERGES: u32 = 3;
-/// An owner whose CPU is this busy leaves its log to the compact nodes, and so does one whose merge took longer
-/// than the log took to fill. It tries again after this long.
-const BUSY_OWNER: f64 = 0.5;
-const OWNERS_REST: Duration = Duration::from_secs(30);
+/// A keeper that a large job would make busier than this offers it to others first.
+const HAS_ROOM_PERCENT: usize = 50;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Duty {
@@ -57,9 +56,7 @@ struct Visit<'a> {
     has_merged: bool,
     /// It has offered a job to others, or is a helper that has not looked for one yet.
     may_take_large_job: bool,
-    /// Of an owner: until when it rests, and when it last read its CPU time.
-    rests_until: Instant,
-    cpu: (Instant, Duration),
+    stamina: Stamina,
 }
 
 pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> Result<()> {
@@ -76,12 +73,11 @@ pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) ->
         end: (0, now),
         log_merges: 0,
         log_merge: None,
-        chore: is_keeper.then(|| Chore::Partition { tree: tree.name.clone(), number }),
+        chore: is_keeper.then(|| Chore::partition(tree, number)),
         has_news: true,
         has_merged: false,
         may_take_large_job: !is_keeper,
-        rests_until: now,
-        cpu: (now, storage.runtime.busy_time()),
+        stamina: Stamina::new(storage),
     };
     loop {
         let pause = match visit.take_turn().await {
@@ -109,7 +105,7 @@ impl Visit<'_> {
             _ => Duty::Owner,
         };
         let is_merged_elsewhere =
-            !self.has_merged && policy::is_busy(&known.manifest, &storage.runtime, settings);
+            !self.has_merged && policy::is_on_time(&known.manifest, &storage.runtime, settings);
         let follows_log = match duty {
             Duty::Owner => false,
             Duty::Keeper => !is_merged_elsewhere,
@@ -144,7 +140,9 @@ impl Visit<'_> {
         }
 
         let interval = self.log_interval(&view);
-        let takes_log = if duty == Duty::Owner { self.has_strength() } else { follows_log };
+        let is_alone = compactor.membership.roster().count(Role::Compact) == 0;
+        let takes_log =
+            follows_log || duty == Duty::Owner && (!self.stamina.watch_cpu(storage).is_resting() || is_alone);
         let log_merge = policy::log_merge(&view, self.last_merged().elapsed() >= interval, settings);
         self.update(duty, &view, log_merge.filter(|_| takes_log).map(Work::Merge)).await?;
 
@@ -154,7 +152,7 @@ impl Visit<'_> {
         let is_over = match duty {
             Duty::Helper => is_idle,
             Duty::Owner => {
-                if compactor.membership.roster().count(Role::Compact) == 0 {
+                if is_alone {
                     self.worker.collect(manifest);
                 }
                 is_idle
@@ -191,7 +189,9 @@ impl Visit<'_> {
             _ => levels::cursor(tree, view.key.number).await,
         };
         let (may_take, has_offered) = (self.may_take_large_job, AtomicBool::new(false));
-        let (compact_nodes, large_jobs) = (roster.count(Role::Compact), compactor.large_jobs());
+        let compact_nodes = roster.count(Role::Compact);
+        // One that was slower than the log counts as twice as busy, whatever the cause.
+        let load_percent = compactor.load.percent_with_another() << usize::from(self.stamina.is_resting());
         let is_large = |manifest: &Manifest, work: &Work| policy::is_large(manifest, view, work, settings);
         let next = |manifest: &Manifest| {
             let does_upkeep =
@@ -209,14 +209,14 @@ impl Visit<'_> {
                     may_take
                         || compact_nodes < 2
                         || !is_large(manifest, &work)
-                        || large_jobs == 0 && !has_taken
+                        || load_percent <= HAS_ROOM_PERCENT && !has_taken
                 }
             };
             has_offered.store(!takes, Relaxed);
             takes.then_some(work)
         };
         let start = |manifest: &Manifest, claim: Claim<Work>| {
-            let counted = is_large(manifest, &claim.work).then(|| compactor.large_jobs.clone());
+            let counted = is_large(manifest, &claim.work).then(|| compactor.load.add_job());
             let view = View { manifest: Arc::new(manifest.clone()), ..view.clone() };
             let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.levels(), claim);
             async move { (job.await, counted).0 }
@@ -239,7 +239,7 @@ impl Visit<'_> {
         }
         self.may_take_large_job = duty == Duty::Keeper && has_offered.into_inner();
         if self.may_take_large_job {
-            compactor.outbox.offer(tree, Some(view.key.number), large_jobs.max(1));
+            compactor.outbox.offer(tree, Some(view.key.number), load_percent.max(HAS_ROOM_PERCENT + 1));
         }
         Ok(())
     }
@@ -255,14 +255,12 @@ impl Visit<'_> {
         let own = self.log_merge.filter(|&(floor, _)| floor == before).map(|(_, claimed)| claimed);
         self.has_merged = own.is_some();
         match own {
-            Some(claimed) if claimed.elapsed() > policy::last_fill(&view.manifest) => {
-                self.rests_until = Instant::now() + OWNERS_REST;
-            }
+            Some(claimed) => self.stamina.note_merge(claimed.elapsed() > policy::last_fill(&view.manifest)),
             None if before > 0 => self.floor.1 = Instant::now(),
-            _ => {}
+            None => {}
         }
         if self.compactor.membership.me.role == Role::Compact {
-            self.compactor.request(Chore::Levels { tree: self.tree.name.clone() });
+            self.compactor.request(Chore::Levels { tree: self.tree.name.clone(), id: self.tree.id });
         }
     }
 
@@ -282,17 +280,5 @@ impl Visit<'_> {
             }
         };
         settings.merge_interval.max(settings.light_merge_interval * u32::from(waits))
-    }
-
-    /// Whether an owner should merge its log.
-    fn has_strength(&mut self) -> bool {
-        let (now, used) = (Instant::now(), self.tree.storage.runtime.busy_time());
-        if now - self.cpu.0 >= self.tree.storage.settings.light_merge_interval / 2 {
-            let (then, before) = std::mem::replace(&mut self.cpu, (now, used));
-            if (used - before).div_duration_f64(now - then) > BUSY_OWNER {
-                self.rests_until = now + OWNERS_REST;
-            }
-        }
-        now >= self.rests_until || self.compactor.membership.roster().count(Role::Compact) == 0
     }
 }

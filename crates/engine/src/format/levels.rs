@@ -50,18 +50,10 @@ impl LevelsManifest {
         first.map_or(0, |slots| slots.end)
     }
 
-    /// How many jobs of this member are building spans.
-    pub fn builds_of(&self, member: u64) -> usize {
-        self.jobs
-            .claims
-            .iter()
-            .filter(|claim| claim.holder == member && claim.work.built_level().is_some())
-            .count()
-    }
-
-    /// The member with the newest job that is building spans.
-    pub fn last_builder(&self) -> Option<u64> {
-        self.jobs.claims.iter().rfind(|claim| claim.work.built_level().is_some()).map(|claim| claim.holder)
+    /// What this member's jobs are building, and in which level.
+    pub fn builds_of(&self, member: u64) -> impl Iterator<Item = (usize, &Work)> {
+        let own = self.jobs.claims.iter().filter(move |claim| claim.holder == member);
+        own.filter_map(|claim| Some((claim.work.built_level()?, &claim.work)))
     }
 
     /// Records that the marks of these slots of each partition need no more work.
@@ -107,7 +99,7 @@ pub struct Waiting {
     pub nodes: u32,
     /// How far the fastest path went during the job that wrote it, in nodes.
     pub gain: u32,
-    /// For marks: when the first of their slots was written.
+    /// When the first slot was written of the window that it stems from. The shares of one window have the same.
     pub since_ms: Option<u64>,
 }
 

@@ -1,6 +1,7 @@
 //! A partition's manifest: its archive and recent runs, where its log starts, and its jobs.
 
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -126,6 +127,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// How long its log took to gather it.
+    pub fn fill(&self) -> Duration {
+        Duration::from_millis(self.last_ms.saturating_sub(self.first_ms))
+    }
+
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| u64::from(file.bytes)).sum()
     }

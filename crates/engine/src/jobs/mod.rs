@@ -1,9 +1,10 @@
 //! Background work of any kind: hearing of it (`nudger`), keeping at it (`chores`), claiming and
-//! publishing it (`worker`), and deleting what it leaves behind (`garbage`, `collect`, `orphans`).
+//! publishing it (`worker`) as far as its `load` allows, and deleting what it leaves behind (`garbage`, `collect`, `orphans`).
 
 mod chores;
 pub mod collect;
 mod garbage;
+mod load;
 mod nudger;
 mod orphans;
 #[cfg(test)]
@@ -13,6 +14,7 @@ mod tests;
 mod worker;
 
 pub use chores::Chores;
+pub use load::Load;
 pub use nudger::{Nudger, Outbox, nudge_from_outside};
 pub use orphans::{Search, orphans_among};
 pub use worker::{Root, Worker};

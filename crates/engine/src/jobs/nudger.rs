@@ -73,27 +73,36 @@ impl Outbox {
     }
 
     /// Tells two other compact nodes of a job in this partition, or (`None`) in the levels, that this one leaves
-    /// to any with fewer than its own `jobs`. Nothing depends on their hearing it.
-    pub fn offer(&self, tree: &Tree, partition: Option<u16>, jobs: usize) {
+    /// to any with less than its own `load`. Nothing depends on their hearing it.
+    pub fn offer(&self, tree: &Tree, partition: Option<u16>, load: usize) {
         let (roster, me) = (self.membership.roster(), &self.membership.me);
         let others = roster.serving().iter().filter(|member| member.role == Role::Compact && *member != me);
         for (_, url) in others.map(|other| (self.runtime.random(), &other.url)).k_smallest(2) {
-            self.send_offer(url.clone(), tree, partition, jobs);
+            self.send_offer(url.clone(), tree, partition, load);
         }
+    }
+
+    /// Offers these members a job in the levels.
+    pub fn wake(&self, tree: &Tree, members: Vec<MemberId>) {
+        self.tell(&members, tree, None, 0);
     }
 
     /// Has these members look at their claims, and give up any that they do not know.
     pub fn remind(&self, tree: &Tree, partition: Option<u16>, holders: Vec<MemberId>) {
-        for holder in self.membership.roster().serving().iter().filter(|member| holders.contains(&member.id))
+        self.tell(&holders, tree, partition, usize::MAX);
+    }
+
+    fn tell(&self, members: &[MemberId], tree: &Tree, partition: Option<u16>, load: usize) {
+        for member in self.membership.roster().serving().iter().filter(|member| members.contains(&member.id))
         {
-            self.send_offer(holder.url.clone(), tree, partition, usize::MAX);
+            self.send_offer(member.url.clone(), tree, partition, load);
         }
     }
 
-    fn send_offer(&self, url: String, tree: &Tree, partition: Option<u16>, jobs: usize) {
+    fn send_offer(&self, url: String, tree: &Tree, partition: Option<u16>, load: usize) {
         let (nudge, membership) =
             (Nudge { tree: tree.name.clone(), incarnation: tree.id, partition }, self.membership.clone());
-        let offer = Request::Offer { nudge, jobs };
+        let offer = Request::Offer { nudge, load };
         self.runtime.spawn(async move { membership.messenger.ask(&url, &offer, INTERVAL).await });
     }
 

@@ -166,8 +166,10 @@ impl<T: Root> Worker<T> {
         self.note_claims(&root);
         for claim in root.jobs().claims.iter().filter(|claim| tokens.contains(&claim.token)) {
             let job = start(&root, claim.clone()).or_else(|error| sleep(FAILURE_DELAY).map(|()| Err(error)));
-            let job =
-                storage.runtime.spawn_child(storage.runtime.in_stage(T::stage(&claim.work, &root), job));
+            let (stage, folder, began) = (T::stage(&claim.work, &root), self.folder, Instant::now());
+            let job = job
+                .inspect(move |_| tracing::debug!(%folder, ?stage, took = ?began.elapsed(), "ended a job"));
+            let job = storage.runtime.spawn_child(storage.runtime.in_stage(stage, job));
             self.jobs.insert(claim.job, Job::Running(job));
         }
         Ok(Some(root))

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Result, Role};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::build::{Built, Job};
@@ -27,7 +26,7 @@ use crate::format::manifest::Run;
 use crate::format::names::{self, FileName, Folder};
 use crate::format::rows::MARKS;
 use crate::format::span_row::SpanRow;
-use crate::jobs::{Outbox, Root, Search, Worker};
+use crate::jobs::{Load, Outbox, Root, Search, Worker};
 use crate::lsm::View;
 use crate::lsm::table::{Files, Merged, Writer};
 
@@ -35,14 +34,24 @@ use crate::lsm::table::{Files, Merged, Writer};
 const BUFFERS_SHARE: u64 = 32;
 /// Each archived run takes a read.
 const FIRST_RUNS: usize = 8;
+/// More would mostly lose the swap to one another.
+const OFFERS: usize = 2;
 
 pub struct Builder {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
+    load: Arc<Load>,
     memory: Arc<Budget>,
     buffers: Arc<Budget>,
-    /// Of each tree in work.
-    behind_since_ms: Mutex<BTreeMap<u64, Option<(String, u64)>>>,
+    /// By the tree's id.
+    in_work: Mutex<BTreeMap<u64, InWork>>,
+}
+
+#[derive(Default)]
+struct InWork {
+    /// The tree's name, and since when its levels lag.
+    behind: Option<(String, u64)>,
+    offered: Arc<Notify>,
 }
 
 struct Survey {
@@ -61,30 +70,36 @@ pub enum Output {
 }
 
 impl Builder {
-    pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, bytes: u64) -> Self {
+    pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, load: Arc<Load>, bytes: u64) -> Self {
         let buffers = bytes / BUFFERS_SHARE;
         let [memory, buffers] = [bytes - buffers, buffers].map(|bytes| Arc::new(Budget::new(bytes)));
-        Builder { membership, outbox, memory, buffers, behind_since_ms: Mutex::default() }
+        Builder { membership, outbox, load, memory, buffers, in_work: Mutex::default() }
     }
 
     /// For each tree that this node works on and whose levels lag, its name and since when.
     pub fn behind_since_ms(&self) -> Vec<(String, u64)> {
-        self.behind_since_ms.lock().values().flatten().cloned().collect()
+        self.in_work.lock().values().filter_map(|tree| tree.behind.clone()).collect()
+    }
+
+    /// Looks for a job at once, if it is at work on this tree.
+    pub fn wake(&self, tree: u64) {
+        self.in_work.lock().get(&tree).inspect(|tree| tree.offered.notify_one());
     }
 
     /// Takes jobs until the levels hold all the tree's runs, or the tree is dropped.
     pub async fn build(&self, tree: &Arc<Tree>) -> Result<()> {
-        let result = self.take_jobs(tree).await;
-        self.behind_since_ms.lock().remove(&tree.id);
+        let offered = self.in_work.lock().entry(tree.id).or_default().offered.clone();
+        let result = self.take_jobs(tree, &offered).await;
+        self.in_work.lock().remove(&tree.id);
         result
     }
 
-    async fn take_jobs(&self, tree: &Arc<Tree>) -> Result<()> {
+    async fn take_jobs(&self, tree: &Arc<Tree>, offered: &Notify) -> Result<()> {
         let (storage, me) = (&tree.storage, self.membership.me.id);
         let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
         let (mut search, mut floors, mut changed) =
             (Search::new(storage.clone(), Folder::Levels(tree.id)), 0, Instant::now());
-        let (mut yielding_since, mut has_offered, mut last_builder) = (None::<Instant>, false, None);
+        let (mut yielding_since, mut has_offered) = (None::<Instant>, false);
         let mut quiet_before = Duration::ZERO;
         loop {
             let Survey { views, manifest, runs, is_far_behind } = match self.survey(tree).await {
@@ -118,13 +133,19 @@ impl Builder {
                 _ => {}
             }
 
+            let quiet = quiet_before + changed.elapsed();
+            let newest = views.iter().filter_map(|view| view.manifest.runs.last());
+            let full = newest.filter(|run| run.bytes() >= storage.settings.full_run_bytes);
+            let fill = full.map(|run| run.fill().min(storage.settings.light_merge_interval)).max();
             let schedule = Schedule {
                 settings: &storage.settings,
                 member: me,
+                cores: self.load.cores,
+                other_jobs: self.load.jobs(),
                 runs: &runs,
                 window_bytes: self.memory.bytes(),
-                is_quiet: is_far_behind
-                    || quiet_before + changed.elapsed() >= storage.settings.window_interval,
+                is_quiet: is_far_behind || quiet >= storage.settings.window_interval,
+                has_ended: quiet >= storage.settings.window_interval + fill.unwrap_or_default(),
             };
             let is_settled = worker.collect(&manifest) && worker.is_idle() && schedule.is_done(&manifest);
             if search.is_over(&*manifest, is_settled) {
@@ -138,46 +159,48 @@ impl Builder {
                 // A new member may be in the manifest before it is in the roster.
                 seen >= storage.settings.housekeeping_interval && !roster.serves(claim.holder)
             };
-            // A job is left to members with fewer, and by the one that had the last to members with none, unless
-            // those have not come for it in a whole window.
-            last_builder = manifest.last_builder().or(last_builder);
-            let own = |manifest: &LevelsManifest| {
-                manifest.builds_of(me).max((last_builder == Some(me) && has_offered).into())
+            let idler = |manifest: &LevelsManifest| {
+                let peers =
+                    roster.serving().iter().filter(|peer| peer.role == Role::Compact && peer.id != me);
+                schedule.idler(manifest, peers.map(|peer| peer.id))
             };
-            let has_yielded = AtomicBool::new(false);
-            let is_overdue =
-                yielding_since.is_some_and(|since| since.elapsed() >= storage.settings.window_interval);
+            // A job is left to members with none, unless those have lately not come for one.
+            let patience = storage.settings.window_interval / 3;
+            let is_overdue = yielding_since.is_some_and(|since| since.elapsed() >= patience);
             let next = |manifest: &LevelsManifest| {
                 // The others would revoke the claims of one that they do not see.
                 let work = schedule.next(manifest).filter(|_| roster.serves(me) && manifest.has_begun())?;
-                let mut peers = roster.serving().iter().filter(|member| member.role == Role::Compact);
-                let is_busier =
-                    peers.any(|peer| peer.id != me && manifest.builds_of(peer.id) < own(manifest));
-                let yields = work.built_level().is_some() && is_busier && !is_overdue;
-                has_yielded.store(yields, Relaxed);
-                (!yields).then_some(work)
+                (is_overdue || work.built_level().is_none() || idler(manifest).is_empty()).then_some(work)
             };
             let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
             match worker.update(&manifest, is_lost, next, start).await {
                 Ok(swapped) => {
-                    last_builder = swapped.as_ref().and_then(LevelsManifest::last_builder).or(last_builder);
                     swapped.into_iter().for_each(|manifest| tree.levels_manifest.install(manifest))
                 }
                 Err(error) if error.is_retryable() && !worker.is_idle() => {}
                 Err(error) => return Err(error),
             }
-            yielding_since = has_yielded.into_inner().then(|| yielding_since.unwrap_or_else(Instant::now));
+            let known = tree.levels_manifest.known();
+            let mut idler = if roster.serves(me) { idler(&known) } else { Vec::new() };
+            let yields = !idler.is_empty() && schedule.next(&known).is_some();
+            yielding_since = match is_overdue {
+                true => yielding_since.filter(|since| since.elapsed() < 10 * patience),
+                false => yields.then(|| yielding_since.unwrap_or_else(Instant::now)),
+            };
+            // Each that takes a job offers what is left in turn.
+            idler.truncate(OFFERS);
+            self.outbox.wake(tree, idler);
             // Members that keep none of its partitions know nothing of the tree.
-            if yielding_since.is_some() || !is_small && !has_offered {
+            if !is_small && !std::mem::replace(&mut has_offered, true) {
                 self.outbox.offer(tree, None, 0);
-                has_offered = true;
             }
             self.outbox.remind(tree, None, worker.long_holders(&manifest));
             // Together the members look about seven times in a window, however many they are.
             // With little to do, none looks more than twice.
             let least = if is_light && !search.is_running() { 4 } else { 1 };
             let turn = storage.settings.window_interval / 7 * roster.count(Role::Compact).max(least) as u32;
-            worker.wait(storage.runtime.jitter(turn)).await;
+            let turn = if yields { patience } else { storage.runtime.jitter(turn) };
+            tokio::select! { biased; () = worker.wait(turn) => {}, () = offered.notified() => {} }
         }
     }
 
@@ -192,7 +215,7 @@ impl Builder {
         };
         let runs = try_join_all(views.iter().map(runs).collect_vec()).await?;
         let since_ms = behind_since_ms(tree, &manifest, &views, trace).await?;
-        self.behind_since_ms.lock().insert(tree.id, since_ms.map(|since_ms| (tree.name.clone(), since_ms)));
+        self.in_work.lock().entry(tree.id).or_default().behind = since_ms.map(|ms| (tree.name.clone(), ms));
         Ok(Survey { views, manifest, runs, is_far_behind })
     }
 
@@ -210,11 +233,14 @@ impl Builder {
             Writer::new(Files { is_lossy: true, ..files(tree) }, claim.job),
         );
         let (memory, buffers) = (self.memory.clone(), self.buffers.clone());
+        let members = self.membership.roster().count(Role::Compact);
         async move {
             let (began, name) = (Instant::now(), tree.name.clone());
             let level = claim.work.level();
             let built = match claim.work {
-                Work::Window(window) => Job::new(tree, writer, memory, buffers).take_window(&window).await?,
+                Work::Window(window) => {
+                    Job::new(tree, writer, memory, buffers).take_window(&window, members).await?
+                }
                 Work::Lists { level, files } => {
                     let lists = levels[level].waiting.iter().filter(|list| files.contains(&list.file));
                     Job::new(tree, writer, memory, buffers)

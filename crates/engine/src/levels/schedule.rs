@@ -1,6 +1,7 @@
 //! Picks a member's next job in the levels. Does no I/O.
 //!
-//! The lowest level is built from **windows**: the runs of all partitions that no job has taken. Each job
+//! The lowest level is built from **windows**: the runs of all partitions that no job has taken. A window's job
+//! builds it, or cuts it into shares, which wait as lists of the lowest level. Each job
 //! leaves a list of its nodes that the next level holds too. Lists wait until some path has gained about a
 //! span of that level, so a slow path's spans are read together with those of many others.
 
@@ -9,9 +10,10 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rangemap::RangeSet;
+use rustc_hash::FxHashSet;
 
 use crate::base::Settings;
-use crate::format::levels::{LevelsManifest, Waiting, Work};
+use crate::format::levels::{Level, LevelsManifest, Waiting, Work};
 use crate::format::manifest::Run;
 use crate::format::names::job_of;
 use crate::skiptree::STORED_LEVELS;
@@ -20,40 +22,68 @@ use crate::skiptree::STORED_LEVELS;
 const FEW_SPANS: u64 = 64;
 /// A few minutes of work, which a crash loses.
 const JOB_NODES: u64 = 1 << 28;
-const MOST_LISTS_IN_A_JOB: usize = 32;
-/// No window is cut while a level has this many lists, or runs that wait for a merge. It bounds the manifest.
+const MOST_WINDOWS_IN_A_JOB: usize = 32;
+/// One computes while the other waits for the store. Each may fill the memory.
+const WINDOWS_AT_ONCE: usize = 2;
+/// No window is cut while a level has the lists of this many, or as many runs that wait for a merge. It bounds the manifest.
 const MOST_WAITING: usize = 64;
 /// A window takes at least one run of a partition, unless it is this many times too large already.
 const MOST_OVERSHOOT: u64 = 16;
 
+#[derive(Clone, Copy)]
 pub struct Schedule<'a> {
     pub settings: &'a Settings,
     pub member: u64,
+    /// It has a job for each core that its partitions' jobs leave.
+    pub cores: usize,
+    pub other_jobs: usize,
     /// Of each partition, from its first free slot on.
     pub runs: &'a [Vec<Run>],
     /// The runs that make a full window.
     pub window_bytes: u64,
     /// Nothing is gained by waiting: no run has come for a while, or `runs` are only the first of many.
     pub is_quiet: bool,
+    /// Nor has one come in the time that the last took to fill.
+    pub has_ended: bool,
 }
 
 impl Schedule<'_> {
     pub fn next(&self, manifest: &LevelsManifest) -> Option<Work> {
         let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
-        let (builds, merges): (Vec<_>, Vec<_>) =
-            mine.map(|claim| claim.work.built_level()).partition(Option::is_some);
-        // One in each level, so that windows grow while a member is busy. That makes them cheaper.
-        let has_room = |level| !builds.contains(&Some(level));
+        let merges = mine.filter(|claim| claim.work.built_level().is_none()).count();
+        let merge = || (0..STORED_LEVELS).find_map(|level| self.merge(manifest, level));
+        (merges < STORED_LEVELS).then(merge).flatten().or_else(|| self.build(manifest))
+    }
+
+    fn build(&self, manifest: &LevelsManifest) -> Option<Work> {
+        let own = manifest.builds_of(self.member).collect_vec();
+        // A job above the lowest level is long and has two parts in work. A share beside it would hold all up.
+        let busy_cores: usize = own.iter().map(|&(level, _)| if level == 0 { 1 } else { 2 }).sum();
+        let has_room = |&level: &usize| match level {
+            _ if busy_cores + self.other_jobs < self.cores => true,
+            0 => manifest.jobs.claims.iter().all(|claim| claim.work.built_level() != Some(0)),
+            _ => false,
+        };
         let lists = |level| {
             let due = self.due_lists(manifest, level).into_iter().next()?;
             Some(Work::Lists { level, files: due.iter().map(|list| list.file).collect() })
         };
-        let merge = || (0..STORED_LEVELS).find_map(|level| self.merge(manifest, level));
-        (merges.len() < STORED_LEVELS)
-            .then(merge)
-            .flatten()
-            .or_else(|| (0..STORED_LEVELS).rev().filter(|&level| has_room(level)).find_map(lists))
-            .or_else(|| has_room(0).then(|| self.window(manifest)).flatten())
+        // While a member has a window, the next one grows until it is full. That makes it cheaper.
+        let windows = own.iter().filter(|(_, work)| matches!(work, Work::Window(_))).count();
+        let window =
+            || (has_room(&0) && windows < WINDOWS_AT_ONCE).then(|| self.window(manifest, windows == 0))?;
+        (0..STORED_LEVELS).rev().filter(has_room).find_map(lists).or_else(window)
+    }
+
+    /// Those of the `others` that should take the next job before this member, the idlest first: any that have
+    /// no job, and if it has no room, all that may have.
+    pub fn idler(&self, manifest: &LevelsManifest, others: impl Iterator<Item = u64>) -> Vec<u64> {
+        let (load, is_full) = (|member| manifest.builds_of(member).count(), self.build(manifest).is_none());
+        let idler = others.filter(|&member| is_full || load(member) == 0 && load(self.member) > 0);
+        let idler = idler.sorted_by_key(|&member| load(member));
+        idler
+            .filter(|&member| Schedule { member, other_jobs: 0, ..*self }.build(manifest).is_some())
+            .collect()
     }
 
     /// Whether nobody has anything left to do.
@@ -78,8 +108,8 @@ impl Schedule<'_> {
             Work::Lists { files, .. } => &files[..],
             _ => &[],
         });
-        let claimed = claimed.collect_vec();
-        let free = manifest.levels[level].waiting.iter().filter(|list| !claimed.contains(&&list.file));
+        let claimed: FxHashSet<_> = claimed.collect();
+        let free = manifest.levels[level].waiting.iter().filter(|list| !claimed.contains(&list.file));
         let Some(below) = level.checked_sub(1) else { return free.map(|list| vec![list]).collect() };
 
         // Earlier jobs below are waited for, only so that their spans need not be built twice.
@@ -87,42 +117,41 @@ impl Schedule<'_> {
         let waiting = manifest.levels[below].waiting.iter().map(|list| job_of(list.file));
         let earliest = building.map(|claim| claim.job).chain(waiting).min();
         let span = 1u64 << self.settings.stored_levels[level];
-        let is_due = |lists: &[&Waiting]| {
-            let urgency =
-                |list: &&Waiting| u64::from(list.gain) + span * FEW_SPANS / u64::from(list.nodes.max(1));
-            let spans: u64 = lists.iter().map(|list| u64::from(list.nodes)).sum();
-            lists.iter().map(urgency).sum::<u64>() >= span
-                || spans * span >= JOB_NODES
-                || lists.len() == MOST_LISTS_IN_A_JOB
-        };
-        let (mut jobs, mut lists) = (Vec::new(), Vec::new());
-        for list in free.filter(|list| earliest.is_none_or(|earliest| job_of(list.file) < earliest)) {
-            lists.push(list);
-            if is_due(&lists) {
+        let ready = free.filter(|list| earliest.is_none_or(|earliest| job_of(list.file) < earliest));
+        let (mut jobs, mut lists, mut sums) = (Vec::new(), Vec::new(), (0, 0, 0));
+        for window in ready.collect_vec().chunk_by(of_one_window) {
+            let (urgency, spans, windows) = &mut sums;
+            let nodes: u64 = window.iter().map(|list| u64::from(list.nodes)).sum();
+            let gain = window.iter().map(|list| u64::from(list.gain)).max().unwrap_or(0);
+            *urgency += gain + span * FEW_SPANS / nodes.max(1);
+            (*spans, *windows) = (*spans + nodes, *windows + 1);
+            lists.extend(window);
+            if *urgency >= span || *spans * span >= JOB_NODES || *windows == MOST_WINDOWS_IN_A_JOB {
                 jobs.push(std::mem::take(&mut lists));
+                sums = (0, 0, 0);
             }
         }
-        let is_last = self.is_quiet && earliest.is_none() && !self.has_free_runs(manifest);
+        let is_last = self.has_ended && earliest.is_none() && !self.has_free_runs(manifest);
         // The lists above wait for these, and no window would come to add to them.
-        let is_in_the_way =
-            manifest.levels[level + 1..].iter().any(|above| above.waiting.len() >= MOST_WAITING);
+        let is_in_the_way = manifest.levels[level + 1..].iter().any(|above| windows(above) >= MOST_WAITING);
         jobs.extend(((is_last || is_in_the_way) && !lists.is_empty()).then_some(lists));
         jobs
     }
 
-    fn window(&self, manifest: &LevelsManifest) -> Option<Work> {
+    fn window(&self, manifest: &LevelsManifest, may_be_small: bool) -> Option<Work> {
         // The levels above go first, so that all lag shows in the lowest.
         let is_behind = |level: usize| {
             let stored = &manifest.levels[level];
             self.due_lists(manifest, level).len() > 1
-                || stored.waiting.len().max(stored.table.backlog(&self.settings.table)) >= MOST_WAITING
+                || windows(stored).max(stored.table.backlog(&self.settings.table)) >= MOST_WAITING
         };
         let free = (0..self.runs.len()).map(|partition| self.free_runs(manifest, partition)).collect_vec();
         let bytes = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
         let total: u64 = free.iter().map(|(_, runs)| bytes(runs)).sum();
-        // Jobs that outlast several windows mostly read the same blocks, so more of them would gain little.
-        let running = manifest.jobs.claims.iter().filter(|claim| claim.work.built_level() == Some(0)).count();
-        let interval = self.settings.window_interval * running.max(1) as u32;
+        // Windows that are in work together mostly read the same blocks, so more of them would gain little.
+        let whole = manifest.jobs.claims.iter().filter(|claim| matches!(claim.work, Work::Window(_)));
+        let interval =
+            self.settings.window_interval * (1 + whole.count() + windows(&manifest.levels[0])) as u32;
         // The partitions make their runs at different moments, and a path may pass through them all.
         let newest_ms = free.iter().filter_map(|(_, runs)| runs.last()).map(|run| run.last_ms).max();
         let has_waited = |(slots, runs): &(Range<u64>, &[Run])| {
@@ -132,7 +161,8 @@ impl Schedule<'_> {
                 self.is_quiet || slots.end < u64::MAX || Duration::from_millis(ms) >= interval
             })
         };
-        if (0..STORED_LEVELS).any(is_behind) || total < self.window_bytes && !free.iter().any(has_waited) {
+        let is_due = total >= self.window_bytes || may_be_small && free.iter().any(has_waited);
+        if !is_due || (0..STORED_LEVELS).any(is_behind) {
             return None;
         }
 
@@ -161,6 +191,16 @@ impl Schedule<'_> {
         let count = runs.partition_point(|run| run.slots.start < free.end);
         (free, &runs[..count])
     }
+}
+
+/// The shares of one window leave their lists side by side.
+fn of_one_window(list: &&Waiting, next: &&Waiting) -> bool {
+    list.since_ms.is_some() && list.since_ms == next.since_ms
+}
+
+/// How many windows have left the lists that wait in a level.
+fn windows(level: &Level) -> usize {
+    level.waiting.iter().collect_vec().chunk_by(of_one_window).count()
 }
 
 /// The first slots of a partition that are neither taken nor claimed.

@@ -102,6 +102,7 @@ pub fn random_settings(dice: &Dice) -> Settings {
         full_run_bytes: dice.pick(&[500, 3000, 1 << 30]),
         recent_run_bytes: dice.pick(&[0, 4096]),
         dense_trail: dice.pick(&[8, 16, 128]),
+        share_bytes: 256,
         ..Settings::tiny()
     }
 }

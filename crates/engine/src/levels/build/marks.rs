@@ -28,22 +28,28 @@ struct Marks {
 
 impl Job {
     /// Builds the spans of the window's marks, or leaves them in lists if they are enough for several jobs.
-    pub async fn take_window(self, window: &[Range<u64>]) -> Result<Built> {
+    pub async fn take_window(self, window: &[Range<u64>], members: usize) -> Result<Built> {
         let read = (0..).zip(window).map(|(number, slots)| self.marks(number, slots)).collect_vec();
         let marks: Vec<_> = stream::iter(read).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
         let since_ms = marks.iter().filter_map(|marks| marks.since_ms).min();
-        let periods = 1 + marks.iter().map(|marks| marks.run_bytes).sum::<u64>() / self.memory.bytes();
+        let run_bytes: u64 = marks.iter().map(|marks| marks.run_bytes).sum();
         let anchors = marks.into_iter().flat_map(|marks| marks.anchors).collect_vec();
-        let most = self.memory.bytes() / MARK_BYTES;
-        let arrange = move || even_parts(by_period(anchors, periods as usize), most, |_| 1);
-        let mut jobs = self.runtime().compute(usize::MAX, arrange).await;
+        let mut anchors = self.runtime().compute(usize::MAX, || by_period(anchors, 1)).await;
+        let (shares, most) = (self.shares(&anchors, members).await?, self.memory.bytes() / MARK_BYTES);
+        if shares <= 1 {
+            // If memory does not hold it all, parts that are apart in time share the fewest blocks.
+            let periods = (1 + run_bytes / self.memory.bytes()).max(1 + anchors.len() as u64 / most.max(1));
+            anchors = self.runtime().compute(usize::MAX, move || by_period(anchors, periods as usize)).await;
+        }
+        let share = anchors.len().div_ceil(shares.max(1)) as u64;
+        let mut jobs = even_parts(anchors, share.min(most), |_| 1);
         if jobs.len() <= 1 {
             self.build(0, jobs.pop().unwrap_or_default()).await?;
         } else {
             let lists = try_join_all(jobs.into_iter().map(|nodes| self.write_list(nodes))).await?;
             self.built.lock()[0].waiting.extend(lists.into_iter().map(|list| Waiting { since_ms, ..list }));
         }
-        self.finish().await
+        self.finish(since_ms).await
     }
 
     /// A run that a merge has made of these slots and others gives its other marks too, which does no harm.

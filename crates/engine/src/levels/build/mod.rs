@@ -1,4 +1,4 @@
-//! One job that builds spans. `marks` reads a window's marks. `stretches`, `climb`, `gather` and `lowest` turn nodes
+//! One job that builds spans. `marks` reads a window's marks, and cuts them into `shares`. `stretches`, `climb`, `gather` and `lowest` turn nodes
 //! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all,
 //! with what many share above their `forks` only once.
 //!
@@ -10,6 +10,7 @@ mod forks;
 mod gather;
 mod lowest;
 mod marks;
+mod shares;
 mod stretches;
 mod upper;
 
@@ -89,14 +90,14 @@ impl Job {
             Result::<_>::Ok(usable(tree, read)?.map_or(Vec::new(), |list| list.0))
         };
         self.build(level, try_join_all(lists.iter().map(read).collect_vec()).await?.concat()).await?;
-        self.finish().await
+        self.finish(lists.iter().filter_map(|list| list.since_ms).min()).await
     }
 
     /// Builds the spans of these nodes, whether they have rows or not.
     pub async fn rebuild(mut self, level: usize, nodes: Vec<Link>) -> Result<Built> {
         self.damaged = nodes.iter().map(|node| (level, node.id)).collect();
         self.build(level, nodes).await?;
-        self.finish().await
+        self.finish(None).await
     }
 
     /// Builds the spans of those `nodes` that have none.
@@ -160,7 +161,7 @@ impl Job {
     }
 
     /// Writes the job's rows, and lists their nodes that the next level holds too.
-    async fn finish(self) -> Result<Built> {
+    async fn finish(self, since_ms: Option<u64>) -> Result<Built> {
         for level in 0..STORED_LEVELS {
             let (rows, stored) = (std::mem::take(&mut *self.rows[level].lock()), self.stored);
             let arrange = move || {
@@ -176,7 +177,7 @@ impl Job {
             let (promoted, gain, rows) = self.runtime().compute(usize::MAX, arrange).await;
             let list = async {
                 if !promoted.is_empty() {
-                    let list = Waiting { gain, ..self.write_list(promoted).await? };
+                    let list = Waiting { gain, since_ms, ..self.write_list(promoted).await? };
                     self.built.lock()[level + 1].waiting.push(list);
                 }
                 Ok(())

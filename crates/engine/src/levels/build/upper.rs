@@ -44,7 +44,8 @@ impl Job {
         };
         let ends = self.find_or_build(level - 1, &keys.collect_vec()).await?.into_iter().map(lift).collect();
         let mut spans = self.unbuilt(level, ends, |(row, _)| (row.key, false)).await?;
-        spans.sort_unstable_by_key(|(row, _)| (row.links.last().map(|top| top.id), row.key.node));
+        // The lineages of a hot cell keep to their streams, and not to their depths.
+        spans.sort_unstable_by_key(|(row, _)| (row.links.last().map(|top| top.id), row.key.node.id));
 
         let room = self.bucket_bytes();
         let parts = even_parts(spans, room, |(row, _)| row.depths().len() as u64 * USUAL_NODE_BYTES);

@@ -50,7 +50,16 @@ impl Model {
     }
 
     fn schedule(&self, member: u64, is_quiet: bool) -> Schedule<'_> {
-        Schedule { settings: &self.settings, member, runs: &self.runs, window_bytes: WINDOW_BYTES, is_quiet }
+        Schedule {
+            settings: &self.settings,
+            member,
+            cores: 2,
+            other_jobs: 0,
+            runs: &self.runs,
+            window_bytes: WINDOW_BYTES,
+            is_quiet,
+            has_ended: is_quiet,
+        }
     }
 
     /// Claims all that is due, and checks that none of it is another job's.
@@ -147,9 +156,59 @@ fn a_backlog_is_shared_among_all_members_in_windows_of_one_size() {
     let mut model = Model::new(0);
     (0..100).for_each(|_| model.add_run(0, WINDOW_BYTES as u32 / 4, 0));
     (0..8).for_each(|member| model.claim(member, false));
+    assert_eq!(model.manifest.jobs.claims.len(), 8 * WINDOWS_AT_ONCE);
     assert_eq!(model.manifest.jobs.claims.iter().map(|claim| claim.holder).dedup().count(), 8);
     for claim in &model.manifest.jobs.claims {
         let Work::Window(window) = &claim.work else { panic!("{claim:?}") };
         assert_eq!(model.runs[0].iter().filter(|run| window[0].contains(&run.slots.start)).count(), 4);
     }
+}
+
+#[test]
+fn a_job_is_left_to_those_with_less_to_do() {
+    let mut model = Model::new(0);
+    let idler = |model: &Model, member| model.schedule(member, false).idler(&model.manifest, 1..3);
+    assert_eq!(idler(&model, 0), [0; 0], "nothing is due");
+    (0..3).for_each(|_| model.add_run(0, WINDOW_BYTES as u32, 0));
+    assert_eq!(idler(&model, 0), [0; 0], "none has less");
+    for member in [0, 1] {
+        let work = model.schedule(member, false).next(&model.manifest).unwrap();
+        model.manifest.jobs.claim(0, member, work);
+    }
+    assert_eq!(idler(&model, 0), [2]);
+}
+
+#[test]
+fn the_shares_of_a_window_make_the_level_above_due_no_sooner_than_a_whole_one() {
+    let mut model = Model::new(0);
+    let gain = (1 << model.settings.stored_levels[1]) / 3;
+    for window in 0..3 {
+        assert_eq!(model.schedule(0, false).next(&model.manifest), None);
+        let list = |share| Waiting {
+            file: data_file(40 * window + share, 0),
+            bytes: 0,
+            nodes: 100,
+            gain,
+            since_ms: Some(window),
+        };
+        model.manifest.levels[1].waiting.extend((0..40).map(list));
+    }
+    let Some(Work::Lists { files, .. }) = model.schedule(0, false).next(&model.manifest) else { panic!() };
+    assert_eq!(files.len(), 120);
+}
+
+#[test]
+fn a_member_takes_a_share_for_each_core_that_other_jobs_leave_and_somebody_takes_one() {
+    let mut model = Model::new(0);
+    let share = |share| Waiting { file: data_file(0, share), bytes: 0, nodes: 1, gain: 0, since_ms: Some(0) };
+    model.manifest.levels[0].waiting.extend((0..20).map(share));
+    let mut take = |member, cores, other_jobs| {
+        while let Some(work) =
+            (Schedule { cores, other_jobs, ..model.schedule(member, false) }).next(&model.manifest)
+        {
+            model.manifest.jobs.claim(0, member, work);
+        }
+        model.manifest.builds_of(member).count()
+    };
+    assert_eq!([take(0, 2, 2), take(1, 2, 2), take(2, 4, 1), take(3, 8, 0)], [1, 0, 3, 8]);
 }
