@@ -1,6 +1,6 @@
 //! Building the levels: on any node, in any shape, however late, and never in the way of appends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -190,6 +190,70 @@ fn every_compact_node_builds_and_none_needs_to_reach_another() {
         assert_eq!(writers.collect::<BTreeSet<_>>(), builders.into());
         fall_silent(&tree.cluster).await;
         assert_served_by_levels(&tree, pens[0].leaf()).await;
+    });
+}
+
+/// The nodes that each of four builders copies into the lowest level, when one window holds all that `write` appends
+/// to one partition. The first builder has a slow link.
+async fn copied_of_one_window(world: &Arc<World>, write: impl AsyncFn(&mut [Pen])) -> Vec<usize> {
+    let settings = Settings { share_bytes: 2 << 10, file_bytes: 64 << 10, ..Settings::tiny() };
+    let (cluster, tree) = scene_with(world, [1, 1, 4], settings).await;
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+    let mut pens = Vec::new();
+    for _ in 0..16 {
+        pens.push(Pen::open(&tree, "query-0").await);
+    }
+    write(&mut pens).await;
+    wait(3.0).await;
+    world.network.links.limit("compact-0", Some(30_000));
+    stuck.release();
+    let requests = world.store.requests_during(wait(30.0)).await;
+    world.network.links.limit("compact-0", None);
+    fall_silent(&cluster).await;
+    assert_served_by_levels(&tree, pens[0].leaf()).await;
+    assert_intact(&tree).await;
+
+    let files = requests.iter().filter(|request| request.writes(Object::Spans));
+    let files: BTreeMap<_, _> = files.map(|file| (file.key.to_string(), &*file.caller)).collect();
+    let copied_by = |builder: usize| {
+        let own = files.iter().filter(|(_, caller)| **caller == format!("compact-{builder}"));
+        let lowest = own.map(|(key, _)| world.inspect(key)).filter(|file| file.contains("spans of level 2,"));
+        lowest.map(|file| file.lines().filter_map(copied_nodes).sum::<usize>()).sum()
+    };
+    (0..4).map(copied_by).collect()
+}
+
+#[test]
+fn one_window_is_shared_among_the_builders_and_a_slow_one_does_less() {
+    stories(0..2, |world| async move {
+        let chains = async |pens: &mut [Pen]| {
+            for pen in pens {
+                pen.write_alike(1600, None, b"step").await;
+            }
+        };
+        let copied = copied_of_one_window(&world, chains).await;
+        let all: usize = copied.iter().sum();
+        assert!(copied[1..].iter().all(|&own| own > copied[0] && own < all / 2), "{copied:?}");
+    });
+}
+
+#[test]
+fn a_window_is_not_cut_if_each_share_would_read_all_its_blocks() {
+    stories(0..2, |world| async move {
+        // Each block holds a step of eight lineages, and their next steps are in another stream.
+        let braid = async |pens: &mut [Pen]| {
+            let mut tips = [None; 8];
+            for step in 0..400 {
+                let pen = &mut pens[step % 16];
+                for tip in &mut tips {
+                    pen.tip = *tip;
+                    *tip = Some(pen.number(1).start);
+                }
+                pen.send(tips[0].unwrap()..tips[7].unwrap() + 1).await;
+            }
+        };
+        let copied = copied_of_one_window(&world, braid).await;
+        assert_eq!(copied.iter().filter(|&&own| own > 0).count(), 1, "{copied:?}");
     });
 }
 
