@@ -25,7 +25,7 @@ use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 pub use replies::Throttling;
 use replies::found;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Error, Result, Role};
 pub use traffic::REWRITE_INTERVAL;
 use traffic::{Attempt, Class, Request, Traffic};
 pub use witness::{WITNESSED_AFTER, Witness};
@@ -63,8 +63,8 @@ pub struct Fetched {
 }
 
 impl Store {
-    pub fn new(objects: Arc<dyn ObjectStore>, runtime: Runtime, settings: &Settings) -> Self {
-        Store(Arc::new(Inner { objects, traffic: Traffic::new(runtime, settings) }))
+    pub fn new(objects: Arc<dyn ObjectStore>, runtime: Runtime, settings: &Settings, role: Role) -> Self {
+        Store(Arc::new(Inner { objects, traffic: Traffic::new(runtime, settings, role) }))
     }
 
     pub fn runtime(&self) -> &Runtime {

@@ -7,6 +7,8 @@ use tokio::time::Instant;
 
 /// Keeps a fast store from being asked twice for every hiccup, and a slow one from never being.
 pub const DELAYS: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_secs(1);
+/// For the slowest tenth, until the store has been timed. It is half of this for larger shares.
+const FIRST_DELAY: Duration = Duration::from_millis(80);
 /// A request costs about as much as this many bytes, however small it is.
 const LEAST_BYTES: usize = 32 << 10;
 /// What a calm spell saves up: about a hundred small copies.
@@ -30,7 +32,7 @@ struct State {
 
 impl Copies {
     pub fn new(share: f64, least_delay: Duration) -> Self {
-        let delay = least_delay.max(Duration::from_millis(80));
+        let delay = least_delay.max(FIRST_DELAY.mul_f64(0.1 / share.clamp(0.1, 0.2)));
         let state = State { delay, credit: MOST_CREDIT, credited: Instant::now() };
         Copies { share, least_delay, state: Mutex::new(state) }
     }

@@ -26,7 +26,7 @@ use link::Link;
 use object_store::path::Path;
 use pace::Pacer;
 pub use pace::REWRITE_INTERVAL;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Error, Result, Role};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use window::Window;
 
@@ -118,17 +118,19 @@ fn transfer_time(bytes: usize) -> Duration {
 }
 
 impl Traffic {
-    pub fn new(runtime: Runtime, settings: &Settings) -> Self {
+    pub fn new(runtime: Runtime, settings: &Settings, role: Role) -> Self {
         let lane = |places, share, least_delay| {
             [(); 2].map(|()| Lane { window: Window::new(places), copies: Copies::new(share, least_delay) })
         };
         let (prompt, patient, reads) = (DELAYS.start, DELAYS.end / 2, settings.store_reads_in_flight);
         let slow_commits = if settings.commit_interval < LONG_COMMIT_INTERVAL { 0.4 } else { 0.1 };
+        // A path waits for the slowest read of each of its rounds. An append's reads cost scarce CPU.
+        let slow_lookups = if role == Role::Query { 0.25 } else { 0.1 };
         let lanes = [
             lane(16, 0.02, patient),
             lane(512, slow_commits, prompt),
-            lane(256, 0.1, prompt),
-            lane(reads, 0.1, prompt),
+            lane(256, slow_lookups, prompt),
+            lane(reads, slow_lookups, prompt),
             lane(256.min(reads), 0.02, patient),
             lane(512.min(reads), 0.02, patient),
             lane(256.min(reads), 0.02, patient),

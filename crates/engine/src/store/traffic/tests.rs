@@ -18,7 +18,11 @@ const QUOTA: u64 = 5500;
 
 fn traffic(one_write_a_second: bool) -> Traffic {
     let runtime = Runtime::new(&testing::environment(Arc::new(InMemory::new()), 1));
-    Traffic::new(runtime, &Settings { one_write_a_second, ..Settings::for_memory(4 << 30) })
+    Traffic::new(
+        runtime,
+        &Settings { one_write_a_second, ..Settings::for_memory(4 << 30) },
+        rootline_protocol::Role::Ingest,
+    )
 }
 
 /// Allows [`QUOTA`] reads in each second, which take 25 ms on average.
