@@ -28,7 +28,7 @@ const ALWAYS_STAYING: usize = 8;
 /// Used tickets wait until they are this share of all, since a trip costs a tenth of an append.
 const TRIPS: usize = 8;
 /// The longest that a refused caller is asked to stay away.
-const LONGEST_PAUSE: Duration = Duration::from_secs(6);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 pub struct Door {
     bytes: usize,
@@ -92,20 +92,28 @@ impl Door {
             self.let_in(state);
             state.entered
         };
-        let mut turn = timeout(self.longest_wait / 3, &mut ticket).await;
-        if turn.is_err()
-            && let Some(_staying) = self.stay(bytes, entered_before)
-        {
-            turn = timeout(self.longest_wait * 2 / 3, ticket).await;
-        }
-        let late = || Error::overloaded("this node's CPU is behind with the appends that it has");
-        turn.ok().and_then(Result::ok).ok_or_else(|| self.defer(late(), body_bytes))
+        let (first, rest) = (self.longest_wait / 3, self.longest_wait * 2 / 3);
+        let unspent = match timeout(first, &mut ticket).await {
+            Ok(Ok(ticket)) => return Ok(ticket),
+            _ => match self.stay(bytes, entered_before) {
+                None => rest,
+                Some(_staying) => match timeout(rest, ticket).await {
+                    Ok(Ok(ticket)) => return Ok(ticket),
+                    _ => Duration::ZERO,
+                },
+            },
+        };
+        let late = Error::overloaded("this node's CPU is behind with the appends that it has");
+        let mut refusal = self.defer(late, body_bytes);
+        // Or an early refusal would bring more retries than a late one.
+        refusal.retry_after_ms = refusal.retry_after_ms.map(|ms| ms + unspent.as_millis() as u64);
+        Err(refusal)
     }
 
     fn stay(&self, bytes: usize, entered_before: usize) -> Option<Staying<'_>> {
         let state = &mut *self.state.lock();
         // Less than twice, since the pace varies.
-        let room = (state.entered - entered_before) * 7 / 4;
+        let room = (state.entered - entered_before) * 3 / 2;
         (state.staying < room.max(ALWAYS_STAYING * self.bytes)).then(|| {
             state.staying += bytes;
             Staying { door: self, bytes }
@@ -224,7 +232,7 @@ mod tests {
 
         let let_in_others = async { door.state.lock().entered += 40 * door.bytes };
         let (while_moving, ()) = tokio::join!(waits(), let_in_others);
-        assert_eq!((count(&while_moving, 2000), count(&while_moving, 3000)), (30, 70));
+        assert_eq!((count(&while_moving, 2000), count(&while_moving, 3000)), (40, 60));
     }
 
     #[tokio::test]
@@ -235,7 +243,7 @@ mod tests {
         let mut pauses =
             Vec::from_iter(refusals.into_iter().filter_map(|refusal| refusal.err()?.retry_after_ms));
         pauses.sort_unstable();
-        assert!(pauses.len() == 40 && pauses[0] < 600 && pauses[39] == 6000, "{pauses:?}");
+        assert!(pauses.len() == 40 && pauses[0] < 600 && (5000..5050).contains(&pauses[39]), "{pauses:?}");
 
         drop(ticket);
         while door.enter(GREEDY, 0).await.is_err() {}
