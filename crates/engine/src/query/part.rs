@@ -200,11 +200,8 @@ impl SpanPart {
         if self.is_whole() && selector.keeps_all() && selector.keys == Keys::All {
             return all;
         }
-        let mut rows = Rows::default();
-        for row in self.depths.clone().map(|depth| (depth - self.span.head.depth) as usize) {
-            selector.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));
-        }
-        rows
+        let [start, end] = [self.depths.start, self.depths.end].map(|depth| depth - self.span.head.depth);
+        selector.select(all, start as usize..end as usize)
     }
 
     fn is_whole(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Applies a query's filter to nodes.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use memchr::memmem::Finder;
@@ -97,6 +97,26 @@ impl Selector {
         rows.depths.push(depth);
         rows.ids.push(id);
         self.push_events(&mut rows.payloads, payload);
+    }
+
+    /// The same for some rows of a path.
+    pub fn select(&self, mut all: Rows, rows: Range<usize>) -> Rows {
+        if self.matching_only {
+            let mut kept = Rows::default();
+            rows.for_each(|row| self.push(&mut kept, all.depths[row], all.ids[row], all.payloads.get(row)));
+            return kept;
+        }
+        let mut payloads = Payloads::with_capacity(rows.len(), 0);
+        for payload in rows.clone().map(|row| all.payloads.get(row)) {
+            match payload.as_bytes() {
+                [] => payloads.push_payload(payload),
+                _ => self.push_events(&mut payloads, payload),
+            }
+        }
+        all.depths.truncate(rows.end);
+        all.ids.truncate(rows.end);
+        drop((all.depths.drain(..rows.start), all.ids.drain(..rows.start)));
+        Rows { payloads, ..all }
     }
 
     /// Adds the node's matching events, and its key if that is wanted.

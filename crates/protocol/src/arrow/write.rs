@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::{Arc, LazyLock};
 
-use arrow_array::builder::{BinaryBuilder, Int64Builder, StringBuilder};
+use arrow_array::builder::{ArrayBuilder, BinaryBuilder, Int64Builder, StringBuilder};
 use arrow_array::{ArrayRef, ListArray, RecordBatch, StructArray, UInt32Array, UInt64Array};
 use arrow_buffer::OffsetBufferBuilder;
 use arrow_ipc::writer::{
@@ -92,8 +92,12 @@ pub(super) fn record_batch(
     let mut times = Int64Builder::with_capacity(events);
     let mut bodies = BinaryBuilder::with_capacity(events, payloads.byte_len());
     let mut offsets = OffsetBufferBuilder::new(nodes);
-    for payload in payloads.iter() {
-        keys.append_option(payload.key());
+    for (node, payload) in payloads.iter().enumerate() {
+        // Nulls cost far less in bulk.
+        if let Some(key) = payload.key() {
+            keys.append_nulls(node - keys.len());
+            keys.append_value(key);
+        }
         let mut count = 0;
         for event in payload.events() {
             kinds.append_value(event.kind);
@@ -103,6 +107,7 @@ pub(super) fn record_batch(
         }
         offsets.push_length(count);
     }
+    keys.append_nulls(nodes - keys.len());
     let fields: Vec<ArrayRef> =
         vec![Arc::new(kinds.finish()), Arc::new(times.finish()), Arc::new(bodies.finish())];
     let items = StructArray::new(schema::EVENT_FIELDS.clone(), fields, None);
