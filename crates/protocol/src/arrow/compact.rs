@@ -32,7 +32,10 @@ pub(crate) fn opening() -> Bytes {
 
 /// The depths must rise.
 pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
-    let (mut gaps, mut jumps, mut lengths, mut payloads) = (vec![], vec![], vec![], Payloads::default());
+    let most = rows.len();
+    let (mut gaps, mut jumps, mut lengths) =
+        (Vec::with_capacity(most), Vec::with_capacity(most), Vec::with_capacity(most));
+    let mut payloads = Payloads::with_capacity(most, rows.payloads.byte_len());
     let (mut first, mut next_depth, mut next_id) = (0, 0, 0u64);
     for (row, payload) in rows.payloads.iter().enumerate() {
         let after = (rows.depths[row].wrapping_add(1), rows.ids[row].wrapping_add(1));
