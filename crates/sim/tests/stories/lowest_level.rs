@@ -1,10 +1,11 @@
 //! What the lowest level reads and writes where lineages are slow, interleaved, or far ahead of it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rootline_engine::Settings;
-use rootline_protocol::NodeId;
+use rootline_protocol::{Event, NodeId, Payloads};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
@@ -29,35 +30,41 @@ fn settings() -> Settings {
 }
 
 /// Each batch has two nodes of each of 16 lineages, and goes to the next pen. Returns their tips.
-async fn interleave(tree: &Tree, pens: &mut [Pen], batches: usize) -> [Option<NodeId>; 16] {
+/// A node's event has so many bytes, which do not compress.
+async fn interleave(tree: &Tree, pens: &mut [Pen], bytes: usize) -> [Option<NodeId>; 16] {
     let mut tips = [None; 16];
-    for batch in 0..batches {
+    for batch in 0..200 {
         let pen = &mut pens[batch % pens.len()];
         let first = tree.model.lock().next_id(pen.stream);
         for lineage in (0..2 * tips.len()).map(|node| node % 16) {
+            let (mut payload, dice) = (Payloads::default(), tree.dice());
+            let body = (0..bytes / 16).flat_map(|_| dice.roll(0..u128::MAX).to_le_bytes()).collect_vec();
+            payload.push(None, [Event { kind: "log", time: None, body: &body }]);
             // They begin one after another, so that every block has anchors.
-            pen.tip = tips[lineage].filter(|_| batch > lineage);
-            tips[lineage] = Some(pen.number(1).start);
+            let parent = tips[lineage].filter(|_| batch > lineage);
+            tips[lineage] = Some(tree.model.lock().add(pen.stream, parent, payload));
         }
-        pen.send(first..pen.leaf() + 1).await;
+        pen.send(first..first + 2 * tips.len() as u64).await;
     }
     tips
 }
 
 /// Writes 16 lineages of 400 nodes while nothing is built. Returns the requests by which the levels then catch up.
-async fn catch_up(world: &Arc<World>) -> Vec<Request> {
+async fn catch_up(world: &Arc<World>, event_bytes: usize) -> Vec<Request> {
     let (cluster, tree) = scene_with(world, [1, 1, 1], settings()).await;
     let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
     let mut pens = Vec::new();
     for _ in 0..5 {
         pens.push(Pen::open(&tree, "query-0").await);
     }
-    let tips = interleave(&tree, &mut pens, 200).await;
+    let tips = interleave(&tree, &mut pens, event_bytes).await;
     wait(20.0).await;
     cluster.kill("compact-0");
     stuck.release();
     let build = async {
+        cluster.settings.lock().memory_bytes = 40 << 20;
         cluster.restart("compact-0").await;
+        *cluster.settings.lock() = settings();
         fall_silent(&cluster).await;
     };
     let mut requests = world.store.requests_during(build).await;
@@ -72,7 +79,7 @@ async fn catch_up(world: &Arc<World>) -> Vec<Request> {
 #[test]
 fn the_stretches_of_a_path_that_one_job_takes_share_a_copy() {
     stories(0..2, |world| async move {
-        catch_up(&world).await;
+        catch_up(&world, 16).await;
         let files = world.stored(Object::Spans).iter().map(|key| world.inspect(key)).collect_vec();
         let lowest = files.iter().filter(|file| file.contains("spans of level 8,"));
         let copies = lowest.flat_map(|file| file.lines()).filter(|line| line.starts_with("depths ")).count();
@@ -81,16 +88,27 @@ fn the_stretches_of_a_path_that_one_job_takes_share_a_copy() {
     });
 }
 
+/// For each read of a run, how many of them had its first byte.
+fn rereads(requests: &[Request]) -> Vec<usize> {
+    let reads = requests.iter().filter(|request| request.reads(Object::Data));
+    let ranges = reads.filter_map(|request| Some((&request.key, request.range.clone()?))).collect_vec();
+    let times = |(key, range): &(_, Range<u64>)| {
+        ranges.iter().filter(|(other, read)| other == key && read.contains(&range.start)).count()
+    };
+    ranges.iter().map(times).collect()
+}
+
 #[test]
 fn a_job_reads_the_heads_of_shared_blocks_for_their_marks_and_once_more() {
     stories(0..2, |world| async move {
-        let requests = catch_up(&world).await;
-        let reads = requests.iter().filter(|request| request.reads(Object::Data));
-        let ranges = reads.filter_map(|request| Some((&request.key, request.range.clone()?))).collect_vec();
-        let times = |(key, range): &(_, std::ops::Range<u64>)| {
-            ranges.iter().filter(|(other, read)| other == key && read.contains(&range.start)).count()
-        };
-        let most = ranges.iter().map(times).max();
-        assert_eq!(most, Some(2));
+        assert_eq!(rereads(&catch_up(&world, 16).await).into_iter().max(), Some(2));
+    });
+}
+
+/// A window is as large as the job's memory, so its payloads fit only if they compress better than in their blocks.
+#[test]
+fn buckets_that_do_not_fit_are_gathered_again() {
+    stories(0..1, |world| async move {
+        catch_up(&world, 8192).await;
     });
 }

@@ -1,7 +1,7 @@
 //! Collects the payloads of many paths' nodes, reading and decompressing each block once.
 //!
 //! Payloads come in the order of their blocks, and are dealt into **buckets** of neighbouring spans. If they
-//! would not fit in memory, they wait there compressed.
+//! would not fit in memory, they wait there compressed. If they still do not, the last buckets are given up.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,7 +25,9 @@ pub struct Order {
     /// For each bucket, the indexes of its nodes in `ids`. They rise throughout.
     pub buckets: Vec<Vec<Range<u32>>>,
     pub is_compressed: bool,
-    /// With more bytes than this, it ends with `too_large`.
+    /// It gives buckets up to stay within so many bytes of payloads...
+    pub kept_bytes: u64,
+    /// ...and with more than this, it ends with `too_large`.
     pub room: u64,
 }
 
@@ -56,7 +58,7 @@ pub struct Bucket {
 }
 
 impl Job {
-    /// The chunks of each bucket. The nodes of damaged blocks are left out.
+    /// The chunks of the first buckets, and of one at least. The nodes of damaged blocks are left out.
     pub(super) async fn gather(&self, order: Order) -> Result<Vec<Vec<Chunk>>> {
         let buckets = Arc::new(Buckets {
             starts: order.buckets.iter().map(|indexes| indexes[0].start).collect(),
@@ -64,18 +66,27 @@ impl Job {
             is_compressed: order.is_compressed,
             room: order.room.into(),
         });
-        let indexes = Arc::new(order.buckets.concat());
-        let passes = (order.ids.len() as u64 * WANTED_BYTES).div_ceil(self.bucket_bytes());
-        for range in even_ranges(&order.ids, passes as usize) {
-            let (ids, indexes, buckets) = (order.ids.clone(), indexes.clone(), buckets.clone());
+        // Only what is compressed comes near the limit.
+        let compressed_bytes = if order.is_compressed { order.kept_bytes } else { 0 };
+        let passes =
+            (order.ids.len() as u64 * WANTED_BYTES).max(compressed_bytes) / self.bucket_bytes().max(1);
+        let (held, mut kept) = (|| order.room - *buckets.room.lock(), order.buckets.len());
+        for (done, range) in (0..).zip(even_ranges(&order.ids, passes as usize + 1)) {
+            while done > 0 && kept > 1 && held() + held() / done > order.kept_bytes {
+                kept -= 1;
+                let (_, full) = std::mem::take(&mut *buckets.chunks[kept].lock());
+                *buckets.room.lock() += full.iter().map(Chunk::bytes).sum::<u64>();
+            }
+            let (ids, indexes, buckets) =
+                (order.ids.clone(), order.buckets[..kept].concat(), buckets.clone());
             let wanted = move || {
-                let all = indexes.iter().cloned().flatten().map(|index| (ids[index as usize], index));
+                let all = indexes.into_iter().flatten().map(|index| (ids[index as usize], index));
                 all.filter(|(id, _)| range.contains(id)).collect()
             };
             let deal = move |visits: &[Visit<u32>]| visits.iter().try_for_each(|visit| buckets.deal(visit));
             self.visit_blocks(|entry| entry.body, wanted, deal).await?;
         }
-        let all = buckets.chunks.iter().map(|chunks| std::mem::take(&mut *chunks.lock()));
+        let all = buckets.chunks[..kept].iter().map(|chunks| std::mem::take(&mut *chunks.lock()));
         Ok(all.map(|(open, full)| full.into_iter().chain([open]).collect()).collect())
     }
 
@@ -117,6 +128,12 @@ fn even_ranges(ids: &[NodeId], count: usize) -> Vec<Range<NodeId>> {
         .collect()
 }
 
+impl Chunk {
+    fn bytes(&self) -> u64 {
+        (self.frame.len() + self.payloads.byte_len()) as u64
+    }
+}
+
 impl Buckets {
     fn deal(&self, visit: &Visit<u32>) -> Result<()> {
         let bucket = |index: u32| self.starts.partition_point(|&start| start <= index) - 1;
@@ -153,9 +170,9 @@ impl Buckets {
             chunk.frame.shrink_to_fit();
         }
         chunk.indexes.shrink_to_fit();
-        let (bytes, mut room) = (chunk.frame.len() + chunk.payloads.byte_len(), self.room.lock());
+        let mut room = self.room.lock();
         *room = room
-            .checked_sub(bytes as u64)
+            .checked_sub(chunk.bytes())
             .ok_or_else(|| Code::TooLarge.error("more bytes than were guessed"))?;
         Ok(chunk)
     }

@@ -12,7 +12,7 @@ use super::climb::{Climbed, UNKNOWN};
 use super::copy::{Copies, Draft, Nodes};
 use super::forks::Forks;
 use super::gather::{Chunk, Order};
-use super::stretches::{Above, Stretch, join};
+use super::stretches::{Above, Sizes, Stretch, join};
 use super::{Job, even_parts};
 use crate::format::span_row::SpanRow;
 use crate::skiptree::{Link, STORED_LEVELS};
@@ -39,7 +39,12 @@ impl Job {
     pub(super) async fn build_lowest(&self, nodes: Vec<Link>) -> Result<()> {
         let stretches = self.stretches(nodes).await?;
         let room = self.memory.bytes() - (BUCKETS_IN_FLIGHT as u64 + 1) * self.bucket_bytes();
-        let mut pending = even_parts(stretches, room, |stretch| self.bytes(stretch, true));
+        // Where paths move, another part would read nearly all the blocks again. Payloads often compress better in
+        // their buckets than in their blocks, and if they do not, a second pass over the bodies costs no more.
+        let hope = |stretch: &Stretch| {
+            bytes(stretch, stretch.sizes.compressed / if stretch.moved_ms.is_some() { 2 } else { 1 })
+        };
+        let mut pending = even_parts(stretches, room, hope);
         pending.reverse();
         while let Some(stretches) = pending.pop() {
             let (stored, work) = (self.stored, size_of_val(&stretches[..]));
@@ -61,20 +66,13 @@ impl Job {
         Ok(())
     }
 
-    /// A guess at the memory that copying it takes.
-    fn bytes(&self, stretch: &Stretch, is_compressed: bool) -> u64 {
-        let nodes = stretch.depths().len() as u64;
-        let each = if is_compressed { stretch.sizes.compressed } else { stretch.sizes.plain };
-        let payloads = nodes * u64::from(each);
-        STRETCH_BYTES + nodes * NODE_BYTES + payloads + payloads / 8
-    }
-
     async fn copy_stretches(&self, stretches: &Arc<Vec<Stretch>>, room: u64) -> Result<()> {
-        let total =
-            |is_compressed| stretches.iter().map(|stretch| self.bytes(stretch, is_compressed)).sum::<u64>();
-        let (plain, largest) = (total(false), self.tree.storage.settings.largest_span_bytes);
+        let total = |each: fn(Sizes) -> u32| {
+            stretches.iter().map(|stretch| bytes(stretch, each(stretch.sizes))).sum::<u64>()
+        };
+        let (plain, largest) = (total(|sizes| sizes.plain), self.tree.storage.settings.largest_span_bytes);
         let is_compressed = plain > room;
-        let guess = if is_compressed { total(true).min(room) } else { plain };
+        let guess = if is_compressed { total(|sizes| sizes.compressed).min(room) } else { plain };
         let _memory = self.memory.reserve(guess + plain.min(self.memory.bytes() - room)).await;
 
         // The payloads' memory is free until then.
@@ -82,7 +80,8 @@ impl Job {
         let spans = self.unbuilt(0, spans, |span| (span.rows[0].key, span.is_old)).await?;
         let (paths, forks, drafts) = self.draft(&ids, stretches, spans).await;
         let alone = (stretches.len() == 1).then(|| drafts.clone());
-        let copies = match (self.copy_drafts(&ids, drafts, is_compressed, guess + 2 * largest).await, alone) {
+        let limits = [room.saturating_sub(total(|_| 0)), guess + 2 * largest];
+        let copies = match (self.copy_drafts(&ids, drafts, is_compressed, limits).await, alone) {
             (Err(error), Some(drafts)) if error.code == Code::TooLarge => {
                 self.copy_by_halves(&ids, drafts).await?
             }
@@ -177,7 +176,7 @@ impl Job {
         let mut copies: Copies = drafts.iter().map(|draft| (draft.number, Vec::new())).collect();
         while let Some(draft) = drafts.pop() {
             let nodes = draft.depths.len();
-            match self.copy_drafts(ids, vec![draft.clone()], false, room).await {
+            match self.copy_drafts(ids, vec![draft.clone()], false, [room; 2]).await {
                 Err(error) if error.code == Code::TooLarge => {
                     let halves = [nodes / 2..nodes, 0..nodes / 2].into_iter().filter(|_| nodes > 1);
                     drafts.extend(halves.map(|half| part_of(&draft, half, ids)));
@@ -196,13 +195,10 @@ impl Job {
         ids: &Arc<Vec<NodeId>>,
         drafts: Vec<Draft<Source>>,
         is_compressed: bool,
-        room: u64,
+        [kept_bytes, room]: [u64; 2],
     ) -> Result<Copies> {
         let weight = |draft: &Draft<_>| draft.weight + NODE_BYTES * draft.depths.len() as u64;
-        let buckets = even_parts(drafts, self.bucket_bytes(), weight);
-        let indexes =
-            buckets.iter().map(|drafts| drafts.iter().map(|draft| draft.source.1.clone()).collect());
-        let order = Order { ids: ids.clone(), buckets: indexes.collect(), is_compressed, room };
+        let (mut buckets, mut copies) = (even_parts(drafts, self.bucket_bytes(), weight), Copies::default());
         let copy = async |(drafts, chunks): (Vec<Draft<Source>>, Vec<Chunk>)| {
             let indexes = drafts[0].source.1.start..drafts[drafts.len() - 1].source.1.end;
             let (ids, bucket) = (ids.clone(), self.open_bucket(chunks, indexes).await);
@@ -212,9 +208,24 @@ impl Job {
             };
             self.copy(0, drafts, nodes).await
         };
-        let copies = buckets.into_iter().zip(self.gather(order).await?).map(copy).collect_vec();
-        stream::iter(copies).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await
+        while !buckets.is_empty() {
+            let indexes =
+                buckets.iter().map(|drafts| drafts.iter().map(|draft| draft.source.1.clone()).collect());
+            let order =
+                Order { ids: ids.clone(), buckets: indexes.collect(), is_compressed, kept_bytes, room };
+            let gathered = self.gather(order).await?;
+            let made = buckets.drain(..gathered.len()).zip(gathered).map(&copy).collect_vec();
+            copies.extend(stream::iter(made).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await?);
+        }
+        Ok(copies)
     }
+}
+
+/// A guess at the memory that copying it takes, if a node's payload takes `each`.
+fn bytes(stretch: &Stretch, each: u32) -> u64 {
+    let nodes = stretch.depths().len() as u64;
+    let payloads = nodes * u64::from(each);
+    STRETCH_BYTES * stretch.ends().count() as u64 + nodes * NODE_BYTES + payloads + payloads / 8
 }
 
 fn part_of(whole: &Draft<Source>, nodes: Range<usize>, ids: &[NodeId]) -> Draft<Source> {

@@ -60,7 +60,7 @@ pub struct Stretch {
     pub known: Vec<Link>,
     pub sizes: Sizes,
     /// Of its end, unless its top is in the same stream.
-    moved_ms: Option<u64>,
+    pub moved_ms: Option<u64>,
 }
 
 impl Stretch {
