@@ -275,10 +275,13 @@ impl Settings {
             Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
             Role::Compact => [2, 0, 8, 1, 1, 1, 3, 0, 1, 0, 24, 48],
         };
+        // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.
+        let spare = if role == Role::Ingest { self.memory_bytes.saturating_sub(3072 * MIB) / 2 } else { 0 };
         let [heads, parents, indexes, bodies, spans, parts, replies, surveys, appends, logs, merges, levels] =
-            percents.map(|p| self.memory_bytes / 100 * p);
+            percents.map(|p| (self.memory_bytes - spare) / 100 * p);
         let [heads, parents, indexes, bodies, spans, parts] =
-            [heads, parents, indexes, bodies, spans, parts].map(|bytes| bytes.min(self.most_cache_bytes));
+            [heads, parents + spare, indexes, bodies, spans, parts]
+                .map(|bytes| bytes.min(self.most_cache_bytes));
         Shares {
             heads,
             parents,

@@ -1,7 +1,7 @@
 //! Looks up the ancestries of a batch's parents, which is also the check that they exist.
 //!
-//! The order is by cost: this node's cache, then the cache of the parent's owner, then the store. Only the
-//! store can say that a parent is unknown.
+//! The order is by cost: this node's cache, then the caches of the parent's owner and of those that it had before,
+//! then the store. Only the store can say that a parent is unknown.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -31,6 +31,8 @@ use crate::skiptree::{Ancestry, Levels, PackedBlock};
 /// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
 /// makes this node busier too.
 const OWNER_PATIENCE: Duration = Duration::from_millis(700);
+/// When a partition moves, its blocks stay in the cache of the node that committed them.
+const OWNERS_ASKED: usize = 2;
 /// A node's calls to all owners together are about this far apart, since a call costs as much as several batches
 /// however little it asks. The first call to an owner does not wait, and no later one for longer than the second figure.
 const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(30);
@@ -224,8 +226,12 @@ impl Parents {
             return Ok(found);
         }
 
-        Box::pin(self.ask_owners(tree, &ids, &mut found)).await;
-        ids.retain(|id| !found.places.contains_key(id));
+        for nth in 0..OWNERS_ASKED {
+            if ids.is_empty() || !Box::pin(self.ask_owners(tree, nth, &ids, &mut found)).await {
+                break;
+            }
+            ids.retain(|id| !found.places.contains_key(id));
+        }
         storage.metrics.parents_from_owners.inc_by((missing - ids.len()) as u64);
         storage.metrics.parents_from_store.inc_by(ids.len() as u64);
         if !ids.is_empty() {
@@ -251,25 +257,33 @@ impl Parents {
         Ok(())
     }
 
-    async fn ask_owners(self: &Arc<Self>, tree: &Tree, ids: &[NodeId], found: &mut Ancestries) {
-        let roster = self.membership.roster();
-        let mut by_owner = BTreeMap::<&str, Vec<NodeId>>::new();
+    /// Asks the `nth` last of the other nodes that have had each partition. False if there are none.
+    async fn ask_owners(
+        self: &Arc<Self>,
+        tree: &Tree,
+        nth: usize,
+        ids: &[NodeId],
+        found: &mut Ancestries,
+    ) -> bool {
+        let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<&str, Vec<NodeId>>::new());
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
-            if let Some(owner) = tree
-                .known_partition_of(ids[0])
-                .and_then(|partition| tree.keeper(&roster, Role::Ingest, partition))
-                .filter(|&owner| *owner != self.membership.me)
-            {
+            let Some(partition) = tree.known_partition_of(ids[0]) else { continue };
+            let owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
+            let mut others = owners
+                .filter(|owner| owner.id != self.membership.me.id && rosters[0].serves(owner.id))
+                .dedup();
+            if let Some(owner) = others.nth(nth) {
                 by_owner.entry(&owner.url).or_default().extend(ids);
             }
         }
         let answers =
             by_owner.iter().map(|(owner, ids)| self.enqueue(tree, owner, ids.clone())).collect_vec();
-        for (ids, answer) in by_owner.into_values().zip(answers) {
+        for (ids, answer) in by_owner.values().zip(answers) {
             let answer = answer.await.unwrap_or_default();
             let mut fields = Reader(&answer);
-            ids.into_iter().for_each(|id| _ = found.add_packed(id, fields.field().unwrap_or_default()));
+            ids.iter().for_each(|&id| _ = found.add_packed(id, fields.field().unwrap_or_default()));
         }
+        !by_owner.is_empty()
     }
 
     fn enqueue(self: &Arc<Self>, tree: &Tree, owner: &str, ids: Vec<NodeId>) -> oneshot::Receiver<Bytes> {

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use futures::future::join_all;
 use rootline_engine::Settings;
-use rootline_protocol::NodeId;
+use rootline_protocol::{NodeId, Role};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{fall_silent, inputs};
+use rootline_sim::world::Request;
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -25,16 +26,46 @@ fn old_parents_that_are_read_once_do_not_push_out_the_new() {
         let settings =
             Settings { block_nodes: 100, most_cache_bytes: 40_000, ..Settings::for_memory(256 << 20) };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
-        let old = Pen::start(&tree, 10_000).await;
+        let mut old = Pen::start(&tree, 100).await;
+        let wide = fork(&tree, old.stream, (0..10_000).map(|n| old.stream + n % 100));
+        old.send(wide.clone()).await;
         fall_silent(&cluster).await;
         cluster.restart("ingest-0").await;
         let (mut new, mut forks) = (Pen::start(&tree, 10).await, Pen::open(&tree, "query-0").await);
         fall_silent(&cluster).await;
-        forks.send(fork(&tree, forks.stream, (old.stream..old.leaf()).step_by(100))).await;
+        forks.send(fork(&tree, forks.stream, wide.step_by(100))).await;
 
         let mut requests = world.store.requests_during(async { _ = new.write(10).await }).await;
         requests.retain(|request| request.is_from("ingest-0"));
         assert_eq!(reads_of(&requests, Object::Data), 0);
+    });
+}
+
+#[test]
+fn parents_come_from_the_former_owner_of_a_partition_that_has_moved() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 1, 1]).await;
+        wait(2.0).await;
+        let tree = &Tree::create(&cluster, "main", 2).await;
+        let mut pens = [pen_in(tree, 0).await, pen_in(tree, 1).await];
+        for pen in &mut pens {
+            pen.write(10).await;
+        }
+        cluster.add(Role::Ingest).await;
+        fall_silent(&cluster).await;
+
+        let parents = pens.each_ref().map(Pen::leaf);
+        let forks = async {
+            for pen in &mut pens {
+                pen.send(fork(tree, pen.stream, parents.into_iter())).await;
+            }
+        };
+        let requests = world.store.requests_during(forks).await;
+        assert_ne!(pens[0].owner, pens[1].owner);
+        let reads_head = |request: &Request| {
+            request.reads(Object::Data) && request.range.as_ref().is_some_and(|range| range.start > 0)
+        };
+        assert!(!requests.iter().any(|request| request.caller.starts_with("ingest") && reads_head(request)));
     });
 }
 

@@ -18,6 +18,9 @@ use crate::format::roster::{MemberId, StoredRoster};
 /// A node that can be called has a seat well before this many.
 const UNSEATED_ROSTERS: u32 = 6;
 
+/// A partition's former owners are known for so many changes.
+const KEPT_ROSTERS: usize = 16;
+
 impl Membership {
     pub(super) async fn read_roster(&self) -> Result<()> {
         let known = self.state.lock().stored.version;
@@ -101,7 +104,10 @@ impl Membership {
             let is_serving = roster.serving().contains(&self.me);
             tracing::info!(members = roster.serving().len(), is_serving, suspended = ?stored.seats.iter().filter(|seat| !seat.is_serving).map(|seat| (&seat.member.url, seat.strikes)).collect_vec(), "the roster changed");
             self.store.metrics().live_members.set(roster.serving().len() as i64);
-            *self.roster.lock() = Arc::new(roster);
+            let (roster, earlier) = (Arc::new(roster), self.rosters());
+            *self.rosters.lock() =
+                [&roster].into_iter().chain(&*earlier).take(KEPT_ROSTERS).cloned().collect();
+            *self.roster.lock() = roster;
             self.roster_changed.notify_waiters();
         }
     }

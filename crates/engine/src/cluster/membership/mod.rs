@@ -40,6 +40,8 @@ pub struct Membership {
     pub messenger: Messenger,
     store: Store,
     roster: Arc<Mutex<Arc<Roster>>>,
+    /// That one and the few before it, newest first.
+    rosters: Mutex<Arc<[Arc<Roster>]>>,
     roster_changed: Notify,
     state: Mutex<State>,
     meter: Mutex<Meter>,
@@ -59,6 +61,7 @@ impl Membership {
             me: Member { id: runtime.random(), role, url },
             store,
             roster,
+            rosters: Mutex::default(),
             roster_changed: Notify::new(),
             state: Mutex::new(State::new()),
             meter: Mutex::new(Meter::new(runtime.busy_time())),
@@ -76,6 +79,11 @@ impl Membership {
 
     pub fn roster(&self) -> Arc<Roster> {
         self.roster.lock().clone()
+    }
+
+    /// The last few, newest first.
+    pub fn rosters(&self) -> Arc<[Arc<Roster>]> {
+        self.rosters.lock().clone()
     }
 
     /// Ends once `seen` is no longer the newest roster.
