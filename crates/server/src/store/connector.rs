@@ -8,10 +8,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use http_body_util::BodyExt;
+use hyper::Method;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
+    HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use tokio::sync::Semaphore;
 
 use super::dns::Resolver;
 use crate::transport::is_loopback_host;
@@ -21,14 +25,15 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Short, so that we close an idle connection before the store does and no request meets a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Idle connections that are kept, for all stores together and at least for each. Bursts come to one
-/// store after another, and keeping every burst's would use up the process's files.
-const IDLE_CONNECTIONS: usize = 4096;
-const IDLE_CONNECTIONS_EACH: usize = 32;
+/// The reads in flight and the idle connections, for all stores together and at least for each. Otherwise one slow
+/// store would gather the reads of every node, each on a new connection, until it had no files left.
+const CONNECTIONS: usize = 4096;
+const LEAST_CONNECTIONS_EACH: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Connector {
-    stores: usize,
+    connections: usize,
+    reads: Arc<Semaphore>,
     allow_http: bool,
     /// Made at first use, by whether the URL is plain HTTP and by whether its host is local.
     clients: Arc<[[OnceLock<reqwest::Client>; 2]; 2]>,
@@ -37,7 +42,9 @@ pub struct Connector {
 impl Connector {
     /// For one of so many `stores`.
     pub fn new(stores: usize) -> Self {
-        Connector { stores, allow_http: false, clients: Arc::default() }
+        let connections = LEAST_CONNECTIONS_EACH.max(CONNECTIONS / stores);
+        let reads = Arc::new(Semaphore::new(connections));
+        Connector { connections, reads, allow_http: false, clients: Arc::default() }
     }
 
     /// Fails now if no such request could ever be sent.
@@ -61,7 +68,7 @@ impl Connector {
             .dns_resolver(Resolver::system())
             .timeout(REQUEST_TIMEOUT)
             .connect_timeout(CONNECT_TIMEOUT)
-            .pool_max_idle_per_host(IDLE_CONNECTIONS_EACH.max(IDLE_CONNECTIONS / self.stores))
+            .pool_max_idle_per_host(self.connections)
             .pool_idle_timeout(IDLE_TIMEOUT);
         if is_local {
             builder = builder.no_proxy();
@@ -91,7 +98,16 @@ impl HttpService for Connector {
             return Err(HttpError::new_boxed(HttpErrorKind::InvalidRequest, refusal.into()));
         }
         let client = self.client(is_plain, is_local);
-        client.map_err(|error| HttpError::new(HttpErrorKind::InvalidRequest, error))?.call(request).await
+        let client = client.map_err(|error| HttpError::new(HttpErrorKind::InvalidRequest, error))?;
+        if request.method() != Method::GET {
+            return client.call(request).await;
+        }
+        let place = self.reads.clone().acquire_owned().await;
+        let hold_until_read = move |frame| {
+            let _held = &place;
+            frame
+        };
+        Ok(client.call(request).await?.map(|body| HttpResponseBody::new(body.map_frame(hold_until_read))))
     }
 }
 
@@ -107,7 +123,43 @@ fn is_local(host: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
+    use object_store::client::HttpRequestBody;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_store_that_is_slow_gets_no_more_connections_for_it() {
+        let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, connector) = (format!("http://{}/", store.local_addr().unwrap()), Connector::new(1000));
+        let read = async |_| {
+            let request = hyper::Request::get(&url).body(HttpRequestBody::empty()).unwrap();
+            connector.call(request).await.unwrap().into_body().bytes().await.unwrap()
+        };
+        let answer_late = async {
+            let mut sockets = Vec::new();
+            while sockets.len() < LEAST_CONNECTIONS_EACH {
+                let mut socket = store.accept().await.unwrap().0;
+                assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+                socket
+                    .write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n.")
+                    .await
+                    .unwrap();
+                sockets.push(socket);
+            }
+            assert!(timeout(Duration::from_millis(200), store.accept()).await.is_err());
+            // One read ends, and its connection with it.
+            sockets.remove(0).write_all(b".").await.unwrap();
+            store.accept().await.unwrap()
+        };
+        tokio::select! {
+            _ = join_all((0..100).map(read)) => panic!("most were never answered"),
+            _next = answer_late => {}
+        }
+    }
 
     #[test]
     fn only_loopback_and_metadata_services_go_past_the_proxy() {
