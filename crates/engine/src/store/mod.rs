@@ -26,8 +26,8 @@ use parking_lot::Mutex;
 pub use replies::Throttling;
 use replies::found;
 use rootline_protocol::{Error, Result, Role};
-pub use traffic::REWRITE_INTERVAL;
 use traffic::{Attempt, Class, Request, Traffic};
+pub use traffic::{REWRITE_INTERVAL, is_copy_of_slow_request};
 pub use witness::{WITNESSED_AFTER, Witness};
 
 use crate::base::fault::{Fault, Outcome};

@@ -15,7 +15,8 @@ use object_store::client::{
     HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
-use tokio::sync::Semaphore;
+use rootline_engine::is_copy_of_slow_request;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::dns::Resolver;
 use crate::transport::is_loopback_host;
@@ -50,6 +51,15 @@ impl Connector {
     /// Fails now if no such request could ever be sent.
     pub fn prepare(&self, is_plain: bool) -> reqwest::Result<()> {
         self.client(is_plain, false).map(drop)
+    }
+
+    /// A copy gets none at a crowded store, which is slow for all its keys. The other stores' reads earn so many
+    /// copies that they would multiply its load.
+    async fn place_for_read(&self, is_copy: bool) -> OwnedSemaphorePermit {
+        if is_copy && self.reads.available_permits() < self.connections * 3 / 4 {
+            return std::future::pending().await;
+        }
+        self.reads.clone().acquire_owned().await.expect("never closed")
     }
 
     fn client(&self, is_plain: bool, is_local: bool) -> reqwest::Result<&reqwest::Client> {
@@ -102,7 +112,7 @@ impl HttpService for Connector {
         if request.method() != Method::GET {
             return client.call(request).await;
         }
-        let place = self.reads.clone().acquire_owned().await;
+        let place = self.place_for_read(is_copy_of_slow_request()).await;
         let hold_until_read = move |frame| {
             let _held = &place;
             frame
@@ -123,6 +133,7 @@ fn is_local(host: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use futures::future::join_all;
     use object_store::client::HttpRequestBody;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -159,6 +170,14 @@ mod tests {
             _ = join_all((0..100).map(read)) => panic!("most were never answered"),
             _next = answer_late => {}
         }
+    }
+
+    #[tokio::test]
+    async fn copies_go_only_to_a_store_that_is_not_crowded() {
+        let connector = Connector::new(1000);
+        let places =
+            |is_copy| Vec::from_iter((0..99).map_while(|_| connector.place_for_read(is_copy).now_or_never()));
+        assert_eq!([true, false].map(|is_copy| places(is_copy).len()), [9, LEAST_CONNECTIONS_EACH]);
     }
 
     #[test]

@@ -16,6 +16,15 @@ const MOST_CREDIT: f64 = 3e6;
 /// So that a request whose connection is dead gets its copy in the end.
 const CREDIT_A_SECOND: f64 = 250e3;
 
+tokio::task_local! {
+    pub static IS_COPY: bool;
+}
+
+/// Tells a store's client that the request which it is sending need not be sent.
+pub fn is_copy_of_slow_request() -> bool {
+    IS_COPY.try_get().unwrap_or(false)
+}
+
 pub struct Copies {
     /// Of the requests, this share is slow enough for a copy. Copies get half as much again of the bytes.
     share: f64,

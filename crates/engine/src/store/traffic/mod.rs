@@ -19,7 +19,8 @@ mod window;
 
 use std::time::Duration;
 
-use copies::{Copies, DELAYS};
+pub use copies::is_copy_of_slow_request;
+use copies::{Copies, DELAYS, IS_COPY};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use link::Link;
@@ -177,11 +178,11 @@ impl Traffic {
             let spacing = written.map_or(Duration::ZERO, |_| self.pacer.interval());
             spacing.max((DELAYS.end + 4 * transfer) * is_short.into())
         };
-        let start = || {
+        let start = |is_copy| {
             written.inspect(|path| self.pacer.note_write(path));
-            attempt()
+            IS_COPY.scope(is_copy, attempt())
         };
-        let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start()]), Instant::now());
+        let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start(false)]), Instant::now());
         let (deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
         let (mut patience, mut backoff) = (copies.delay() + transfer, BACKOFFS.start);
         let (mut next_attempt, mut copied) = (sent + patience, sent);
@@ -229,14 +230,14 @@ impl Traffic {
                             timeout_at(deadline, self.pacer.wait_for_turn(path)).await.map_err(crowded)?;
                         }
                         sent = Instant::now();
-                        attempts.push(start());
+                        attempts.push(start(false));
                     } else if copied.elapsed() < least_patience() {
                         next_attempt = copied + least_patience();
                         continue;
                     } else if copies.try_spend(bytes) {
                         metrics.store_hedges.inc();
                         metrics.store_hedged_bytes.inc_by(bytes as u64);
-                        attempts.push(start());
+                        attempts.push(start(true));
                     }
                     copied = Instant::now();
                     next_attempt = copied + patience;

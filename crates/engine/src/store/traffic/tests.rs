@@ -177,3 +177,20 @@ async fn a_jobs_transfer_outlasts_a_slow_link_and_a_spell_of_failures() {
     };
     node.runtime.in_stage(Stage::LogMerge, job).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_known_as_one_and_the_request_goes_on_if_it_is_never_sent() {
+    let (node, copies) = (traffic(false), Arc::new(Mutex::new(0)));
+    let attempt = || {
+        let copies = copies.clone();
+        async move {
+            if super::is_copy_of_slow_request() {
+                *copies.lock() += 1;
+                return std::future::pending().await;
+            }
+            sleep(Duration::from_millis(100)).await;
+            Attempt::Ok(())
+        }
+    };
+    assert_eq!((node.run(READ, attempt).await, *copies.lock()), (Ok(()), 1));
+}
