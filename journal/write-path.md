@@ -81,8 +81,8 @@ The figures of 0.3.0 are from earlier runs on other machines, with other generat
 - **`rerun`:** the upper levels read 60 bytes and make 2,800 requests for each million nodes, to write 10 bytes. Their spans are short and scattered, and 32 KiB gaps turned bytes into requests.
 - **`search`, `shuffle` and keyed `islands`:** the lowest level reads 135 to 360 bytes a node to copy 5 to 37. Every block holds a few trunk nodes, so a block is read whole, and again for each
   window that wants some of it. Pulling cannot cure that.
-- **The rival was not built.** In it the owner writes the shared pieces of blocks to a spill file, sorted by their upper anchor, as it merges. It is aimed at exactly those reads, so it is the next
-  thing to try.
+- **The rival was not built then.** In it the owner writes the shared pieces of blocks to a spill file, sorted by their upper anchor, as it merges. It is aimed at exactly those reads. It was
+  [built later, and lost](pull-against-push.md).
 - **`old-forks`** is bound by the ingest nodes' CPU once parents no longer fit in the cache. Each is then a read of the store. The profile is flat: the allocator has 12%, and the search through
   the recent runs 5%.
 
