@@ -53,10 +53,36 @@ From the second row on, owners also merge their own logs, which costs ingest nod
 - The first runs' "calm" load was already 85% of what the nodes could take in batches, which made every recovery look slow.
 - The generator opened streams on other connections than it wrote on, so two first batches in three were forwarded. No real writer does that.
 
+## Refusing early
+
+A refusal's p99 was 3.2 to 4.2 s, of which the door's wait was 1.5 s. Most who waited had no chance from the start. Now an append that has waited half a second
+stays only if those that stayed before it can enter in the next second, at the pace that it saw. It needs no estimate of the node's speed, and one pause of the machine
+refuses nothing, since half a second of work may always stay. These are at ten times the load, on other machines than those above, and p99s range over four generators.
+
+| | more writers: taken, refusals, their p50 and p99 | larger batches |
+|---|---|---|
+| before | 0.75M, 27,000, 1.6 s, 3.2 s | 1.76M, 2.0 s, 4.2 s |
+| early refusals | 0.63M, 57,000, 0.6 s, 2.1 to 2.3 s | 1.47M, 0.9 s, 2.4 to 4.1 s |
+| and they are told to stay away for the second that they did not wait; room for 1.5 times the pace, not 1.75 | 0.68M, 43,000, 0.6 s, 2.2 to 2.4 s | 1.80M, 0.8 s, 2.9 to 3.5 s |
+
+At twice the load those machines took 0.65M from more writers, with a p99 of 1.2 to 1.4 s. By the nodes' own clocks, 0.7% of the last row's refusals took over 2 s
+with more writers, and 7% with larger batches.
+
+## Ten times the rate
+
+Sixteen 4-core machines of each role and 32 stores of 2 cores took 15M nodes/s beside 2,000 queriers for 15 s, and then 0.6M for the other 150 s. Every node was idle but one store, whose host
+took a quarter of its time. It had 21,900 connections, and failed reads for lack of files. All logs are striped over all stores, so all waited.
+
+- A node's reads are bounded by class and not by store, so they gather at the slowest.
+- Each of those is slow, and gets copies. The other 31 stores' reads earn the credit for them, which is up to twelve times that store's own load.
+- The pool keeps 128 idle connections to a store. Each read beyond that opened one and closed it: 207,000 in three minutes.
+
+So a node has as many places for reads at each store as it keeps connections, and sends no copy to a store that has a quarter of them taken. With one endpoint, as at S3, neither limit is near.
+
 ## Left open
 
-- **Refusals within 2 s.** The door refuses at 1.5 s. Clients saw a median of 1.6 to 2.1 s, but a p99 of 3 to 4 s at ten times the load: connections wait to be
-  accepted, megabyte bodies share a full link, and a forwarded append may wait at two doors.
+- **Refusals within 2 s.** The median is 0.6 to 0.8 s, but the p99 misses at ten times the load. Connections wait to be accepted, megabyte bodies share a full link,
+  and a forwarded append may wait at two doors. `Expect: 100-continue` would keep refused bodies off the link. It was not tried: it costs each large batch a round trip, and urllib3 lacks it.
 - The Python writer holds batches behind a refused one, but has no window, and was not measured.
 - A limit of the link, with CPU to spare, does not close the door. Only memory bounds that.
 - A parent whose owner takes 0.7 s is still read from the store, which costs more.

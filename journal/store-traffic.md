@@ -54,3 +54,19 @@ one open. Now only `NoSuchKey` and `BlobNotFound` do, and every other 404 is a f
 
 The same library renews a role's credentials five minutes early, and fails every request while their source is down. `Renewing` keeps the last ones, and lets
 only one request at a time wait for the source.
+
+## More copies for queries
+
+Cold bursts in `scatter` were 14% slower than with 0.3.0. Counts showed fewer reads and rounds than there, not more. A burst is eight rounds that each wait for their slowest read, and then 25 ms of CPU for
+each query, of which a fifth is the kernel clearing new huge pages. So a query node now copies the slowest quarter of its reads, from 40 ms on until it has timed the store, and a span's rows are filtered in place.
+
+Timed together, on 32 idle cores beside 1.5M nodes/s, three alternating runs with three bursts each:
+
+| | before | after |
+|---|---|---|
+| warm p99, ms | 102, 115, 98 | 95, 92, 94 |
+| cold p99, median and range | 547 (464–600) | 517 (433–628) |
+| a node's reads in a burst | 3,070 | 3,300 |
+| its CPU, s | 2.75 | 2.55 |
+
+The cold gain is within the noise. An ingest node keeps the tenth, since its reads of parents are short of CPU.
