@@ -269,7 +269,7 @@ impl Settings {
         let percents: [u64; 12] = match role {
             // Less would not hold the logs of a few partitions, so a small node leaves them to the compact nodes.
             Role::Ingest if self.memory_bytes >= 100 * self.full_run_bytes => {
-                [4, 22, 5, 2, 1, 2, 10, 4, 23, 9, 9, 0]
+                [3, 22, 4, 2, 1, 2, 5, 3, 23, 9, 17, 0]
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 0, 0],
             Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],

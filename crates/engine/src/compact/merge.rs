@@ -21,7 +21,7 @@ use crate::format::rows::{Children, Row, sum_row};
 use crate::format::stamps::Stamp;
 use crate::format::tally::Sum;
 use crate::lsm::Storage;
-use crate::lsm::run_writer::{RunWriter, UPLOADS_IN_FLIGHT};
+use crate::lsm::run_writer::{FILES_IN_MEMORY, RunWriter};
 use crate::lsm::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
 use crate::lsm::table::{Files, Writer};
 use crate::lsm::{Source, View};
@@ -88,23 +88,17 @@ pub async fn merge(
         .cloned()
         .collect();
 
-    let output_bytes = (UPLOADS_IN_FLIGHT + 2) as u64 * storage.settings.file_bytes as u64;
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
-    let needs = |input_bytes: u64, held: u64| held + output_bytes.min(2 * input_bytes);
     let run_bytes: u64 = runs.iter().map(|run| run.bytes()).sum();
     let log_bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();
     let _memory = if runs.is_empty() {
         let unread: u64 = slots.iter().filter(|slot| slot.whole.is_none()).map(|slot| slot.bytes).sum();
         let blocks: u64 = slots.iter().map(|slot| slot.index.blocks.len() as u64).sum();
-        // Every slot is read whole, and its heads are also held decoded and stamped.
-        let held = unread
-            + log_bytes / 2
-            + blocks * u64::from(BLOCK_OVERHEAD_BYTES)
-            + LogSummary::memory_bytes(&slots);
-        budgets.logs.reserve(needs(log_bytes, held)).await
+        let needed = log_merge_bytes(log_bytes, unread, blocks, &storage.settings);
+        budgets.logs.reserve(needed + LogSummary::memory_bytes(&slots)).await
     } else {
-        let held = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
-        budgets.runs.reserve(needs(run_bytes, held)).await
+        let held: u64 = runs.iter().map(|run| run.bytes().min(window_bytes)).sum();
+        budgets.runs.reserve(held + output_bytes(run_bytes, &storage.settings)).await
     };
 
     let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
@@ -141,6 +135,15 @@ pub async fn merge(
     let log = if runs.is_empty() { Some(LogSummary::of(view, &slots, &writer).await?) } else { None };
     let (first_ms, last_ms) = (times[0][0], times[times.len() - 1][1]);
     Ok(Merged { run: Run { slots: claimed, first_ms, last_ms, sum, files: written }, log })
+}
+
+/// Every slot is read whole, and its heads and rows are also held decoded.
+fn log_merge_bytes(log_bytes: u64, unread: u64, blocks: u64, settings: &Settings) -> u64 {
+    unread + log_bytes / 2 + blocks * u64::from(BLOCK_OVERHEAD_BYTES) + output_bytes(log_bytes, settings)
+}
+
+fn output_bytes(input_bytes: u64, settings: &Settings) -> u64 {
+    (2 * input_bytes).min((FILES_IN_MEMORY * settings.file_bytes) as u64)
 }
 
 fn stamped_items(storage: &Arc<Storage>, files: &[Source], stamp: Stamp) -> Scan<Item> {
@@ -344,5 +347,22 @@ impl Sorted {
         let value = input.window.next();
         self.heap.extend(input.peek().await?.map(|next| Reverse((next.first_id(), index))));
         Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rootline_protocol::Role;
+
+    use super::*;
+
+    /// One at a time, they are slower than its logs, and an owner that has fallen behind never catches up.
+    #[test]
+    fn an_owner_has_room_for_two_of_the_largest_merges_from_the_store_or_four_from_its_memory() {
+        let settings = Settings::for_memory(4000 << 20);
+        let room = Budgets::new(settings.shares(Role::Ingest).merges).logs.bytes();
+        let needs = |bytes, unread| log_merge_bytes(bytes, unread, bytes / 4000, &settings);
+        assert!(2 * needs(64 << 20, 64 << 20) <= room);
+        assert!(4 * needs(settings.log_bytes, 0) <= room);
     }
 }

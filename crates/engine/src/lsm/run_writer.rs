@@ -16,7 +16,9 @@ use crate::format::tally::Sum;
 use crate::lsm::Storage;
 use crate::skiptree::Levels;
 
-pub const UPLOADS_IN_FLIGHT: usize = 2;
+const UPLOADS_IN_FLIGHT: usize = 2;
+/// The uploads and the parts of the next file. Those are put together only once an upload has ended.
+pub const FILES_IN_MEMORY: usize = UPLOADS_IN_FLIGHT + 1;
 /// Keeps a file's index one small read when its blocks are tiny.
 const FILE_ENTRIES: usize = 4096;
 
@@ -82,7 +84,7 @@ impl RunWriter {
     pub async fn finish(mut self) -> Result<(Vec<RunFile>, Sum)> {
         self.file.push_page(&self.page);
         if self.file.entries() > 0 {
-            self.end_file().await;
+            self.end_file().await?;
         }
         self.uploads.try_collect::<()>().await?;
         Ok((self.files, self.sum))
@@ -92,14 +94,13 @@ impl RunWriter {
         if self.file.byte_len() < self.storage.settings.file_bytes && self.file.entries() < FILE_ENTRIES {
             return Ok(());
         }
+        self.end_file().await
+    }
+
+    async fn end_file(&mut self) -> Result<()> {
         if self.uploads.len() >= UPLOADS_IN_FLIGHT {
             self.uploads.next().await.transpose()?;
         }
-        self.end_file().await;
-        Ok(())
-    }
-
-    async fn end_file(&mut self) {
         let (storage, mut writer) = (self.storage.clone(), std::mem::take(&mut self.file));
         let (blocks, levels) = (std::mem::take(&mut self.blocks), self.levels);
         let (work, share) = (writer.byte_len() / 8, self.rare_kinds_share);
@@ -116,5 +117,6 @@ impl RunWriter {
         self.uploads.push(
             self.storage.runtime.spawn_child(async move { storage.store.upload(&path, file.bytes).await }),
         );
+        Ok(())
     }
 }
