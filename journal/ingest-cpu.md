@@ -59,3 +59,52 @@ The three single figures are from the profiles of two runs, scaled by a function
 - **A joined block's sum** is its parts' sum, so the merge's balance no longer checks its nodes afresh. The bytes are copied under their checksums, and `verify` still adds them up.
 - **The direct reader** is a second way to read Arrow, which is a cost. It declines whatever is unusual or malformed, shares the loop over rows with the general one, and is tested against it
   with every byte of a batch changed.
+
+## All together
+
+With no compact node, so that the owner makes every merge. The new build also has the packed ancestries of [parents](finding-parents.md), which matter most in `rerun`.
+
+| before, after | cores | the merge, µs a node | bytes written for each node | bytes stored |
+|---|---|---|---|---|
+| `search` | 2.03, 1.44 | 0.81, 0.28 | 66, 69 | 31, 33 |
+| `hops` | 2.07, 1.44 | 0.82, 0.27 | 63, 66 | 28, 31 |
+| `rerun` | 2.29, 1.70 | 1.09, 0.47 | 79, 81 | 33, 35 |
+
+The merge meets its aim, but for `rerun` and keys. **Ingest misses:** without the merge, the whole load of `search` takes 3.9 cores, from 4.9.
+
+On three 4-core machines, keyed `chains` at 1.5M nodes/s beside 200 queriers, for 70 s, one build after the other:
+
+| | ingest's cores | acknowledgement p99 |
+|---|---|---|
+| before | 5.6 | 0.71 to 0.82 s, by generator |
+| after, with the owners making about half of the merges or more | 5.0 | 0.46 s at the one generator that was read. An earlier run with 5 s of warm-up, not 20, gave 0.73 to 0.96 |
+
+Each machine's network took another 1.1 to 1.3 cores, so there a byte for each node costs about as much as a µs for each batch.
+
+## An owner that had fallen behind stayed behind
+
+With cheap merges, keyed `search` with no compact node still fell to 1.2M nodes/s, and the merge's lag reached 74 s. One owner merged 58 MB in 8.7 s for each partition, with half a second of CPU.
+A merge that must read its slots back reserved 167 MB of the 180 that all had, so three partitions took turns, and the further behind they were, the more they had to read.
+
+A run's writer now holds three files at most, not four, and an ingest node gives its merges 17% of its memory, not 9%, mostly from the replies that it seldom sends.
+
+| no compact node, 12 queriers, one run each on other machines | nodes/s | refusals | merge lag | acknowledgement p99 |
+|---|---|---|---|---|
+| keyed, before, 290 s | about 1.15M | 98,000 | 74 s | |
+| keyed, after, 270 s | 1.49M | none | 6 s, flat | 1.8 to 3.5 s |
+| no keys, after, 180 s | 1.50M | none | 6 to 10 s | 0.34 to 0.37 s |
+
+In the keyed run the busiest machine was 7 to 16% idle. It seldom had to read a slot back, so it does not show an owner catching up. On one machine, with a link of 110 MB/s, neither build fell behind.
+
+## Tried, and not kept
+
+| trial | result |
+|---|---|
+| Two I/O threads on four cores | 2 to 4% less CPU, and a worse p99. It had been 10% while they also compressed |
+| One I/O thread | did not hold the rate |
+| The allocator keeps freed memory for 10 s, not 1 | 0 to 5% less CPU, for 6 to 8% more memory |
+
+## What is left
+
+Of 300 µs for a keyed batch on separate machines, ZSTD has 70, hyper and axum about 45, the scheduler 25, socket calls 20 and Arrow 18. Nothing else has over 10.
+Row pages pass through ZSTD four times or more, though their hashes are random, and packing their bits might save a tenth, by estimate, where there are keys. Beyond that it takes larger batches.
