@@ -129,7 +129,7 @@ fn main() -> ExitCode {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Command::Serve(args) = &command {
         args.prepare_process(&mut runtime);
-        allocator::fit_to(args.memory());
+        allocator::fit_to(args.memory(), args.role);
     }
     if let Command::Import(_) = &command {
         // It needs no more, and each thread's stack counts against a limit on memory.

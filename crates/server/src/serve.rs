@@ -25,7 +25,7 @@ const INGEST_OVERHEAD: u64 = 48 << 20;
 pub struct Args {
     /// Ingest nodes commit appends, query nodes serve reads, compact nodes merge and build levels
     #[arg(long, env = "ROOTLINE_ROLE", value_parser = roles())]
-    role: Role,
+    pub role: Role,
 
     #[command(flatten)]
     store: StoreArgs,

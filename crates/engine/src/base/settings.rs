@@ -207,7 +207,7 @@ impl Settings {
             dense_trail: 512,
             stored_levels: [8, 10, 14, 17],
             window_interval: Duration::from_millis(3500),
-            share_bytes: 48 * MIB,
+            share_bytes: 64 * MIB,
             largest_span_bytes: 16 * MIB,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),

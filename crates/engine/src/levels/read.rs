@@ -96,7 +96,7 @@ pub fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
         let (runtime, tree, trace) = (&tree.storage.runtime, tree.clone(), trace.shared());
         runtime.spawn(async move {
             let (manifest, files) = (tree.levels_manifest.recent(&trace).await?, files(&tree));
-            let opened = manifest.levels.iter().map(|level| level.table.open_young(&files, &trace));
+            let opened = manifest.levels.iter().map(|level| level.table.open_lone(&files, &trace));
             try_join_all(opened.collect_vec()).await
         });
     }

@@ -4,7 +4,7 @@
 //! whether cutting costs anything: paths that wander through one another's blocks would have each share read them all.
 
 use itertools::Itertools;
-use rootline_protocol::{Result, Rows};
+use rootline_protocol::Result;
 
 use super::Job;
 use super::stretches::Stretch;
@@ -12,6 +12,8 @@ use crate::base::id;
 use crate::skiptree::Link;
 
 const SAMPLED_MARKS: usize = 64;
+/// A node takes about as long to copy as so many bytes of its events.
+const NODE_BYTES: usize = 100;
 /// Each takes room in the manifest.
 const MOST_SHARES: u64 = 32;
 /// Smaller shares than those for so many members would be mostly waiting for the store.
@@ -35,7 +37,7 @@ impl Job {
             // What lies above a fork is copied once for all its branches.
             let fork = known.iter().filter(|link| passers[link] > 1).max();
             let nodes = fork.map_or(stretch.depths().len(), |fork| (end.depth - fork.depth) as usize);
-            let bytes = (step * nodes * (sizes.plain as usize + Rows::ROW_BYTES)) as u64;
+            let bytes = (step * nodes * (sizes.plain as usize + NODE_BYTES)) as u64;
             // It is dense, or its blocks are those of the marks that are next to it by id.
             let keeps_to_itself = nodes > 4 * settings.dense_trail as usize
                 || known.iter().all(|link| Some(link) <= fork || id::same_stream(link.id, end.id));

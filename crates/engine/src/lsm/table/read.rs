@@ -53,11 +53,13 @@ impl<R: Row> Table<R> {
         Ok(rows)
     }
 
-    /// Reads the indexes of the runs that are one file, which every lookup asks.
-    pub async fn open_young(&self, files: &Files, trace: &Trace) -> Outcome<()> {
-        let lone =
-            self.runs.iter().filter_map(|run| run.iter().exactly_one().ok().filter(|file| !file.is_list()));
-        let open = async |file| files.open(file, &trace.fork()).await;
+    /// Reads what every lookup asks: the index or the list of each run that is only one.
+    pub async fn open_lone(&self, files: &Files, trace: &Trace) -> Outcome<()> {
+        let open = async |lone: &Segment<R::Key>| match lone.is_list() {
+            true => files.list(lone, &trace.fork()).await.map(drop),
+            false => files.open(lone, &trace.fork()).await.map(drop),
+        };
+        let lone = self.all_runs().filter_map(|run| run.iter().exactly_one().ok());
         try_join_all(lone.map(open).collect_vec()).await.map(drop)
     }
 
