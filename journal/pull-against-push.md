@@ -53,7 +53,7 @@ A quarter of the load: 375,000 nodes/s from 1,000 writers into two partitions, w
 **three compact machines with one core and 1 GiB each**. Windows were due after 6 s, and as much later for each in work. "A tenth" divides the memory of the levels' jobs, which stands for ten times the rate.
 Each row is one run. The compact machines lost 2 to 19% of their time to their hosts, more when they were busy.
 
-Bytes and µs are for each appended node. A level that is behind has written less than the 31 bytes that `shuffle` needs.
+Bytes and µs are for each appended node. A level that is behind has written less than the 35 bytes or so that `shuffle` needs.
 
 | shape | design | memory | pack lag by quarter, s | lowest level: read / written / µs | log merge: written / µs | query p99, ms | its reads, p99 |
 |---|---|---|---|---|---|---|---|
@@ -84,6 +84,16 @@ In the later one, pushing made the owner so busy that it left most merges to the
 - At a tenth of the memory it takes one slice at a time, and waits for the store. `rerun` left the machines 40% idle then, so a better prototype would do better there.
 
 ## What is left
+
+**The lag is not flat over 12 minutes.** The same machines with the default windows of 3.5 s, pulling, one run each. The compact machines were 3 to 16% idle, and lost 11 to 16% to their hosts.
+
+| shape | pack lag by quarter, s | lowest level: read / written / µs | levels above | query p99, ms |
+|---|---|---|---|---|
+| `shuffle` | 54, 85, 114, 109 | 218 / 35 / 3.3 | 5 / 1 / 0.1 | 564 |
+| keyed `islands` | 51, 102, 162, 235 | 105 / 33 / 2.2 | 34 / 18 / 0.7 | 807 |
+
+`shuffle` levels off, but its paths are so slow that level 10 has hardly begun, and that will add to the load. Keyed `islands` is short of CPU: it reads each block under twice, and still falls behind by a third of a second
+each second. In both, some jobs took twice or three times as long as their like. Probably a node had claimed a second full window, which then waited for the memory of the first.
 
 **Slow interleaved lineages that change writers still need memory in step with the rate.** Pulling costs (reach + W) / W, and with k compact nodes in turn the lag is up to (k + 1) W. So more machines lower the
 lag of `shuffle` only by reading more, and a tenth of the memory does not hold it. Shapes whose lineages keep to their writers are cut by stream, and have no such limit.
