@@ -16,6 +16,10 @@ use crate::format::roster::{MemberId, StoredRoster};
 
 /// A node with more room than this keeps what it has.
 const BUSY: f64 = 0.4;
+/// Only a node that is this busy loses its last partition, after which its cost can no longer be measured.
+const FULL: f64 = 0.8;
+/// Such a node is tried again after this long.
+const COST_KEPT: Duration = Duration::from_hours(1);
 /// The weight of the newest measure of a cost. One alone is off by enough to make a useless move look good.
 const SMOOTHING: f64 = 0.3;
 /// The other node must be less busy by this share.
@@ -34,8 +38,8 @@ pub struct Balancer {
     /// The epoch and the pins, and since when they have stood.
     placement: (u64, BTreeMap<PartitionKey, MemberId>),
     since: Instant,
-    /// Remembered, or a slow node that was relieved would look like any other.
-    costs: BTreeMap<MemberId, f64>,
+    /// With when each was last measured. Remembered, or a slow node that was relieved would look like any other.
+    costs: BTreeMap<MemberId, (f64, Instant)>,
     pinned: BTreeMap<PartitionKey, Pinned>,
 }
 
@@ -48,6 +52,7 @@ struct Node {
     id: MemberId,
     busy: f64,
     cost: f64,
+    keeps_one: bool,
     movable: Vec<(PartitionKey, f64)>,
 }
 
@@ -97,23 +102,23 @@ impl Balancer {
 
     fn nodes(&mut self, loads: &[(MemberId, &Load)]) -> Vec<Node> {
         let cost = |&(id, load): &(MemberId, &Load)| {
-            let (measured, known) = (load.cost(), self.costs.get(&id).copied());
-            let smoothed =
-                measured.zip(known).map(|(measured, known)| known + SMOOTHING * (measured - known));
-            Some((id, smoothed.or(measured).or(known)?))
+            let known = self.costs.get(&id).copied().filter(|(_, measured)| measured.elapsed() < COST_KEPT);
+            let smoothed = |new: f64| known.map_or(new, |(old, _)| old + SMOOTHING * (new - old));
+            Some((id, load.cost().map(|new| (smoothed(new), Instant::now())).or(known)?))
         };
         self.costs = loads.iter().filter_map(cost).collect();
-        let Some(&median) = self.costs.values().sorted_by(|a, b| a.total_cmp(b)).nth(self.costs.len() / 2)
-        else {
+        let costs = self.costs.values().map(|&(cost, _)| cost);
+        let Some(median) = costs.sorted_by(f64::total_cmp).nth(self.costs.len() / 2) else {
             return Vec::new();
         };
         let is_rested = |key| self.pinned.get(key).is_none_or(|pinned| pinned.moved.elapsed() > REST);
         let mut nodes = Vec::new();
         for &(id, load) in loads {
-            let movable = load.largest.iter().filter(|(key, _)| is_rested(key)).copied().collect();
-            let cost = *self.costs.get(&id).unwrap_or(&median);
+            let movable = load.largest.iter().filter(|(key, _)| is_rested(key)).copied().collect_vec();
+            let cost = self.costs.get(&id).map_or(median, |&(cost, _)| cost);
             let busy = load.cost().map_or(load.busy, |_| cost * load.work);
-            nodes.push(Node { id, busy, cost, movable });
+            let keeps_one = load.busy < FULL && movable.len() == load.largest.len();
+            nodes.push(Node { id, busy, cost, keeps_one, movable });
         }
         nodes
     }
@@ -140,7 +145,8 @@ fn best_exchange(nodes: &[Node], from: &Node, inertia: f64) -> Option<Exchange> 
     let exchanges = with_room.cartesian_product(0..from.movable.len()).flat_map(|(to, given)| {
         let returns = nodes[to].movable.iter().enumerate().map(|(taken, &(_, work))| (Some(taken), work));
         let exchange = move |(taken, back)| Exchange { to, given, taken, work: from.movable[given].1 - back };
-        [(None, 0.0)].into_iter().chain(returns).map(exchange)
+        let may_shed = from.movable.len() > usize::from(from.keeps_one);
+        may_shed.then_some((None, 0.0)).into_iter().chain(returns).map(exchange)
     });
     let gain = |exchange: &Exchange| {
         let (to, shed) = (&nodes[exchange.to], exchange.work * from.cost);
@@ -208,6 +214,35 @@ mod tests {
     async fn a_node_too_slow_for_any_partition_is_not_tried_again() {
         let (_, after, late_moves) = balance(&[1.0, 1.0, 0.05], &[1.0; 6], 1.0).await;
         assert!(after > 0.95 && late_moves == 0);
+    }
+
+    /// Eight equal nodes have two partitions each. Returns how many the first has after each minute.
+    async fn after_other_work(other_work: f64, minutes: usize) -> Vec<usize> {
+        let (mut balancer, mut roster, mut counts) = (Balancer::new(), StoredRoster::default(), Vec::new());
+        for second in 0..60 * minutes {
+            let (work, other_work) = if second < 40 { (0.01, other_work) } else { (0.3, 0.0) };
+            let load = |node: u64| {
+                let keys = (0..16).map(|number| PartitionKey { tree: 1, number });
+                let own =
+                    keys.filter(|key| *roster.pins.get(key).unwrap_or(&(key.number as u64 % 8)) == node);
+                let largest = own.map(|key| (key, work)).collect_vec();
+                let work = work * largest.len() as f64;
+                Load { busy: work + if node == 0 { other_work } else { 0.16 }, work, largest }
+            };
+            let loads = (0..8).map(load).collect_vec();
+            counts.extend((second % 60 == 59).then_some(loads[0].largest.len()));
+            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec());
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        counts
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_was_busy_with_other_work_gets_its_partitions_back() {
+        let counts = after_other_work(0.5, 10).await;
+        assert_eq!((counts[0], counts[9]), (1, 2), "{counts:?}");
+        let counts = after_other_work(1.9, 70).await;
+        assert_eq!((counts[0], counts[69]), (0, 2), "{counts:?}");
     }
 
     #[tokio::test(start_paused = true)]
