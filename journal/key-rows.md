@@ -102,6 +102,11 @@ runs is 12 million, so it is scaled, and the scale decided more than I expected:
 | the usual grace, and a store that takes up to 20 ms | 1.3 after a month | Too kind: the log was merged less often, so there were fewer runs |
 | no delay, and jobs 16 times as large | **1.6 after a year** | A path takes 1.2 times the reads and 1.3 times the bytes. Its rounds grow 1.27 times, against an aim of 1.25, probably since the first day has no lists |
 
+A node that has just met a tree already read the index of each level's lone files ahead. Doing the same for a run that is one list took a year's path from 16.0 rounds to 15.2, or 1.20 times
+the first day's, and the year now passes. A node's memory had counted the simulator's ended tasks, up to 400 KB by chance. It no longer does.
+
+In keyed `search` on separate machines, over 170 s, archiving read 8 bytes a node and wrote 10, in 0.20 µs, and the tables' merges 10 and 9, in 0.26 µs. That is a sixth of compaction's CPU, and was left alone.
+
 ## Wrong guesses
 
 - I took the smallest runs for the most recent. A repair wrote a large run of new rows, found the damaged ones in a small old run, and built the level above from those.

@@ -19,7 +19,7 @@ A log of each job's size and time showed three causes.
 
 | change | shape | before | after |
 |---|---|---|---|
-| windows are cut into shares, and the keeper waits one fill | `chains`: pack lag by quarter, s | 26, 36, 31, 41 | 25, 19, 21, 23 |
+| windows are cut into shares, and the keeper waits one fill | `chains`: pack lag by quarter, s | 26, 36, 31, 41 | 21, 25, 21, 23 |
 | | its merge lag, s | 14 to 19 | 9 to 12 |
 | | its longest job, s | 25 | 4 |
 | | its CPU in the lowest level, µs a node | 1.3 | 0.95 |
@@ -54,9 +54,56 @@ Shares leave lists side by side, and the level above took each for another windo
 A member takes a job for each core that its partitions' large jobs leave, and an upper job counts as two. If nobody builds the lowest level, anyone may. Merges are offered by the same measure.
 An offer now wakes the member, which with eight of them had slept for up to 6 s. That replaced the rule by which the last builder gave way.
 
+### The upper levels
+
+In `rerun` they made a request for each copy that they joined, and ran far too often.
+
+- Half of all spans are in the snapshot's cell, and a cell was ordered by depth. Lineages keep to their streams and not to their depths, so each part of a job took a few copies from every file.
+  Files and parts are now ordered by cell and id.
+- A tree counted as finished 3.5 s after its last run. With one partition a run takes 5 s to fill, so every window got an upper job of its own. It now waits for the fill as well.
+
+| `rerun` on one machine, one partition at its real rate, 300 s | read | written | µs | requests a million |
+|---|---|---|---|---|
+| before both | 77 | 15 | 0.84 | 2,090 |
+| after both | 42 | 11 | 0.52 | 1,040 |
+
+The second row also has the lowest level's joined stretches, which came in between. On separate machines it was 41 bytes and 1,570 requests.
+
+What remains is in the nature of pulling: which spans level 10 will want is decided by nodes that come later, so it wants a random fifth of each file, three times over. None of these was built:
+
+| option | on paper | why not |
+|---|---|---|
+| No copies in level 10 | saves it all | A slow lineage's query would read 170 to 250 copies below its last node of level 14, not 30 |
+| None for a lineage's first 32 spans | a fifth of the bytes, and as many requests | Rows must carry a count, and young paths read more |
+| Jobs a third as often | 40% fewer bytes | About 5 more reads for a fresh leaf |
+| Joining by time, so that each file is read once | 40 read and 40 written | It copies the lineages that die too, and every row must be replaced |
+
+### Freed memory
+
+Clearing pages was 12% of a builder's profile, since jobs free and take hundreds of MiB every few seconds. With the allocator keeping them for 10 s, a compact node took 1.57 µs a node in place of 1.79,
+side by side in `rerun`. Its peak went from 1.34 to 1.37 GB.
+
+## Where it ended
+
+With all of this, and the cheaper [merge](ingest-cpu.md) and lowest level of the same release:
+
+| shape | seconds | merge lag, s | pack lag by quarter, s |
+|---|---|---|---|
+| `rerun` | 330 | 8 to 11 | 23, 27, 27, 27 |
+| `chains`, keyed | 150 | 2 to 7 | at most 19 |
+| `search`, after two minutes with its compact nodes frozen | 60 | 4 to 7 | 11 to 17 |
+
+The two minutes drained in 48 s, beside the full rate of appends. At that pace fifteen would take six, which was not run. `hops`, `shuffle` and keyed `islands` were not run again either.
+
+Of the 27 s in `rerun`, about 5 are a run's fill, 2 its merge, and the rest the window's width and its shares. Its mean is about 20 s, so the most misses the target.
+
+[Scale](../docs/scale.md#from-one-compact-node-to-eight) has the rate from one node to eight. A backlog measures that more cheaply than a steady load: it is written once, and deleting the levels' manifest offers it again.
+The odd counts there are an accident. The script restarted one node for every count, until it was suspended as a restart loop.
+
 ## Wrong guesses
 
 - Two jobs for each node. The 4-core machines stayed 35 to 43% idle, and on the 2-core one a share beside an upper job took 30 s against 3.
 - The sample first counted the trunk above a snapshot once for each branch, and cut 30 MB into 32 shares.
+- Shares were first sized by their bytes, so six million nodes with no events stayed one job. A node now counts as 100 bytes more.
 - A keeper that waited only one second past the fill followed logs that their owners were merging. Its clock is the store's to within a second or two.
 - I took `hops` for a dense shape. Its stays are 94 nodes, and a merge joins three of them in a block.
