@@ -19,15 +19,15 @@ A log of each job's size and time showed three causes.
 
 | change | shape | before | after |
 |---|---|---|---|
-| windows are cut into shares, and the keeper waits one fill | `chains`: pack lag by quarter, s | 26, 36, 31, 41 | 21, 25, 21, 23 |
-| | its merge lag, s | 14 to 19 | 9 to 12 |
+| windows are cut into shares, and the keeper waits one fill | `chains`: pack lag by quarter, s | 26, 36, 31, 41 | at most 25 |
+| | its merge lag, s | 14 to 19 | at most 12 |
 | | its longest job, s | 25 | 4 |
 | | its CPU in the lowest level, µs a node | 1.3 | 0.95 |
-| the same | `hops`, which is not cut: pack lag, s | 29, 34, 36, 45 | 23 to 32 throughout |
+| the same | `hops`, which is not cut: pack lag, s | 29, 34, 36, 45 | at most 32 |
 | the same | `rerun`: bytes read by the lowest level | 63 | 50 |
 | | its pack lag, s | 34, 43, 51, 86 | 28, 35, 48, 70 |
-| jobs by cores, with merges first | keyed `search`: merge lag, s | 10, 15, 24, 31 | 11 to 12 |
-| | its pack lag, s | 19, 33, 45, 58 | 23 to 31, for 110 s |
+| jobs by cores, with merges first | keyed `search`: merge lag, s | 10, 15, 24, 31 | at most 12 |
+| | its pack lag, s | 19, 33, 45, 58 | at most 31, in 110 s |
 
 The first two changes were measured together. The merge lag is the second's alone, and the longest job the first's.
 
