@@ -48,6 +48,20 @@ Step 3 also has the savings in every batch's cost that were made meanwhile, so i
 | `hops` | 1.50M | 5.2 | 1.1; a partition moved |
 | `relay` | 1.3M; after step 3, 1.5M | 5.5; 5.6 | behind; 3.5 |
 
+## Longer runs
+
+The first is after step 3. The others also ask former owners, and give parents half of the memory beyond 4 GiB. No run had a retry.
+
+| shape | `--memory` | s | nodes/s | cores | parents from the store | acknowledgement p50 and p99, s |
+|---|---|---|---|---|---|---|
+| `old-forks` | 4 GiB | 200 | 1.50M | 4.9 | 1,100 a second at the end, and rising | 0.17, 0.76 |
+| `old-forks` | 12 GiB | 720 | 1.50M | 3.7 | none | 0.18, 0.51 |
+| `shuffle` | 4 GiB | 420 | 1.50M | 6.5 | none | 1.5, 5.7 |
+
+- **`old-forks` will not hold 12 minutes at 4 GiB**, where a node keeps about 105M nodes. That was not run; at 1 GiB the rate fell to 1.0M soon after the cache was full.
+- In the run at 12 GiB, spreading by load took all three partitions from the slowest machine after 20 s and gave none back. So two machines did the work, with 5 GB each, and the third still answered for its blocks.
+- `shuffle` fell up to 8 s behind and caught up again. Its busiest machine had half a core idle.
+
 ## What is left
 
 - **A parent from the store costs about 200 µs**, and the tunnel more. The profile is flat: allocation, the kernel, the store's client and HTTP. `old-forks` has 50,000 forks a second, so on a tree
