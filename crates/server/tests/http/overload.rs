@@ -115,6 +115,19 @@ async fn while_the_cpu_is_behind_appends_are_refused_unread_and_queries_are_not(
     json(rig.get(&path_to(batch.first_id)).header("rootline-caller", "large")).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn while_the_cpu_is_behind_a_small_writer_passes_a_large_one() {
+    const FLOODS: usize = 400;
+    let rig = Rig::with_tree(|limits| (limits.cpu_wait, limits.body_bytes) = (10 * GIVE_UP, 1 << 40)).await;
+    let batch = chain(rig.open_stream().await, 1, b"x");
+    let _floods = join_all((0..FLOODS).map(|_| rig.announce("large", 64 * MIB))).await;
+    let entered = async || rig.metric(APPENDS_HELD).await.unwrap() as usize / (64 * MIB);
+    eventually("some have had their turn", async || entered().await >= 3).await;
+
+    json(rig.append(Format::Arrow, &batch).header("rootline-caller", "small")).await;
+    assert!(entered().await < FLOODS, "it waited for all of them");
+}
+
 fn compressed(batch: &Batch) -> Vec<u8> {
     let plain = encode_batch(Format::Arrow, batch);
     let reader = StreamReader::try_new(plain.as_slice(), None).unwrap();

@@ -144,10 +144,9 @@ fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
         for Reading { of_spans, .. } in [&matching, &only_matches] {
             assert!(!of_spans.concat().is_empty() && of_spans.concat().iter().all(is_fault));
         }
-        // Spans' heads are in the last round of a path without keys. A block's may be asked for after them in that round.
-        for Reading { of_spans, ends_with_spans, cost, .. } in [&none, &all, &only_matches] {
-            let adds_no_round = *ends_with_spans || cost.rounds <= none.cost.rounds;
-            assert!(none.ends_with_spans && adds_no_round && of_spans.len() <= none.of_spans.len());
+        assert!(none.ends_with_spans, "spans' heads are in the last round of a path without keys");
+        for Reading { of_spans, cost, .. } in [&all, &only_matches] {
+            assert!(cost.rounds <= none.cost.rounds && of_spans.len() <= none.of_spans.len());
         }
     });
 }

@@ -427,10 +427,14 @@ fn a_path_that_stays_long_in_its_blocks_is_copied_once_and_its_branches_use_that
             fall_silent(&cluster).await;
             assert_served_by_levels(&tree, branch.leaf()).await;
         }
-        // A branch's own short copies may be joined with the trunk's in a level above.
-        let is_lowest = |key: &&String| world.inspect(key).contains("spans of level 3,");
-        let lowest: usize = world.stored(Object::Spans).iter().filter(is_lowest).map(copied).sum();
-        assert!(lowest < trunk + 200, "{lowest} nodes were copied");
+        // By its id, a branch's node may belong to an upper level, which then copies the trunk above it.
+        let is_to_branch =
+            |line: &&str| (branch.stream..=branch.leaf()).any(|id| line.contains(&format!(" to node {id}:")));
+        let files = world.stored(Object::Spans).into_iter().map(|key| world.inspect(&key));
+        let upper = files.filter(|file| !file.contains(" of level 3,")).collect::<String>();
+        let all: usize = world.stored(Object::Spans).iter().map(copied).sum();
+        let copied = all - upper.lines().filter(is_to_branch).filter_map(copied_nodes).sum::<usize>();
+        assert!(copied < trunk + 200, "{copied} nodes were copied");
         assert_intact(&tree).await;
     });
 }
