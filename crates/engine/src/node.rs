@@ -116,9 +116,10 @@ impl Node {
     /// Creates a tree unless it exists. With `partitions`, it then has at least that many.
     pub async fn create_tree(&self, tree: &str, partitions: Option<u16>) -> Result<()> {
         validate_tree_name(tree)?;
-        let for_ingest_nodes =
-            (2 * self.0.membership.roster().count(Role::Ingest)).min(limits::PARTITIONS.into());
-        let default = self.0.storage.settings.partitions.max(for_ingest_nodes as u16);
+        // The same number for each ingest node, and at least two.
+        let ingest_nodes = self.0.membership.roster().count(Role::Ingest);
+        let least = usize::from(self.0.storage.settings.partitions).max(2 * ingest_nodes);
+        let default = least.next_multiple_of(ingest_nodes.max(1)).min(limits::PARTITIONS.into()) as u16;
         lifecycle::create(&self.0.storage, tree, partitions, default).await?;
         let (descriptor, created) = self.0.catalog.read(tree, &Trace::default()).await?;
         // This call may have finished a drop of which no compact node has heard.

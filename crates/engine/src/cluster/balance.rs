@@ -18,8 +18,10 @@ use crate::format::roster::{MemberId, StoredRoster};
 const BUSY: f64 = 0.4;
 /// Only a node that is this busy loses its last partition, after which its cost can no longer be measured.
 const FULL: f64 = 0.8;
-/// Such a node is tried again after this long.
-const COST_KEPT: Duration = Duration::from_hours(1);
+/// Such a node is tried again after this long, times its cost against the median.
+const COST_KEPT: Duration = Duration::from_secs(120);
+/// A cost holds only for work that is within this factor: small batches and what a node does anyway make it higher.
+const LIKE_WORK: f64 = 2.5;
 /// The weight of the newest measure of a cost. One alone is off by enough to make a useless move look good.
 const SMOOTHING: f64 = 0.3;
 /// The other node must be less busy by this share.
@@ -38,9 +40,28 @@ pub struct Balancer {
     /// The epoch and the pins, and since when they have stood.
     placement: (u64, BTreeMap<PartitionKey, MemberId>),
     since: Instant,
-    /// With when each was last measured. Remembered, or a slow node that was relieved would look like any other.
-    costs: BTreeMap<MemberId, (f64, Instant)>,
+    /// Remembered, or a slow node that was relieved would look like any other.
+    costs: BTreeMap<MemberId, Cost>,
     pinned: BTreeMap<PartitionKey, Pinned>,
+}
+
+#[derive(Clone, Copy)]
+struct Cost {
+    value: f64,
+    /// When it was last measured, at what work, and whether that was not the first time.
+    measured: Instant,
+    work: f64,
+    is_confirmed: bool,
+}
+
+impl Cost {
+    fn revised(known: Option<Cost>, load: &Load) -> Option<Cost> {
+        let is_alike = |known: &Cost| (1.0 / LIKE_WORK..LIKE_WORK).contains(&(load.work / known.work));
+        let known = known.filter(|known| load.work == 0.0 || is_alike(known));
+        let Some(new) = load.cost() else { return known };
+        let value = known.map_or(new, |known| known.value + SMOOTHING * (new - known.value));
+        Some(Cost { value, measured: Instant::now(), work: load.work, is_confirmed: known.is_some() })
+    }
 }
 
 struct Pinned {
@@ -101,21 +122,21 @@ impl Balancer {
     }
 
     fn nodes(&mut self, loads: &[(MemberId, &Load)]) -> Vec<Node> {
-        let cost = |&(id, load): &(MemberId, &Load)| {
-            let known = self.costs.get(&id).copied().filter(|(_, measured)| measured.elapsed() < COST_KEPT);
-            let smoothed = |new: f64| known.map_or(new, |(old, _)| old + SMOOTHING * (new - old));
-            Some((id, load.cost().map(|new| (smoothed(new), Instant::now())).or(known)?))
-        };
+        let cost =
+            |&(id, load): &(MemberId, &Load)| Some((id, Cost::revised(self.costs.get(&id).copied(), load)?));
         self.costs = loads.iter().filter_map(cost).collect();
-        let costs = self.costs.values().map(|&(cost, _)| cost);
-        let Some(median) = costs.sorted_by(f64::total_cmp).nth(self.costs.len() / 2) else {
-            return Vec::new();
-        };
+        let costs = self.costs.values().map(|cost| cost.value).sorted_by(f64::total_cmp).collect_vec();
+        let Some(&median) = costs.get(costs.len() / 2) else { return Vec::new() };
+        self.costs
+            .retain(|_, cost| cost.measured.elapsed().div_duration_f64(COST_KEPT) <= cost.value / median);
         let is_rested = |key| self.pinned.get(key).is_none_or(|pinned| pinned.moved.elapsed() > REST);
         let mut nodes = Vec::new();
         for &(id, load) in loads {
-            let movable = load.largest.iter().filter(|(key, _)| is_rested(key)).copied().collect_vec();
-            let cost = self.costs.get(&id).map_or(median, |&(cost, _)| cost);
+            // One window is not enough: all writers may just have started, or its host been busy.
+            let is_sure = self.costs.get(&id).is_some_and(|cost| cost.is_confirmed);
+            let movable =
+                load.largest.iter().filter(|(key, _)| is_sure && is_rested(key)).copied().collect_vec();
+            let cost = self.costs.get(&id).map_or(median, |cost| cost.value);
             let busy = load.cost().map_or(load.busy, |_| cost * load.work);
             let keeps_one = load.busy < FULL && movable.len() == load.largest.len();
             nodes.push(Node { id, busy, cost, keeps_one, movable });
@@ -216,18 +237,19 @@ mod tests {
         assert!(after > 0.95 && late_moves == 0);
     }
 
-    /// Eight equal nodes have two partitions each. Returns how many the first has after each minute.
-    async fn after_other_work(other_work: f64, minutes: usize) -> Vec<usize> {
+    /// Eight equal nodes have two partitions each. For 40 s each partition has `early_work`, and the first node is
+    /// busy with `other_work` too. Returns how many it has after each minute.
+    async fn after_other_work(early_work: f64, other_work: f64) -> Vec<usize> {
         let (mut balancer, mut roster, mut counts) = (Balancer::new(), StoredRoster::default(), Vec::new());
-        for second in 0..60 * minutes {
-            let (work, other_work) = if second < 40 { (0.01, other_work) } else { (0.3, 0.0) };
+        for second in 0..1200 {
+            let (work, other_work) = if second < 40 { (early_work, other_work) } else { (0.42, 0.0) };
             let load = |node: u64| {
                 let keys = (0..16).map(|number| PartitionKey { tree: 1, number });
                 let own =
                     keys.filter(|key| *roster.pins.get(key).unwrap_or(&(key.number as u64 % 8)) == node);
                 let largest = own.map(|key| (key, work)).collect_vec();
                 let work = work * largest.len() as f64;
-                Load { busy: work + if node == 0 { other_work } else { 0.16 }, work, largest }
+                Load { busy: work + if node == 0 { other_work } else { 0.0 }, work, largest }
             };
             let loads = (0..8).map(load).collect_vec();
             counts.extend((second % 60 == 59).then_some(loads[0].largest.len()));
@@ -238,11 +260,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_cost_from_a_calm_time_moves_nothing_when_the_load_comes() {
+        assert_eq!(after_other_work(0.01, 0.3).await, [2; 20]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_node_that_was_busy_with_other_work_gets_its_partitions_back() {
-        let counts = after_other_work(0.5, 10).await;
-        assert_eq!((counts[0], counts[9]), (1, 2), "{counts:?}");
-        let counts = after_other_work(1.9, 70).await;
-        assert_eq!((counts[0], counts[69]), (0, 2), "{counts:?}");
+        for (other_work, kept) in [(0.55, 1), (0.95, 0)] {
+            let counts = after_other_work(0.08, other_work).await;
+            assert_eq!((counts[0], counts[19]), (kept, 2), "{counts:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
