@@ -114,7 +114,11 @@ impl Block {
             .coalesce(|a, b| if a.1 == b.1 { Ok((a.0 + b.0, a.1)) } else { Err((a, b)) });
         let bytes = heads.clone().map(|head| head.contents.bytes).sum();
         let are_alike = heads.clone().map(|head| head.contents.has_keys_apart()).all_equal();
+        let parents = topology.parents()?;
         let joined = if are_alike && bytes / blocks.len() >= part_bytes {
+            // The sum is not made anew, so it would not show a changed parent.
+            let before: Vec<_> = heads.clone().map(|head| head.topology.parents()).collect::<Option<_>>()?;
+            parents.iter().eq(before.iter().flatten()).then_some(())?;
             let bodies = blocks.iter().map(|block| (block.head.topology.len(), &block.body_frame[..]));
             let body = join_bodies(&bodies.collect_vec())?;
             let contents = heads.clone().map(|head| (head.topology.len(), &head.contents)).collect_vec();
@@ -125,7 +129,7 @@ impl Block {
                 let more = decode_body(&block.body_frame)?;
                 payloads.extend_from(&more, 0..more.len());
             }
-            let parents = topology.parents().filter(|parents| parents.len() == payloads.len())?;
+            (parents.len() == payloads.len()).then_some(())?;
             Block::encode(topology, &parents, &payloads, 0..parents.len())
         };
         Some(joined.with_stamps(Stamps::new(stamps)))

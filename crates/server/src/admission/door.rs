@@ -27,7 +27,7 @@ const APPEND_BYTES: usize = 32 << 10;
 const ALWAYS_STAYING: usize = 8;
 /// Used tickets wait until they are this share of all, since a trip costs a tenth of an append.
 const TRIPS: usize = 8;
-/// The longest that a refused caller is asked to stay away.
+/// The longest that a refused caller is asked to stay away, beyond what is left of its wait.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 pub struct Door {
