@@ -21,8 +21,8 @@ use std::time::Duration;
 
 pub use copies::is_copy_of_slow_request;
 use copies::{Copies, DELAYS, IS_COPY};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use link::Link;
 use object_store::path::Path;
 use pace::Pacer;
@@ -180,17 +180,17 @@ impl Traffic {
         };
         let start = |is_copy| {
             written.inspect(|path| self.pacer.note_write(path));
-            IS_COPY.scope(is_copy, attempt())
+            IS_COPY.scope(is_copy, attempt()).map(move |result| (result, is_copy))
         };
         let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start(false)]), Instant::now());
         let (deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
         let (mut patience, mut backoff) = (copies.delay() + transfer, BACKOFFS.start);
         let (mut next_attempt, mut copied) = (sent + patience, sent);
-        let (mut cause, mut is_noted) = ("no reply".into(), false);
+        let (mut cause, mut is_noted, mut needs_retry) = ("no reply".into(), false, false);
         loop {
             tokio::select! {
                 biased;
-                Some(result) = attempts.next() => match result {
+                Some((result, is_copy)) = attempts.next() => match result {
                     Ok(value) => {
                         window.note_success(copied.elapsed());
                         place.1.note_success(sent.elapsed());
@@ -209,7 +209,8 @@ impl Traffic {
                             let longest = if class <= Class::Record { THROTTLED_BACKOFF } else { BACKOFFS.end };
                             backoff = backoff.clamp(THROTTLED_BACKOFF, longest);
                         }
-                        (cause, is_noted) = (error, true);
+                        // A copy that is still open may never be sent.
+                        (cause, is_noted, needs_retry) = (error, true, needs_retry || !is_copy);
                         next_attempt = Instant::now() + self.runtime.jitter(backoff);
                         backoff = BACKOFFS.end.min(2 * backoff);
                     }
@@ -223,7 +224,7 @@ impl Traffic {
                         copies.note_request(bytes, true);
                     }
                     metrics.store_stalls.inc_by((Instant::now() >= stalled).into());
-                    if attempts.is_empty() {
+                    if std::mem::take(&mut needs_retry) {
                         drop(place);
                         place = timeout_at(deadline, enter()).await.map_err(crowded)?;
                         if let Some(path) = written {

@@ -194,3 +194,21 @@ async fn a_copy_is_known_as_one_and_the_request_goes_on_if_it_is_never_sent() {
     };
     assert_eq!((node.run(READ, attempt).await, *copies.lock()), (Ok(()), 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_read_is_sent_again_although_its_copy_is_withheld() {
+    let (node, sent, began) = (traffic(false), Arc::new(Mutex::new(0)), Instant::now());
+    let attempt = || {
+        let sent = sent.clone();
+        async move {
+            if super::is_copy_of_slow_request() {
+                return std::future::pending().await;
+            }
+            *sent.lock() += 1;
+            sleep(Duration::from_millis(100)).await;
+            if *sent.lock() == 1 { Err("500".into()) } else { Attempt::Ok(()) }
+        }
+    };
+    let outcome = node.run(READ, attempt).await;
+    assert_eq!(outcome, Ok(()), "after {:?}, {} sent", began.elapsed(), sent.lock());
+}
