@@ -183,7 +183,12 @@ async fn a_follower_prints_each_crash_once_through_restarts() {
         }
         let mut due = BTreeSet::from(crash_in_each(round).await);
         if victim == Some(query) {
-            let warning = timeout(PATIENCE, warnings.next_line()).await.unwrap().unwrap().unwrap();
+            let mut next = async || timeout(PATIENCE, warnings.next_line()).await.unwrap().unwrap().unwrap();
+            let mut warning = next().await;
+            // The follower may have looked before the first crash was saved.
+            if warning.contains("has no event of the kind") {
+                warning = next().await;
+            }
             assert!(warning.contains("still following"), "{warning}");
         }
         if let Some(victim) = victim {
