@@ -1,6 +1,8 @@
 # The new write path against 0.3.0, run by run
 
-The aim was that no shape's query p99 be worse than with 0.3.0. [docs/performance.md](../docs/performance.md) has the method and the medians. No run failed, and none was repeated.
+The aim was that no shape's query p99 be worse than with 0.3.0. [docs/performance.md](../docs/performance.md) has the method, and the medians of the last comparison. No run failed, and none was repeated.
+
+## The first comparison: 801829c
 
 - **Met** in `shuffle` and `islands`, and level in `search`. **Missed** in `scatter`: its cold p99 is 14% worse, and its warm p99 3%.
 - Acknowledgements in `shuffle` are 22% slower at the p99, probably because the owners now merge.
@@ -51,3 +53,62 @@ The lines are those of `compare-releases`, in the order of the runs.
     shuffle rc0 71s load 20.1+11.6s us 3.69 st 1.92 | q 24.9/245 qps 3756 reply 481866 rate 1.50M ack 174/419 retry 0 lag 4.36/10.8/13.0/21.5 mlag 4.66 us 0.808 st 1.24 get/s 12705 puts 2470 $/h 20.0 cores 11.4/6.5/1.1 mem 2.3 | rare 648/736 rd 3844 ack 318
     scatter rc0 82s load 17.6+25.2s us 3.11 st 1.51 | q 11.8/144 qps 6428 reply 413030 rate 1.50M ack 149/292 retry 0 lag 25.4/10.8/13.8/20.2 mlag 6.57 us 0.381 st 1.03 get/s 9237 puts 2390 $/h 15.0 cores 8.5/7.0/0.5 mem 2.1 | rare 505/665 rd 3603 ack 318
     islands rc0 67s load 11.7+17.2s us 2.68 st 1.66 | q 8.65/72.2 qps 15809 reply 183325 rate 1.51M ack 151/292 retry 0 lag 4.45/10.9/15.1/13.7 mlag 6.56 us 0.133 st 0.896 get/s 1962 puts 2159 $/h 4.35 cores 6.3/9.1/0.2 mem 1.4 | rare 383/431 rd 3385 ack 267
+
+## The second comparison: b1c6f34
+
+The method is the same, with new seeds. Both sides had 120 s for a shape in place of 85, and neither needed it.
+
+- Every median warm p99 is better: by 26% in `search`, 20% in `shuffle`, 10% in `islands` and 4% in `scatter`, where the ranges overlap.
+- The cold p99 is 39% better in `shuffle`, 6% better in `scatter` and level in `search`. **Missed** in `islands`: it is 4% worse, 457 ms (448–483) against 438 (417–472).
+  Three runs cannot tell either that or the gain in `scatter` from noise.
+- Five of the 24 pairs are worse, in ms: cold in `islands` with seeds 5202 (483 against 438) and 5203 (448, 417), cold in `scatter` with 5202 (574, 562),
+  cold in `search` with 5201 (342, 340), and warm in `scatter` with 5201 (142, 140).
+- Outside `search`, a cold burst takes 42 to 46% more store reads, and replies are 7 to 35% larger. The cause was not traced.
+- Ingest nodes now take 10 to 21% less CPU than with 0.3.0, although they merge. In the first comparison they took 11 to 25% more.
+- Acknowledgements are 20% faster at the p99 in `shuffle`, and 1 to 4% slower in the others.
+- The levels' lag is still 1.5 to 2 times that of 0.3.0 in `search` and `islands`.
+- The host was noisier in some runs. The CPUs waited for it 68, 30 and 32 s in all with 0.3.0, and 100, 72 and 10 s with b1c6f34, whose best figures are mostly from that last run.
+
+The lines keep only the count of warnings. On both sides these were failed calls between nodes, and each one shown was a 503 from a node that was starting.
+
+0.3.0, seed 5201:
+
+    search rc0 68s load 15.1+15.6s us 0.727 st 0.530 | q 9.03/84.4 qps 14216 reply 217824 rate 1.50M ack 152/297 retry 0 lag 4.32/5.99/5.11/7.44 mlag 3.17 us 1.39 st 0.492 get/s 1459 puts 2227 $/h 3.69 cores 5.4/7.7/2.0 mem 1.1 | rare 242/340 rd 1502 ack 356 | warn 2
+    shuffle rc0 80s load 24.3+15.2s us 4.93 st 1.96 | q 44.0/351 qps 2665 reply 489885 rate 1.50M ack 189/565 retry 0 lag 4.47/8.42/13.4/21.2 mlag 3.57 us 2.72 st 1.25 get/s 9223 puts 2146 $/h 14.8 cores 10.6/5.5/3.8 mem 2.1 | rare 1164/1260 rd 4043 ack 376 | warn 0
+    scatter rc0 64s load 21.9+4.05s us 3.81 st 1.81 | q 6.95/140 qps 7394 reply 164459 rate 1.50M ack 149/289 retry 0 lag 4.37/5.27/7.73/15.9 mlag 4.37 us 1.08 st 1.04 get/s 9391 puts 2131 $/h 15.0 cores 8.0/7.1/1.5 mem 1.9 | rare 562/609 rd 3428 ack 259 | warn 16
+    islands rc0 65s load 12.8+14.1s us 3.46 st 1.74 | q 8.28/79.6 qps 15214 reply 182297 rate 1.50M ack 149/291 retry 0 lag 4.37/5.54/6.78/9.23 mlag 2.97 us 1.62 st 0.962 get/s 2581 puts 2256 $/h 5.33 cores 5.2/8.6/2.3 mem 1.5 | rare 420/472 rd 3346 ack 297 | warn 2
+
+b1c6f34, seed 5201:
+
+    search rc0 62s load 16.4+7.57s us 0.484 st 0.501 | q 7.05/57.8 qps 20147 reply 232774 rate 1.50M ack 151/291 retry 0 lag 4.22/10.6/12.8/10.8 mlag 6.28 us 0.161 st 0.506 get/s 1491 puts 2252 $/h 3.73 cores 4.5/9.8/0.2 mem 1.1 | rare 222/342 rd 1632 ack 281 | warn 17
+    shuffle rc0 69s load 20.5+9.10s us 2.17 st 1.25 | q 18.3/225 qps 4356 reply 502099 rate 1.50M ack 170/332 retry 0 lag 4.34/10.8/15.3/21.9 mlag 4.35 us 0.730 st 0.976 get/s 13618 puts 2500 $/h 21.4 cores 8.0/8.2/1.0 mem 2.2 | rare 598/660 rd 4704 ack 301 | warn 0
+    scatter rc0 69s load 18.3+11.6s us 1.75 st 1.01 | q 9.82/142 qps 6779 reply 232380 rate 1.50M ack 156/322 retry 0 lag 4.35/6.45/11.6/16.0 mlag 5.96 us 0.103 st 0.767 get/s 9034 puts 2428 $/h 14.7 cores 6.4/7.6/0.1 mem 2.0 | rare 534/585 rd 5188 ack 311 | warn 0
+    islands rc0 60s load 11.9+9.60s us 1.52 st 0.939 | q 11.6/73.7 qps 12987 reply 233324 rate 1.50M ack 153/288 retry 0 lag 4.29/12.7/14.8/13.7 mlag 6.28 us 0.346 st 0.683 get/s 1663 puts 2244 $/h 3.97 cores 4.6/8.7/0.5 mem 2.0 | rare 427/457 rd 5093 ack 306 | warn 0
+
+0.3.0, seed 5202:
+
+    search rc0 69s load 18.1+13.6s us 0.647 st 0.508 | q 9.97/78.0 qps 14069 reply 242697 rate 1.50M ack 151/297 retry 0 lag 4.35/5.13/6.17/7.22 mlag 3.00 us 1.35 st 0.480 get/s 1520 puts 2222 $/h 3.77 cores 5.4/8.0/1.9 mem 1.1 | rare 227/336 rd 1588 ack 320 | warn 15
+    shuffle rc0 77s load 23.4+14.1s us 4.32 st 1.94 | q 26.6/282 qps 3548 reply 478982 rate 1.50M ack 175/369 retry 0 lag 4.37/7.86/11.8/20.0 mlag 4.37 us 2.59 st 1.24 get/s 10967 puts 2174 $/h 17.4 cores 9.9/6.2/3.6 mem 2.1 | rare 1024/1088 rd 3808 ack 395 | warn 0
+    scatter rc0 73s load 19.6+15.2s us 3.63 st 1.82 | q 6.37/138 qps 7580 reply 167651 rate 1.50M ack 148/296 retry 0 lag 4.34/4.94/7.57/15.8 mlag 3.14 us 1.07 st 1.05 get/s 9751 puts 2153 $/h 15.6 cores 7.8/7.4/1.5 mem 1.9 | rare 526/562 rd 3545 ack 301 | warn 14
+    islands rc0 67s load 13.9+14.6s us 3.50 st 1.74 | q 8.79/86.0 qps 14208 reply 183340 rate 1.50M ack 149/296 retry 0 lag 4.40/4.79/7.02/7.30 mlag 2.88 us 1.67 st 0.995 get/s 2744 puts 2275 $/h 5.58 cores 5.1/8.5/2.3 mem 1.4 | rare 397/438 rd 3486 ack 316 | warn 0
+
+b1c6f34, seed 5202:
+
+    search rc0 62s load 16.5+7.07s us 0.438 st 0.500 | q 9.16/61.4 qps 15823 reply 227151 rate 1.50M ack 154/300 retry 0 lag 4.24/10.6/12.5/10.6 mlag 6.27 us 0.161 st 0.505 get/s 1298 puts 2261 $/h 3.47 cores 4.6/9.2/0.2 mem 1.2 | rare 235/322 rd 1650 ack 283 | warn 0
+    shuffle rc0 73s load 22.7+9.61s us 1.74 st 1.07 | q 26.9/261 qps 3413 reply 530207 rate 1.50M ack 182/348 retry 0 lag 4.41/11/12.6/20.9 mlag 4.31 us 0.680 st 0.899 get/s 11709 puts 2529 $/h 18.6 cores 8.7/7.2/0.9 mem 2.7 | rare 899/1044 rd 6028 ack 402 | warn 17
+    scatter rc0 68s load 20.7+7.60s us 3.97 st 1.32 | q 7.70/134 qps 7465 reply 193347 rate 1.50M ack 151/301 retry 0 lag 4.29/8.59/11.6/20.2 mlag 6.47 us 0.116 st 0.876 get/s 10166 puts 2366 $/h 16.3 cores 6.3/8.2/0.2 mem 2.1 | rare 488/574 rd 4454 ack 336 | warn 16
+    islands rc0 64s load 13.1+13.2s us 2.04 st 1.09 | q 10.2/71.3 qps 14413 reply 199148 rate 1.50M ack 154/304 retry 0 lag 4.24/8.49/12.2/13.5 mlag 5.91 us 0.237 st 0.723 get/s 1633 puts 2207 $/h 3.91 cores 4.8/9.4/0.3 mem 1.6 | rare 364/483 rd 3966 ack 308 | warn 14
+
+0.3.0, seed 5203:
+
+    search rc0 60s load 16.0+6.06s us 0.507 st 0.502 | q 9.20/71.6 qps 15440 reply 230510 rate 1.50M ack 151/297 retry 0 lag 4.38/5.60/5.58/6.17 mlag 2.97 us 1.35 st 0.487 get/s 1384 puts 2221 $/h 3.57 cores 5.6/8.5/1.9 mem 1.0 | rare 229/352 rd 1559 ack 318 | warn 19
+    shuffle rc0 79s load 24.5+15.2s us 4.44 st 1.94 | q 27.7/271 qps 3422 reply 496521 rate 1.50M ack 173/413 retry 0 lag 4.41/8.57/12.3/17.1 mlag 3.52 us 2.61 st 1.28 get/s 11023 puts 2228 $/h 17.5 cores 10.0/6.2/3.7 mem 2.2 | rare 812/948 rd 3984 ack 325 | warn 14
+    scatter rc0 73s load 19.4+15.2s us 3.57 st 1.81 | q 10.3/149 qps 6504 reply 170477 rate 1.50M ack 150/298 retry 0 lag 4.34/5.51/6.62/14.7 mlag 2.96 us 1.11 st 1.05 get/s 8738 puts 2158 $/h 14.1 cores 8.2/6.8/1.6 mem 1.9 | rare 574/641 rd 3558 ack 292 | warn 16
+    islands rc0 68s load 13.8+16.2s us 3.50 st 1.74 | q 8.01/79.4 qps 15175 reply 184889 rate 1.50M ack 149/289 retry 0 lag 4.42/5.69/6.72/7.02 mlag 2.79 us 1.61 st 0.982 get/s 2799 puts 2301 $/h 5.67 cores 5.0/8.5/2.3 mem 1.4 | rare 338/417 rd 3200 ack 278 | warn 18
+
+b1c6f34, seed 5203:
+
+    search rc0 60s load 14.7+7.07s us 0.347 st 0.496 | q 6.72/55.7 qps 21412 reply 230479 rate 1.50M ack 153/304 retry 0 lag 4.26/10.7/12.6/13.7 mlag 6.03 us 0.230 st 0.515 get/s 1357 puts 2253 $/h 3.55 cores 4.2/10.2/0.3 mem 1.2 | rare 226/340 rd 1732 ack 307 | warn 12
+    shuffle rc0 66s load 18.5+8.08s us 1.51 st 1.10 | q 13.0/195 qps 5124 reply 532815 rate 1.50M ack 163/310 retry 0 lag 4.22/12.7/19.3/23.7 mlag 4.63 us 0.683 st 0.947 get/s 15624 puts 2543 $/h 24.3 cores 7.2/8.7/0.9 mem 2.4 | rare 574/626 rd 5740 ack 354 | warn 0
+    scatter rc0 63s load 16.7+7.60s us 2.49 st 1.19 | q 5.63/128 qps 8034 reply 226878 rate 1.50M ack 151/292 retry 0 lag 4.23/8.55/10.6/14.3 mlag 5.86 us 0.123 st 0.830 get/s 11183 puts 2363 $/h 17.8 cores 5.8/8.6/0.2 mem 2.0 | rare 489/535 rd 5824 ack 312 | warn 16
+    islands rc0 61s load 10.9+11.1s us 2.16 st 1.29 | q 8.16/59.7 qps 18126 reply 193103 rate 1.50M ack 153/302 retry 0 lag 4.33/11.2/12.3/14.4 mlag 6.04 us 0.387 st 0.806 get/s 2253 puts 2273 $/h 4.83 cores 4.3/10.0/0.5 mem 1.9 | rare 357/448 rd 4754 ack 300 | warn 0
