@@ -65,3 +65,22 @@ until the network heals.
 ## What the simulation found
 
 Nothing in the protocol above, but several ways for work to be stranded around it. See [simulation.md](simulation.md).
+
+## Hurried commits
+
+**Not shipped.** The code and its story are [hurried-commits.patch](hurried-commits.patch), against commit 5c77c9b.
+
+On three 4-core machines, `relay` and `shuffle` stayed at 1.36M nodes/s with a quarter of the ingest nodes' CPU idle. Each of their batches needs another writer's acknowledgement, so the guess was that
+the commit interval of 140 ms set the pace. In the patch a log notices batches whose parent is in the slot that it has only just written. When those stand for a third of its batches, it commits three times as often for a second.
+In a simulated ring of writers, slots then came less than 90 ms apart, against 104 to 128.
+
+Twelve minutes beside 200 queriers, on the same machines, one run each:
+
+| shape | nodes/s, without and with | acknowledgement p50, s | slots for each ingest node |
+|---|---|---|---|
+| keyed `hops` | 1.48M, 1.50M | 9.8, 0.28 | 14,700, 15,000 |
+| `shuffle` | 1.36M, 1.47M | 35, 2.3 | 13,700, 15,200 |
+| `relay` | 1.37M, 1.36M | 44, 39 | 14,800, 14,600 |
+
+Two shapes gained, but the count of slots hardly moved, and stayed under the 15,400 that the usual interval allows. So under that load a slot's own assembly and write take about as long as the interval, and
+the gains may be the hosts' noise. One store of `relay` lost a quarter of its time in both runs. Alternating runs would tell. The next thing to time is a slot from its first batch to its last reply.

@@ -78,6 +78,24 @@ took a quarter of its time. It had 21,900 connections, and failed reads for lack
 - The pool keeps 128 idle connections to a store. Each read beyond that opened one and closed it: 207,000 in three minutes.
 
 So a node has as many places for reads at each store as it keeps connections, and sends no copy to a store that has a quarter of them taken. With one endpoint, as at S3, neither limit is near.
+The two were not measured apart, and each run was on new machines, some of whose hosts took a quarter of their time.
+
+| run | nodes/s | retries | most connections at a store | pack lag by quarter, s | query p99, s |
+|---|---|---|---|---|---|
+| before, 180 s | 15M, then 0.6M | about 9,000 | 21,900 | 23, 77, 121, 136 | 3.8 |
+| after, 150 s | 11.2M | 0 | about 2,600 | 30, 49, 60, 66 | 2.5 |
+| with the mended [balancer](balancing.md), 12 compact machines and 8 generators, 300 s | 10.3M | 0 | | 55, 61, 63, 55 | 2.8 |
+
+An independent check then found that a withheld copy kept its request from being retried, since a retry was made only when no attempt was open.
+
+What holds it at 11M, from the second run:
+
+- Writers of `search` fork from one another's nodes, so the slowest ingest machine sets everyone's pace. Two had three partitions in place of two, and sent 145 MB/s, which is about what a link carries.
+- Nearly half of what ingest nodes sent was the logs' heads for the query nodes: 92 GB, against 109 GB to the store. Every query node follows every log, so that grows with the square of the cluster.
+- Query nodes made 12 reads for each query, 74,000 a second, and 90,000 were throttled.
+- Half of the compact machines were idle, since windows whose paths share blocks are not cut.
+
+The last run's build also had [hurried commits](commit-protocol.md#hurried-commits).
 
 ## Left open
 

@@ -76,6 +76,18 @@ The figures of 0.3.0 are from earlier runs on other machines, with other generat
   is the likely cause. The lower threshold moved the merges to the compact nodes, and gained 3% at most.
 - **With no compact node** the owners' CPUs were full, and they read half the log back from the store, having fallen behind their memory.
 
+## After the second round of work
+
+[Ingest's CPU](ingest-cpu.md), [parents](finding-parents.md), [the rival](pull-against-push.md), [shares of the levels](sharing-the-levels.md) and [the balancer](balancing.md) have entries of their own. With all of them,
+13 of 16 runs kept 1.5M nodes/s, where 4 of 9 had. [Scale](../docs/scale.md#at-15m-nodess) has the table. Its rows for keyed `hubs` and for `old-forks` at the default memory are of a build with
+[hurried commits](commit-protocol.md#hurried-commits). The other runs of those waves are in the entries on that and on the balancer. A run of keyed `sleepers` never began, because one generator's machine was lost.
+
+- The levels keep pace in `chains`, `search`, `hubs`, `old-forks`, `hops` and, in waves, `scatter`. They creep up in `rerun`, and fall behind in `islands`, `relay`, `shuffle` and the keyed forms of `hops`, `rerun` and `islands`.
+- They fall behind with compact machines only 50 to 80% busy. Windows whose paths share blocks are not cut, and the oldest may be on the 2-core machine. A second full window may also wait there for the first one's memory, which was not confirmed.
+- In `scatter`, `shuffle` and the keyed shapes, owners are over half busy and leave their merges to the compact nodes, which then read up to 53 bytes a node more.
+
+The two sections below are as they stood before that work.
+
 ## What is left, and why
 
 - **`rerun`:** the upper levels read 60 bytes and make 2,800 requests for each million nodes, to write 10 bytes. Their spans are short and scattered, and 32 KiB gaps turned bytes into requests.
