@@ -14,14 +14,14 @@ The first two were reasoned. We cannot make a host take time, so the gain of the
 
 ## Healthy nodes that were emptied
 
-In three long runs a healthy node lost all its partitions in the first minute, and stayed idle. One of them was before stolen time counted. In `relay` the other two then took 1.03M nodes/s.
+In three long runs a healthy node lost all its partitions in the first minute, and stayed idle. Counting stolen time probably made that more likely. In `relay` the other two then took 1.03M nodes/s.
 
 A node's cost is its CPU for each unit of work, and it is smoothed and remembered. While a history was loaded the work was a thirtieth of what followed, in small batches, and only a node that passed 15% was
 measured. Its cost was therefore several times too high. When the real load came, its peers got fresh, low costs, and its own made it look overfull. With no work it was never measured again.
 
 | step | result |
 |---|---|
-| Only a full node loses its last partition, and a cost is forgotten after an hour | Not enough. All nodes are full in a load's first seconds. Five runs had 3 or 4 moves each in four minutes, most of them as the load began, and `relay` lost a node |
+| Only a full node loses its last partition, and a cost is forgotten after an hour | Not enough. All nodes are full in a load's first seconds. Five runs had 3 to 5 moves each in four minutes, most of them as the load began, and `relay` lost a node |
 | A cost holds only for work within a factor of 2.5, and moves nothing until a second window confirms it. An emptied node is tried again after two minutes for each time that it was slower | No move in the first four minutes of four runs |
 | A new tree has as many partitions for each node: 9 for three, where 8 gave two of them an eighth too much | measured with the step before |
 

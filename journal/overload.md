@@ -83,7 +83,7 @@ The two were not measured apart, and each run was on new machines, some of whose
 | run | nodes/s | retries | most connections at a store | pack lag by quarter, s | query p99, s |
 |---|---|---|---|---|---|
 | before, 180 s | 15M, then 0.6M | about 9,000 | 21,900 | 23, 77, 121, 136 | 3.8 |
-| after, 150 s | 11.2M | 0 | about 2,600 | 30, 49, 60, 66 | 2.5 |
+| after, 150 s | 11.2M | 0 | 2,600, in one sample | 30, 49, 60, 66 | 2.5 |
 | with the mended [balancer](balancing.md), 12 compact machines and 8 generators, 300 s | 10.3M | 0 | | 55, 61, 63, 55 | 2.8 |
 
 An independent check then found that a withheld copy kept its request from being retried, since a retry was made only when no attempt was open.
