@@ -56,7 +56,7 @@ The lines are those of `compare-releases`, in the order of the runs.
 
 ## The second comparison: b1c6f34
 
-The method is the same, with new seeds. Both sides had 120 s for a shape in place of 85, and neither needed it.
+The method is the same, with new seeds. Both sides had 120 s for a shape in place of 85, and these four shapes did not need it.
 
 - Every median warm p99 is better: by 26% in `search`, 20% in `shuffle`, 10% in `islands` and 4% in `scatter`, where the ranges overlap.
 - The cold p99 is 39% better in `shuffle`, 6% better in `scatter` and level in `search`. **Missed** in `islands`: it is 4% worse, 457 ms (448–483) against 438 (417–472).
@@ -112,3 +112,42 @@ b1c6f34, seed 5203:
     shuffle rc0 66s load 18.5+8.08s us 1.51 st 1.10 | q 13.0/195 qps 5124 reply 532815 rate 1.50M ack 163/310 retry 0 lag 4.22/12.7/19.3/23.7 mlag 4.63 us 0.683 st 0.947 get/s 15624 puts 2543 $/h 24.3 cores 7.2/8.7/0.9 mem 2.4 | rare 574/626 rd 5740 ack 354 | warn 0
     scatter rc0 63s load 16.7+7.60s us 2.49 st 1.19 | q 5.63/128 qps 8034 reply 226878 rate 1.50M ack 151/292 retry 0 lag 4.23/8.55/10.6/14.3 mlag 5.86 us 0.123 st 0.830 get/s 11183 puts 2363 $/h 17.8 cores 5.8/8.6/0.2 mem 2.0 | rare 489/535 rd 5824 ack 312 | warn 16
     islands rc0 61s load 10.9+11.1s us 2.16 st 1.29 | q 8.16/59.7 qps 18126 reply 193103 rate 1.50M ack 153/302 retry 0 lag 4.33/11.2/12.3/14.4 mlag 6.04 us 0.387 st 0.806 get/s 2253 puts 2273 $/h 4.83 cores 4.3/10.0/0.5 mem 1.9 | rare 357/448 rd 4754 ack 300 | warn 0
+
+### `rerun` and `sleepers`: 8abe00f
+
+These ran next, on another machine of the same kind. The build adds fixes to the balancing of partitions and to retries of store requests. `hubs` and `old-forks` were not timed.
+
+- The median warm p99 is 25% better in `rerun` and 13% in `sleepers`. The cold p99 is level in `rerun` and 5% better in `sleepers`, with ranges that overlap.
+- Two of the 12 pairs are worse, both cold: `sleepers` with seed 5303 (570 ms against 492) and `rerun` with 5301 (384, 383).
+- In `sleepers` a cold burst takes 53% more store reads, replies are 27% larger, and the largest node's memory peaks at 2.1 GB against 1.2.
+- In `rerun` requests cost 33% more an hour, for 35% more queries.
+
+0.3.0, seed 5301:
+
+    rerun rc0 57s load 8.69+9.10s us 2.20 st 0.856 | q 7.61/232 qps 4543 reply 131193 rate 1.50M ack 150/296 retry 0 lag 3.59/7.77/9.91/10.4 mlag 3.51 us 2.99 st 0.760 get/s 14014 puts 2235 $/h 21.8 cores 5.2/7.0/4.2 mem 2.0 | rare 266/383 rd 1537 ack 375 | warn 13
+    sleepers rc0 85s load 30.5+14.6s us 4.09 st 1.73 | q 9.69/73.7 qps 14616 reply 243645 rate 1.50M ack 150/304 retry 0 lag 4.30/6.11/5.98/7.07 mlag 2.92 us 1.27 st 1.07 get/s 2334 puts 2257 $/h 4.97 cores 5.3/8.1/1.8 mem 1.2 | rare 467/530 rd 4072 ack 321 | warn 4
+
+8abe00f, seed 5301:
+
+    rerun rc0 63s load 9.16+14.1s us 1.40 st 0.752 | q 3.55/172 qps 6134 reply 167532 rate 1.50M ack 148/299 retry 0 lag 4.29/8.65/15.2/12.6 mlag 5.50 us 1.06 st 0.747 get/s 19331 puts 2800 $/h 29.8 cores 4.5/9.2/1.5 mem 2.0 | rare 249/384 rd 1678 ack 340 | warn 0
+    sleepers rc0 79s load 30.0+10.6s us 1.73 st 0.965 | q 9.79/61.6 qps 16089 reply 310514 rate 1.50M ack 151/287 retry 0 lag 4.28/8.80/12.4/11.6 mlag 5.74 us 0.173 st 0.724 get/s 1747 puts 2396 $/h 4.21 cores 4.5/9.5/0.2 mem 2.1 | rare 443/502 rd 6442 ack 276 | warn 0
+
+0.3.0, seed 5302:
+
+    rerun rc0 57s load 9.04+8.59s us 1.59 st 0.849 | q 6.13/220 qps 4615 reply 137435 rate 1.50M ack 148/297 retry 0 lag 4.45/8.85/9.33/9.64 mlag 3.03 us 2.99 st 0.797 get/s 14702 puts 2281 $/h 22.8 cores 5.2/7.2/4.2 mem 2.3 | rare 303/368 rd 1532 ack 296 | warn 0
+    sleepers rc0 81s load 27.8+14.6s us 3.35 st 1.71 | q 9.05/72.1 qps 15967 reply 236657 rate 1.50M ack 148/294 retry 0 lag 4.36/5.19/6.48/7.55 mlag 3.21 us 1.33 st 1.05 get/s 2287 puts 2280 $/h 4.92 cores 5.1/8.6/1.9 mem 1.3 | rare 453/528 rd 4203 ack 310 | warn 18
+
+8abe00f, seed 5302:
+
+    rerun rc0 65s load 9.43+15.7s us 1.55 st 0.742 | q 5.84/181 qps 5760 reply 167669 rate 1.50M ack 150/305 retry 0 lag 4.29/10.8/12.7/13.0 mlag 6.19 us 1.27 st 0.757 get/s 17917 puts 2867 $/h 27.8 cores 4.7/9.0/1.8 mem 1.9 | rare 253/317 rd 1580 ack 312 | warn 0
+    sleepers rc0 80s load 31.5+9.11s us 3.05 st 1.09 | q 11.0/63.0 qps 14402 reply 273132 rate 1.50M ack 154/302 retry 0 lag 4.34/8.99/11.1/13.3 mlag 6.25 us 0.211 st 0.778 get/s 1715 puts 2359 $/h 4.14 cores 4.7/8.9/0.3 mem 2.3 | rare 417/473 rd 5424 ack 323 | warn 15
+
+0.3.0, seed 5303:
+
+    rerun rc0 63s load 9.65+14.2s us 2.49 st 0.830 | q 11.1/283 qps 3979 reply 147897 rate 1.50M ack 152/299 retry 0 lag 4.41/10.9/11.7/12.0 mlag 4.37 us 3.44 st 0.732 get/s 13097 puts 2224 $/h 20.4 cores 5.6/6.8/4.8 mem 1.9 | rare 271/394 rd 1662 ack 273 | warn 0
+    sleepers rc0 82s load 28.3+14.6s us 3.93 st 1.74 | q 9.22/71.4 qps 15729 reply 234062 rate 1.50M ack 150/308 retry 0 lag 4.39/6.07/5.66/7.88 mlag 2.79 us 1.25 st 1.06 get/s 2336 puts 2283 $/h 4.99 cores 5.2/8.5/1.8 mem 1.2 | rare 423/492 rd 4204 ack 346 | warn 18
+
+8abe00f, seed 5303:
+
+    rerun rc0 65s load 9.79+15.7s us 2.11 st 0.788 | q 3.80/173 qps 6491 reply 157551 rate 1.50M ack 148/304 retry 0 lag 4.27/10.7/17.1/21.4 mlag 5.44 us 1.11 st 0.744 get/s 18725 puts 2860 $/h 29.0 cores 4.6/9.3/1.6 mem 1.8 | rare 279/379 rd 1650 ack 267 | warn 0
+    sleepers rc0 76s load 26.1+11.1s us 1.48 st 0.954 | q 12.5/66.5 qps 12615 reply 300663 rate 1.50M ack 154/304 retry 0 lag 4.27/9.33/10.6/12.7 mlag 5.99 us 0.179 st 0.715 get/s 1711 puts 2391 $/h 4.17 cores 5.0/8.4/0.3 mem 2.1 | rare 506/570 rd 6693 ack 366 | warn 0
