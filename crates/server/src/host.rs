@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
+use parking_lot::Mutex;
 use rootline_engine::{Environment, Host, Peers, Rank};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -57,13 +58,14 @@ pub fn cores() -> usize {
 }
 
 pub fn environment(store: Arc<dyn ObjectStore>, peers: impl Peers + 'static) -> Environment {
-    let host = Arc::new(Machine { io: Handle::current(), cores: cores() as u32 });
+    let host = Arc::new(Machine { io: Handle::current(), cores: cores() as u32, stolen: Stolen::default() });
     Environment { store, peers: Arc::new(peers), host, seed: rand::random() }
 }
 
 struct Machine {
     io: Handle,
     cores: u32,
+    stolen: Stolen,
 }
 
 impl Host for Machine {
@@ -95,9 +97,8 @@ impl Host for Machine {
     }
 
     fn busy_time(&self) -> Duration {
-        let stolen = std::fs::read_to_string("/proc/stat").ok().and_then(|stat| stolen_from_each_core(&stat));
         let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-        used / self.cores + stolen.unwrap_or_default()
+        used / self.cores + self.stolen.read(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
     }
 
     fn unix_ms(&self) -> u64 {
@@ -108,6 +109,18 @@ impl Host for Machine {
 
 /// The time for which a virtual machine's cores had work while its host ran others. A node that loses much of it
 /// is full although it uses little.
+#[derive(Default)]
+struct Stolen(Mutex<Duration>);
+
+impl Stolen {
+    /// Never goes back, although a node with no files left reads nothing.
+    fn read(&self, proc_stat: &str) -> Duration {
+        let mut most = self.0.lock();
+        *most = stolen_from_each_core(proc_stat).unwrap_or_default().max(*most);
+        *most
+    }
+}
+
 fn stolen_from_each_core(proc_stat: &str) -> Option<Duration> {
     let mut rows = proc_stat.lines().take_while(|line| line.starts_with("cpu"));
     let hundredths: u64 = rows.next()?.split_whitespace().nth(8)?.parse().ok()?;
@@ -115,8 +128,10 @@ fn stolen_from_each_core(proc_stat: &str) -> Option<Duration> {
 }
 
 #[test]
-fn stolen_time_is_the_mean_of_all_cores() {
+fn stolen_time_is_the_mean_of_all_cores_and_outlasts_a_failed_read() {
     let stat =
         "cpu  9 1 8 70 2 0 3 600 5 0\ncpu0 4 1 4 35 1 0 1 500 5 0\ncpu1 5 0 4 35 1 0 2 100 0 0\nintr 7 0\n";
     assert_eq!(stolen_from_each_core(stat), Some(Duration::from_secs(3)));
+    let stolen = Stolen::default();
+    assert_eq!([stat, ""].map(|stat| stolen.read(stat)), [Duration::from_secs(3); 2]);
 }
