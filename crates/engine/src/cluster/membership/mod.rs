@@ -155,8 +155,8 @@ impl Membership {
     }
 
     fn beat(self: &Arc<Self>) {
-        let load = self.meter.lock().read(self.runtime().busy_time());
-        let busy = self.busy.lock().read(self.runtime().busy_time());
+        let busy_time = self.runtime().busy_time();
+        let (load, busy) = (self.meter.lock().read(busy_time), self.busy.lock().read(busy_time));
         let mut state = self.state.lock();
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
