@@ -22,3 +22,5 @@ These were tried with pyarrow 27, pandas 3.1, Polars 2.2 and DuckDB 2.0, on a li
 
 The type could change only in the files that need it, since it stands in the footer. Then a Polars program would work on one export and fail on the next.
 So every cure breaks more programs than it mends. That case is left, and the manual gives its cure. `rootline.events` is exact.
+
+The client's own tables [were cured later](bug-pandas-rounds-nested-times.md), by a registered conversion that gives plain objects.

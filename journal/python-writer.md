@@ -26,3 +26,5 @@ senders never give up before `close`, and only the waiting call times out. Repea
 
 Nodes are checked in `append`, although the server checks them again. A batch that the server refuses ends
 the stream, and with it the ids that the caller already holds.
+
+The flat lists have since given way to [a flat tuple for each node](python-writer-without-locks.md), which one step can add.

@@ -6,7 +6,7 @@ import json
 import operator
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from typing import Any, NamedTuple, Self, SupportsIndex
+from typing import Any, NamedTuple, Self, SupportsIndex, cast
 
 import pyarrow as pa
 
@@ -47,6 +47,11 @@ def check_id(node: SupportsIndex) -> int:
     if not 0 <= number < 1 << 64:
         raise BadRequest(f"{number} is not a node id")
     return number
+
+
+def exact_text(text: str) -> str:
+    """A subclass may print, hash or compare as something else, as a member of a `(str, Enum)` does."""
+    return str.__str__(text)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -124,35 +129,63 @@ class EncodedBatch:
 
 
 class Batch:
-    """Consecutive nodes of one stream.
+    """Consecutive nodes of one stream, and once it is cut, the batch that follows them.
 
-    They lie in two flat lists: an object for each node would keep the garbage collector busy.
+    Each change is one `setdefault` on the first free slot, which nothing can interrupt. So a node's id is
+    its slot's, and no node gets in behind the cut, whoever else uses the batch meanwhile and without a lock.
     """
 
-    def __init__(self, first_id: int) -> None:
-        self.first_id = self.end_id = first_id
-        self.size = 0
-        #: Parent, key and number of events, for each node in turn.
-        self._nodes: list[Any] = []
-        self._events: EventFields = []
+    def __init__(self, first_id: int, *, ends_stream: bool = False) -> None:
+        self.first_id, self.ends_stream = first_id, ends_stream
+        #: For each node the batch's size so far, parent, key and events' fields. The garbage collector
+        #: soon stops looking at such a flat tuple.
+        self._slots: dict[int, tuple[Any, ...] | Batch] = {}
 
-    def add(self, parent: int | None, key: str | None, events: EventFields, size: int) -> None:
-        count = len(events) // 3
-        # No call comes between these, so Ctrl-C cannot leave half a node.
-        self._nodes += parent, key, count
-        self._events += events
-        self.size += size
-        self.end_id += 1
+    def tail(self) -> "Tail":
+        """The first free slot of this batch or a later one."""
+        batch = self
+        while count := len(batch._slots):
+            last = batch._slots[count - 1]
+            if not isinstance(last, Batch):
+                return batch, count, last[0]
+            batch = last
+        return batch, 0, 0
+
+    def end_of_stream(self) -> int:
+        """The id that the next node gets."""
+        batch, slot, _ = self.tail()
+        return batch.first_id + slot
+
+    def put(self, slot: int, content: "tuple[Any, ...] | Batch") -> bool:
+        """Fails if the slot has been filled since `tail` gave it."""
+        return self._slots.setdefault(slot, content) is content
+
+    def cut(self) -> "Batch":
+        """Returns the batch that follows."""
+        while (tail := self.tail())[0] is self:
+            self.put(tail[1], Batch(self.first_id + tail[1]))
+        return cast(Batch, self._slots[len(self._slots) - 1])
 
     def encode(self) -> EncodedBatch:
-        ids = range(self.first_id, self.end_id)
-        nodes, event = self._nodes, EVENTS.value_type
-        fields = [pa.array(self._events[at::3], event.field(at).type) for at in range(3)]
-        offsets = pa.array(list(itertools.accumulate(nodes[2::3], initial=0)), pa.int32())
+        """Of a batch that is cut."""
+        nodes: list[Any] = list(self._slots.values())[:-1]
+        ids, event = range(self.first_id, self.first_id + len(nodes)), EVENTS.value_type
+        events = [field for node in nodes for field in node[3:]]
+        fields = [pa.array(events[at::3], event.field(at).type) for at in range(3)]
+        offsets = pa.array(
+            itertools.accumulate((len(node) // 3 - 1 for node in nodes), initial=0), pa.int32()
+        )
         columns = [
             pa.array(ids, pa.uint64()),
-            pa.array(nodes[0::3], pa.uint64()),
-            pa.array(nodes[1::3], pa.string()),
+            pa.array([node[1] for node in nodes], pa.uint64()),
+            pa.array([node[2] for node in nodes], pa.string()),
             pa.ListArray.from_arrays(offsets, pa.StructArray.from_arrays(fields, fields=list(event))),
         ]
         return EncodedBatch.of(ids, pa.RecordBatch.from_arrays(columns, schema=_SCHEMA))
+
+
+#: The open batch, its number of nodes, and their size.
+Tail = tuple[Batch, int, int]
+
+# pyarrow's first conversion imports pandas, under locks. Were that on a thread, a fork could inherit them.
+pa.array([0])

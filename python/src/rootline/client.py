@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Self
 from urllib.parse import urlsplit
 
+from rootline.batch import exact_text
 from rootline.decoding import Decoder
 from rootline.errors import BadRequest, RetryableError, UnknownTree
 from rootline.reports import MemberStatus, from_json
@@ -105,4 +106,4 @@ def _parse_urls(given: str | Sequence[str]) -> list[str]:
 def _header_text(name: str, text: str) -> str:
     if not (text.isascii() and text.isprintable()):
         raise BadRequest(f"the {name} must be printable ASCII")
-    return text
+    return exact_text(text)

@@ -1,15 +1,20 @@
-"""A pool of connections for each node: urllib3's, with two changes.
+"""A pool of connections for each node: urllib3's, with three changes.
 
 The read buffer suits replies of many megabytes. A thread gives up Python's lock at every read of a socket,
 and must win it back from the others. With the standard 8 KiB that happens three times for each chunk.
 
 A connection to an address that was only hinted must answer a challenge before it carries anything else.
+
+Idle connections are kept without a lock. An interrupt can leave the lock of the standard queue held for good.
 """
 
 import http.client
 import io
+import queue
 import socket
 import ssl
+import threading
+from collections import deque
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
@@ -35,13 +40,43 @@ class _Response(http.client.HTTPResponse):
         self.fp = io.BufferedReader(self.fp.detach(), READ_BUFFER_BYTES)
 
 
+class _Idle:
+    """What urllib3 uses of a `LifoQueue`, in a pool that does not block."""
+
+    def __init__(self, most: int) -> None:
+        self._most = most
+        self._connections: deque[Any] = deque()
+
+    def get(self, block: bool = True, timeout: float | None = None) -> Any:
+        try:
+            connection = self._connections.pop()
+        except IndexError:
+            raise queue.Empty from None
+        connection.user = threading.get_ident()
+        return connection
+
+    def put(self, connection: Any, block: bool = True) -> None:
+        # After an interrupt one can be given back twice, and two calls would then read each other's replies.
+        if connection and connection.user == threading.get_ident():
+            if self.qsize() >= self._most:
+                raise queue.Full
+            connection.user = None
+            self._connections.append(connection)
+
+    def qsize(self) -> int:
+        return len(self._connections)
+
+
 def new_pool(url: str, tls: ssl.SSLContext | None, proof: Proof | None = None) -> urllib3.HTTPConnectionPool:
     parts = urllib3.util.parse_url(url)
-    pool = urllib3.PoolManager(maxsize=IDLE_CONNECTIONS, ssl_context=tls).connection_from_url(url)
-    base: Any = pool.ConnectionCls
+    base: Any = urllib3.HTTPSConnectionPool if parts.scheme == "https" else urllib3.HTTPConnectionPool
 
-    class Connection(base):  # type: ignore[misc]
+    class Connection(base.ConnectionCls):  # type: ignore[misc]
         response_class = _Response
+
+        def __init__(self, *arguments: Any, **named: Any) -> None:
+            super().__init__(*arguments, **named)
+            self.user = threading.get_ident()
 
         def connect(self) -> None:
             super().connect()
@@ -49,8 +84,12 @@ def new_pool(url: str, tls: ssl.SSLContext | None, proof: Proof | None = None) -
                 self.close()
                 raise ConnectionError("this is not the node that was hinted")
 
-    pool.ConnectionCls = Connection
-    return pool
+    class Pool(base):  # type: ignore[misc]
+        ConnectionCls, QueueCls = Connection, _Idle
+
+    manager = urllib3.PoolManager(maxsize=IDLE_CONNECTIONS, ssl_context=tls)
+    manager.pool_classes_by_scheme = dict.fromkeys(("http", "https"), Pool)
+    return manager.connection_from_url(url)
 
 
 def _ask(sock: socket.socket, node: urllib3.util.Url, challenge: str) -> bytes:

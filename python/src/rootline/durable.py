@@ -1,9 +1,67 @@
-"""The future of a node's durability."""
+"""The future of a node's durability, and the threads that complete futures and run their callbacks."""
 
 import asyncio
+import heapq
+import itertools
+import math
+import threading
 from collections.abc import Callable, Generator
-from concurrent.futures import Future
-from typing import Any
+from concurrent.futures import CancelledError, Future
+from typing import TYPE_CHECKING, Any
+
+from rootline.senders import Senders
+
+if TYPE_CHECKING:
+    from rootline.outbox import Outbox
+
+
+class Agenda:
+    """A thread that makes each call once its node is saved or its writer has ended, in id order."""
+
+    def __init__(self, senders: Senders, name: str) -> None:
+        self._senders = senders
+        #: By node, and then by order of asking. Whoever takes a call out of its list makes it.
+        self._heap: list[tuple[int, int, list[Callable[[], None]]]] = []
+        self._asked = itertools.count()
+        self._is_calling = False
+        self.calls_made = 0
+        self.thread = threading.Thread(target=self._run, name=name, daemon=True)
+
+    def add(self, node: int, call: Callable[[], None]) -> None:
+        """The caller makes it if it is due already, since the thread may have ended."""
+        once = [call]
+        if not self.is_due(node):
+            heapq.heappush(self._heap, (node, next(self._asked), once))
+        if self.is_due(node):
+            _call_once(once)
+
+    def is_due(self, node: int) -> bool:
+        return node < self._senders.durable_until or self._senders.has_ended()
+
+    def is_idle(self) -> bool:
+        return not (self._has_due_call() or self._is_calling)
+
+    def _has_due_call(self) -> bool:
+        return any(self.is_due(node) for node, _, _ in self._heap[:1])
+
+    def _run(self) -> None:
+        has_ended = False
+        while not has_ended:
+            self._senders.bell.wait_for(lambda: self._has_due_call() or self._senders.has_ended())
+            has_ended, self._is_calling = self._senders.has_ended(), True
+            while self._has_due_call():
+                _call_once(heapq.heappop(self._heap)[2])
+                self.calls_made += 1
+            self._is_calling = False
+            self._senders.bell.ring()
+
+
+def _call_once(once: list[Callable[[], None]]) -> None:
+    try:
+        call = once.pop()
+    except IndexError:
+        return
+    call()
 
 
 class Durable(Future[int]):
@@ -13,26 +71,74 @@ class Durable(Future[int]):
     What a callback raises fails the writer's `close`, or else the process.
     """
 
-    def __init__(self, hurry: Callable[[], None], callback_failed: Callable[[BaseException], None]) -> None:
+    # The methods ask the writer and not the base class, whose lock an interrupt could leave held. The base
+    # is completed only for `concurrent.futures.wait` and `as_completed`.
+
+    def __init__(self, outbox: "Outbox", node: int) -> None:
         super().__init__()
-        self._hurry, self._callback_failed = hurry, callback_failed
+        self._outbox, self._node = outbox, node
+        #: Gets one entry, by `setdefault`: the error, or `None` if the node is saved.
+        self._outcome: dict[int, BaseException | None] = {}
+        outbox.completions.add(node, self._complete)
 
-    def add_done_callback(self, fn: Callable[[Future[int]], object]) -> None:
-        def call(future: Future[int]) -> None:
-            try:
-                fn(future)
-            except BaseException as error:  # A future would only log it.
-                # That the node is not saved is for the writer to tell.
-                if future.cancelled() or error is not future.exception():
-                    self._callback_failed(error)
+    def done(self) -> bool:
+        if self._outbox.completions.is_due(self._node):
+            self._outcome.setdefault(self._node, self._outbox.why_unsaved(self._node))
+        return bool(self._outcome)
 
-        super().add_done_callback(call)
+    def running(self) -> bool:
+        return False
+
+    def cancel(self) -> bool:
+        if not self.done():
+            self._outcome.setdefault(self._node, CancelledError())
+        return self.cancelled()
+
+    def cancelled(self) -> bool:
+        return isinstance(self._outcome.get(self._node), CancelledError)
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if not self.done():
+            self._outbox.hurry(self._node + 1)
+            if not self._outbox.wait_for(self.done, math.inf if timeout is None else timeout):
+                raise TimeoutError
+        if self.cancelled():
+            raise CancelledError
+        return self._outcome[self._node]
 
     def result(self, timeout: float | None = None) -> int:
-        if not self.done():
-            self._hurry()
-        return super().result(timeout)
+        if error := self.exception(timeout):
+            raise error
+        return self._node
+
+    def add_done_callback(self, fn: Callable[[Future[int]], object]) -> None:
+        def call() -> None:
+            try:
+                fn(self)
+            except BaseException as error:
+                # That the node is not saved is for the writer to tell.
+                if error is not self._outcome.get(self._node):
+                    self._outbox.callback_failed(error)
+                if isinstance(error, KeyboardInterrupt) and not self._outbox.is_in_callback():
+                    raise
+
+        if self.done():
+            call()
+        else:
+            self._outbox.callbacks.add(self._node, call)
 
     def __await__(self) -> Generator[Any, None, int]:
-        self._hurry()
+        if self._outbox.is_in_callback():  # The callback that wakes the loop would wait behind this one.
+            self.exception()
+        if not self.done():
+            self._outbox.hurry(self._node + 1)
         return asyncio.wrap_future(self).__await__()
+
+    def _complete(self) -> None:
+        if self.done() and self.cancelled():
+            super().cancel()
+            self.set_running_or_notify_cancel()
+        elif error := self.exception():
+            self.set_exception(error)
+        else:
+            self.set_result(self._node)

@@ -3,100 +3,170 @@
 | the end                                     | is noticed by                                          |
 |---------------------------------------------|--------------------------------------------------------|
 | the last line, `sys.exit`, an exception     | `atexit`, which cannot set the status but by `_exit`   |
+| `multiprocessing` closes its queues         | a finalizer, so that callbacks can still hand over     |
 | `os._exit`, as in every forked worker       | a wrapper, since it has no hook; also `os.exec*`       |
 | SIGTERM in a worker of `multiprocessing`    | a handler, since a pool ends them so and tells nobody  |
 
-Any other death by a signal is a failure already.
+Any other death by a signal is a failure already. A worker's loss also fails the program's first process.
 """
 
 import atexit
 import functools
-import multiprocessing
+import multiprocessing.util
 import os
-import signal
 import sys
 import threading
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from types import ModuleType
 from typing import Any
 
-#: For each open writer, a call that returns once its nodes are saved or their loss is reported.
-_savers: set[Callable[[], None]] = set()
-_has_lost = False
-#: While this is set nothing may be left to the background, which will not get to run.
-is_ending = False
+from rootline import workers
 
-_exit_now = os._exit
+#: For each open writer, a call that returns once its nodes are saved or their loss is reported. It says
+#: whether a callback ran meanwhile.
+_savers: set[Callable[[], bool]] = set()
+_losses: set[str] = set()
+#: Two threads that find one loss print it once, and neither ends the process before it is printed.
+_reporting = threading.RLock()
+#: One token for each ending that is under way.
+_endings: set[object] = set()
+_is_saving_over = False
+
+#: In a list, where `_wrap_everywhere` does not find it.
+_unwrapped = [os._exit]
 
 
-def watch(save: Callable[[], None]) -> None:
+def is_ending() -> bool:
+    """While this holds nothing may be left to the background, which will not get to run."""
+    return bool(_endings)
+
+
+def watch(save: Callable[[], bool]) -> None:
     _savers.add(save)
-    if multiprocessing.parent_process():
-        _replace_sigterm_handler(signal.SIG_DFL, _on_sigterm)
+    if workers.is_worker() and not _sigterm.catch():
+        workers.leave_note(str(hash(save)))  # In case SIGTERM comes, and nothing can save them.
 
 
-def unwatch(save: Callable[[], None]) -> None:
+def unwatch(save: Callable[[], bool]) -> None:
     _savers.discard(save)
+    workers.withdraw_note(str(hash(save)))
     if not _savers:
-        _replace_sigterm_handler(_on_sigterm, signal.SIG_DFL)
+        _sigterm.let_go()
+        if _savers and workers.is_worker():  # Another thread has just opened one.
+            _sigterm.catch()
 
 
 def report_loss(message: str) -> None:
     """For a loss that no call can raise. The process will end with status 1."""
-    global _has_lost
-    _has_lost = True
-    with suppress(OSError):
-        os.write(2, f"rootline: {message}\n".encode(errors="backslashreplace"))
+    with _reporting:
+        if message not in _losses:
+            _losses.add(message)
+            with suppress(OSError):
+                os.write(2, f"rootline: {message}\n".encode(errors="backslashreplace"))
+            workers.leave_note("lost")
 
 
-def _save_or_fail() -> None:
-    global is_ending
-    is_ending = True
+def fail_if_saving_is_over() -> None:
+    """For a loss in an exit hook that runs after ours."""
+    if _is_saving_over and threading.current_thread() is threading.main_thread():
+        _fail_if_lost()
+
+
+@contextmanager
+def _ending() -> Iterator[None]:
+    _endings.add(token := object())
     try:
-        for save in list(_savers):
-            save()
+        yield
+    finally:
+        _endings.discard(token)
+
+
+def _save() -> bool:
+    try:
+        have_callbacks_run = [save() for save in _savers.copy()]
     except BaseException as interruption:
-        report_loss(f"nodes may be lost, since saving them was interrupted by {interruption!r}")
-    if _has_lost:
+        if _savers:
+            report_loss(f"nodes may be lost, since saving them was interrupted by {interruption!r}")
+        return False
+    return any(have_callbacks_run)
+
+
+def _fail_if_lost() -> None:
+    for pid in workers.take_notes():
+        report_loss(f"the worker {pid} has ended, and may have lost nodes or their hand-overs")
+    if _losses:
         for output in (sys.stdout, sys.stderr):
             with suppress(Exception):
                 output.flush()
-        _exit_now(1)
+        _unwrapped[0](1)
 
 
-def _replace_sigterm_handler(old: Any, new: Any) -> None:
-    if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == old:
-        signal.signal(signal.SIGTERM, new)
+def _save_or_fail(*, is_abrupt: bool = True) -> None:
+    if _save() and is_abrupt and workers.is_worker() and not workers.flush_queues():
+        report_loss("what the last callbacks put into a queue may be lost, since nobody reads it")
+    for save in _savers.copy():
+        workers.withdraw_note(str(hash(save)))
+    _fail_if_lost()
 
 
-def _on_sigterm(number: int, _frame: object) -> None:
-    _save_or_fail()
-    signal.signal(number, signal.SIG_DFL)
-    signal.raise_signal(number)
+def _end_for_good(*, is_abrupt: bool = True) -> None:
+    global _is_saving_over
+    _endings.add(object())
+    _save_or_fail(is_abrupt=is_abrupt)
+    _is_saving_over = True
 
 
 def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(end)
     def wrapper(*arguments: Any, **named: Any) -> Any:
-        global is_ending
-        _save_or_fail()
-        try:
+        with _ending():  # An `exec` that fails comes back.
+            _save_or_fail(is_abrupt=end is _unwrapped[0])
             return end(*arguments, **named)
-        finally:
-            is_ending = False
 
     return wrapper
 
 
+def _wrap_everywhere(*ends: Callable[..., Any]) -> None:
+    """Also in the modules that have run `from os import _exit` already."""
+    wrappers = {id(end): _saving_first(end) for end in ends}
+    for module in sys.modules.copy().values():
+        if issubclass(type(module), ModuleType):
+            names = object.__getattribute__(module, "__dict__")  # `vars` would load a lazy module.
+            names.update(
+                {name: wrappers[id(old)] for name, old in names.copy().items() if id(old) in wrappers}
+            )
+
+
+def _before_queues_close() -> None:
+    with _ending():  # Threads that are no daemons may go on afterwards.
+        _save()
+
+
+def _after_workers_end() -> None:
+    if not workers.is_worker():
+        _fail_if_lost()
+
+
+def _add_finalizers(_: object = None) -> None:
+    # The standard library's own priorities are from 15 down to -100.
+    multiprocessing.util.Finalize(None, _before_queues_close, exitpriority=1000)
+    multiprocessing.util.Finalize(None, _after_workers_end, exitpriority=-1000)
+
+
 def _forget_parent() -> None:
-    global _has_lost, is_ending
+    global _reporting, _is_saving_over
     _savers.clear()
-    _has_lost = is_ending = False
+    _endings.clear()
+    _losses.clear()
+    _reporting, _is_saving_over = threading.RLock(), False
 
 
 # On import and not with the first writer: `os._exit(work())` looks the function up before the work.
-atexit.register(_save_or_fail)
-for _name in ("_exit", "execv", "execve"):
-    setattr(os, _name, _saving_first(getattr(os, _name)))
+_sigterm = workers.Sigterm(_end_for_good, _unwrapped[0])
+atexit.register(_end_for_good, is_abrupt=False)
+_wrap_everywhere(os._exit, os.execv, os.execve)
+_add_finalizers()
+multiprocessing.util.register_after_fork(_sigterm, _add_finalizers)  # A worker starts without finalizers.
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_forget_parent)

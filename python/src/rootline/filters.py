@@ -1,9 +1,10 @@
 """The keyword arguments that choose events, and their spelling in a request."""
 
+import operator
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, TypedDict
+from typing import Any, SupportsIndex, TypedDict
 
-from rootline.batch import check_kind
+from rootline.batch import check_kind, exact_text
 from rootline.keys import NodeName, resolve
 
 #: One kind, several joined by commas, or a collection. `None` keeps every event, an empty list none.
@@ -36,13 +37,18 @@ class Selection(Filter, total=False):
     within: int | None
 
 
+def exact_number(number: SupportsIndex | None) -> int | None:
+    """NumPy's integers wrap around in sums, and Arrow's cannot be compared."""
+    return None if number is None else operator.index(number)
+
+
 def kind_names(kinds: Kinds) -> list[str] | None:
     if kinds is None:
         return None
     names = [name for name in kinds.split(",") if name] if isinstance(kinds, str) else list(kinds)
     for name in names:
         check_kind(name)
-    return names
+    return list(map(exact_text, names))
 
 
 def of_filter(kinds: Kinds, given: Filter) -> Parameters:

@@ -2,16 +2,16 @@
 
 import json
 from collections.abc import Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import replace
-from itertools import islice
+from itertools import chain
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rootline.errors import IncompleteReply, RetryableError
+from rootline.errors import BadRequest, IncompleteReply, RetryableError
 from rootline.filters import Parameters
+from rootline.parallel import as_finished
 from rootline.tables import FOREST_SCHEMA, schema_with_since
 from rootline.transport import ARROW, Reply, Request, Transport
 
@@ -27,7 +27,7 @@ def union(transport: Transport, path: str, leaves: list[int] | list[str], query:
     headers = {"Accept": ARROW, "Content-Type": "application/json"}
 
     def read(reply: Reply) -> pa.Table:
-        nodes = _read(reply)
+        nodes = pa.Table.from_batches(_decode(b"".join(reply.chunks()), reply.url), FOREST_SCHEMA)
         if flaw := _flaw(nodes, ids, query):
             raise IncompleteReply(f"the paths from {reply.url} {flaw}")
         return nodes
@@ -56,11 +56,11 @@ def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchRe
     request = Request("GET", f"{path}/export", headers={"Accept": ARROW}, streams=True)
     parts_read = [0]
 
-    def read_part(part: str) -> pa.Table:
+    def read_part(part: str) -> Iterator[pa.RecordBatch]:
         while True:
             read_before = parts_read[0]
             try:
-                nodes = transport.call(replace(request, query={"part": part}), _read)
+                nodes = transport.call(replace(request, query={"part": part}), _read_part)
             except RetryableError:
                 # It may have been refused only because the export's other parts had the node's places.
                 if parts_read[0] == read_before or not transport.retry_for:
@@ -69,44 +69,51 @@ def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchRe
                 parts_read[0] += 1
                 return nodes
 
+    is_whole = False
+
     def batches() -> Iterator[pa.RecordBatch]:
-        parts, count, tops = iter(plan["parts"]), 0, 0
-        running: set[Future[pa.Table]] = set()
-        with ThreadPoolExecutor(PARTS_IN_FLIGHT) as threads:
-            while True:
-                running |= {
-                    threads.submit(read_part, part) for part in islice(parts, PARTS_IN_FLIGHT - len(running))
-                }
-                if not running:
-                    break
-                ended = wait(running, return_when=FIRST_COMPLETED).done.pop()
-                running.remove(ended)
-                nodes = ended.result()
-                if top is not None:
-                    nodes = _as_root(nodes, top)
-                    tops += nodes["parent"].null_count
-                count += nodes.num_rows
-                yield from nodes.to_batches()
+        nonlocal is_whole
+        count, tops = 0, 0
+        for nodes in chain.from_iterable(as_finished(read_part, plan["parts"], PARTS_IN_FLIGHT)):
+            if top is not None:
+                nodes = _as_root(nodes, top)
+                tops += nodes["parent"].null_count
+            count += nodes.num_rows
+            yield nodes
         if (count != plan["nodes"]) if top is None else (tops != 1):
             raise IncompleteReply(f"the export's {count:,} nodes do not fit its plan")
+        is_whole = True
 
-    return pa.RecordBatchReader.from_batches(schema_with_since(plan["since"]), batches())
+    def end() -> None:
+        # A generator that has raised reads as ended. Going on is no cure: `read_all` has dropped what it had.
+        if not is_whole:
+            raise BadRequest("this export has failed or was interrupted; call Tree.export again")
+
+    nodes: Iterator[Any] = chain(batches(), iter(end, None))
+    return pa.RecordBatchReader.from_batches(schema_with_since(plan["since"]), nodes)
 
 
-def _as_root(nodes: pa.Table, top: int) -> pa.Table:
+def _as_root(nodes: pa.RecordBatch, top: int) -> pa.RecordBatch:
     is_top = pc.equal(nodes["id"], pa.scalar(top, pa.uint64()))
     parents: Any = pc.if_else(is_top, pa.scalar(None, pa.uint64()), nodes["parent"])
     return nodes.set_column(FOREST_SCHEMA.get_field_index("parent"), "parent", parents)
 
 
-def _read(reply: Reply) -> pa.Table:
+def _read_part(reply: Reply) -> Iterator[pa.RecordBatch]:
+    """A part is checked whole but kept compressed, since decoded it can be thousands of times as large."""
     body = b"".join(reply.chunks())
+    for _ in _decode(body, reply.url):
+        pass
+    return _decode(body, reply.url)
+
+
+def _decode(body: bytes, url: str) -> Iterator[pa.RecordBatch]:
     try:
         source = pa.BufferReader(body)
-        nodes = pa.ipc.open_stream(source).read_all()
-        # pyarrow accepts a stream that is cut between its batches.
-        if not body.endswith(END_MARKER) or source.tell() != len(body):
-            raise IncompleteReply(f"the reply from {reply.url} is cut short")
-        return nodes.select(FOREST_SCHEMA.names).cast(FOREST_SCHEMA)
+        for nodes in pa.ipc.open_stream(source):
+            yield nodes.select(FOREST_SCHEMA.names).cast(FOREST_SCHEMA)
     except (pa.ArrowException, OSError, KeyError) as cause:
-        raise IncompleteReply(f"the reply from {reply.url} cannot be decoded: {cause}") from cause
+        raise IncompleteReply(f"the reply from {url} cannot be decoded: {cause}") from cause
+    # pyarrow accepts a stream that is cut between its batches.
+    if not body.endswith(END_MARKER) or source.tell() != len(body):
+        raise IncompleteReply(f"the reply from {url} is cut short")

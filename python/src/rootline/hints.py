@@ -26,15 +26,15 @@ class Hints:
         self.proven: dict[str, urllib3.HTTPConnectionPool] = {}
         #: For the others, when to try again, and the pause after that.
         self._attempts: dict[str, tuple[float, float]] = {}
-        self._lock = threading.Lock()
 
     def consider(self, url: str, prove: Callable[[], urllib3.HTTPConnectionPool]) -> None:
         """Calls `prove` in the background, once in a while, until it returns."""
-        with self._lock:
-            due, pause = self._attempts.get(url, (0.0, FIRST_PAUSE_S))
-            if url in self.proven or time.monotonic() < due:
-                return
-            self._attempts[url] = time.monotonic() + pause, min(2 * pause, LONGEST_PAUSE_S)
+        # No lock, which an interrupt could leave held: a race costs only a second attempt.
+        now = time.monotonic()
+        due, pause = self._attempts.get(url, (0.0, FIRST_PAUSE_S))
+        if url in self.proven or now < due:
+            return
+        self._attempts[url] = now + pause, min(2 * pause, LONGEST_PAUSE_S)
 
         def attempt() -> None:
             with suppress(RootlineError, urllib3.exceptions.HTTPError, ValueError, KeyError, TypeError):

@@ -1,11 +1,12 @@
 """Nodes as a caller names them: by id or by key."""
 
+import itertools
 from collections.abc import Callable
 from typing import SupportsIndex
 
 import pyarrow as pa
 
-from rootline.batch import check_id
+from rootline.batch import check_id, exact_text
 
 #: An integer is an id, and text is a key.
 NodeName = SupportsIndex | str
@@ -17,7 +18,7 @@ RECENT_KEYS = 65_536
 def plain(name: NodeName) -> int | str:
     if isinstance(name, pa.StringScalar) and name.is_valid:
         name = name.as_py()
-    return name if isinstance(name, str) else check_id(name)
+    return exact_text(name) if isinstance(name, str) else check_id(name)
 
 
 def resolve(name: NodeName, look_up: Callable[[str], int]) -> int:
@@ -26,27 +27,28 @@ def resolve(name: NodeName, look_up: Callable[[str], int]) -> int:
 
 
 class RecentKeys:
-    """Spares a writer a query, and a wait for durability, for each key that it has just appended."""
+    """Spares a writer a query, and a wait for durability, for each key that it has just appended.
+
+    Like a batch, it is sound after every single step, so it needs no lock.
+    """
 
     def __init__(self) -> None:
-        #: `None` stands for a key that came more than once.
-        self._newer: dict[str, int | None] = {}
-        self._older: dict[str, int | None] = {}
-        #: The last node of those forgotten, of `_older`, and of all.
-        self._last_forgotten: int | None = None
-        self._last_older: int | None = None
-        self._last: int | None = None
+        #: By number, each with `RECENT_KEYS` keys. `None` stands for a key that came more than once.
+        self._generations: dict[int, dict[str, int | None]] = {}
+        self._added = itertools.count()
+        #: No forgotten node comes after this one.
+        self.forgotten_until: int | None = None
 
     def add(self, key: str, node: int) -> None:
-        if len(self._newer) >= RECENT_KEYS:
-            self._older, self._newer = self._newer, {}
-            self._last_forgotten, self._last_older = self._last_older, self._last
-        self._newer[key] = None if key in self._newer or key in self._older else node
-        self._last = node
+        number = next(self._added) // RECENT_KEYS
+        generation = self._generations.setdefault(number, {})
+        if generation.setdefault(key, node) != node:
+            generation[key] = None
+        if len(self._generations) > 2:
+            self.forgotten_until = max(self.forgotten_until or 0, node)
+            for old in sorted(self._generations.copy())[:-2]:
+                self._generations.pop(old, None)
 
-    def look_up(self, key: str) -> tuple[int | None, int | None]:
-        """The one recent node with this key, or else the node to wait for before asking the cluster."""
-        for known in (self._newer, self._older):
-            if key in known:
-                return (None, self._last) if known[key] is None else (known[key], None)
-        return None, self._last_forgotten
+    def look_up(self, key: str) -> list[int | None]:
+        """One id if exactly one recent node has this key, and nothing if none has."""
+        return [keys[key] for keys in self._generations.copy().values() if key in keys]

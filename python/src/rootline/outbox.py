@@ -1,351 +1,275 @@
-"""What a writer holds, and the threads that make it durable.
+"""What a writer's callers do: add nodes, wait for them, and close.
 
-    add -> [ open batch ] -> sender threads -> [ batches in flight ] -> durable, in id order -> futures
+A signal handler or a destructor can run between any two bytecodes of a caller, and there use the writer or
+raise. So callers hold no lock, and each of their changes is a single step:
 
-A sender takes the open batch once it is due and the window has room, encodes it once, and sends those same
-nodes until they are acknowledged or refused for good. While the window is full the open batch grows to its
-limit, and then `add` blocks: that bounds memory. Futures are completed by a thread of their own, so that a
-callback may take its time, and may append.
+- A node gets its id by filling a batch's first free slot.
+- Closing puts the stream's end into that slot, and only once every node before it is saved.
+- Until then the writer stays with `exits`, whatever became of a call to `close`.
 
-The threads do not refer to the `Writer`, so that one can be collected while they finish its work.
+While the window is full the open batch grows to its limit, and then `add` blocks: that bounds memory. The
+threads do not refer to the `Writer`, so that one can be collected while they finish its work.
 """
 
-import heapq
-import itertools
 import math
 import os
 import threading
 import time
 import traceback
-from collections import deque
 from collections.abc import Callable
 
 from rootline import exits, limits
-from rootline.batch import Batch, EncodedBatch, EventFields
-from rootline.durable import Durable
-from rootline.errors import (
-    BadRequest,
-    CallbackFailed,
-    Overloaded,
-    RetryableError,
-    SequenceGap,
-    TooLarge,
-    Unavailable,
-)
+from rootline.batch import Batch, EventFields
+from rootline.durable import Agenda, Durable
+from rootline.errors import BadRequest, CallbackFailed, RetryableError, TooLarge, Unavailable
 from rootline.keys import RecentKeys
+from rootline.senders import Senders
 from rootline.streams import Stream
+
+#: Limited, since an interrupt inside `concurrent.futures.wait` can leave a future's lock held.
+COMPLETION_WAIT_S = 1.0
 
 
 class Outbox:
     def __init__(self, stream: Stream, batch_bytes: int, in_flight: int, linger: float) -> None:
         self._stream, self._pid = stream, os.getpid()
-        self._batch_bytes, self._in_flight, self._linger = batch_bytes, in_flight, linger
-        self.first_id = self.durable_until = stream.first_id
-        self.failure: BaseException | None = None
-
-        self._lock = threading.RLock()
-        self._changed = threading.Condition(self._lock)
-        self._open = Batch(self.first_id)
-        self._due_at = 0.0
+        self.first_id = stream.first_id
+        self._senders = Senders(stream, batch_bytes, in_flight, linger)
         self._keys = RecentKeys()
-        #: The end ids of the batches in flight, oldest first, and those among them that are acknowledged.
-        self._window: deque[int] = deque()
-        self._acknowledged: set[int] = set()
-        #: The smallest body that was refused for its size.
-        self._refused_bytes = math.inf
-        #: The first ids of the batches that an overloaded node has refused. Later ones would only be refused
-        #: too, so they wait.
-        self._turned_away: set[int] = set()
-        self._last_setback: RetryableError | None = None
-        #: A heap by node, and then by order of asking.
-        self._futures: list[tuple[int, int, Durable]] = []
-        self._asked = itertools.count()
-        self._notifier: threading.Thread | None = None
-        self._is_notifying = False
+        #: Two threads, so that a callback may take its time, append, and wait for another future.
+        self.completions = Agenda(self._senders, "rootline-futures")
+        self.callbacks = Agenda(self._senders, "rootline-callbacks")
+        self._keeper = threading.Thread(target=self._finish_if_abandoned, name="rootline-keeper", daemon=True)
         #: The first that a callback raised, until `close` raises it or it is reported.
         self._callback_error: BaseException | None = None
-        self._closing = self._stopped = self._abandoned = False
-        #: A call has raised the failure, or it is printed.
+        self._is_closing = self._is_abandoned = False
+        #: The caller knows that nodes are unsaved: a call has raised the failure, or `close` has timed out.
         self._is_told = False
-        for _ in range(in_flight):
-            threading.Thread(target=self._send_batches, name="rootline-writer", daemon=True).start()
+        #: The loss of nodes, or a callback that does not return, is printed.
+        self._is_reported = self._is_stuck = False
+
+    @property
+    def durable_until(self) -> int:
+        return self._senders.durable_until
+
+    @property
+    def failure(self) -> BaseException | None:
+        return self._senders.failure
+
+    def start(self) -> None:
+        for thread in (self.callbacks.thread, self._keeper, self.completions.thread, *self._senders.threads):
+            thread.start()
         exits.watch(self._save_at_exit)
 
     def add(self, parent: int | None, key: str | None, events: EventFields, size: int) -> int:
         self._check_process()
-        with self._lock:
-            if not self._has_room(size):
-                self._wait(lambda: self._is_closed() or self._has_room(size), None)
-            if self.failure or (self._closing and self._is_closed()):
+        senders, stream_end = self._senders, self.first_id + limits.STREAM_IDS
+        while True:
+            batch, slot, used = senders.unsent.tail()
+            node = batch.first_id + slot
+            if senders.failure or batch.ends_stream or (self._is_closing and not self.is_in_callback()):
                 raise self._tell_failure() or BadRequest("the writer is closed")
-            batch = self._open
-            node, stream_end = batch.end_id, self.first_id + limits.STREAM_IDS
             if node == stream_end:
                 raise TooLarge("the stream has no ids left; open a new writer")
             if parent is not None and node <= parent < stream_end:
                 raise BadRequest(f"the parent {parent} has not been appended yet")
-            if not batch.size:
-                self._due_at = time.monotonic() + self._linger
-                self._changed.notify_all()
-            batch.add(parent, key, events, size)
-            if key is not None:
-                self._keys.add(key, node)
-            if exits.is_ending:  # The last saving may be over.
-                self.wait_durable(node)
-            return node
+            if not slot:
+                senders.opened_at = time.monotonic()
+            elif slot == limits.BATCH_NODES or used + size > senders.batch_bytes:
+                self._make_room(batch, node)
+                continue
+            if batch.put(slot, (used + size, parent, key, *events)):
+                break
+        if not slot:
+            senders.bell.ring()
+        if key is not None:
+            self._keys.add(key, node)
+        if exits.is_ending() and not self._is_on_sender():  # The last saving may have passed this node.
+            self._save_late(node)
+        return node
 
     def recent_node(self, key: str) -> int | None:
         """The one recent node with this key. After `None`, the cluster has all that were added with it."""
         self._check_process()
-        with self._lock:
-            node, needed = self._keys.look_up(key)
-            if needed is not None:
-                self.wait_durable(needed)
-            return node
+        match self._keys.look_up(key):
+            case [int(node)]:
+                return node
+            case []:
+                if self._keys.forgotten_until is not None:
+                    self.wait_durable(self._keys.forgotten_until)
+            case _:
+                self.wait_durable()
+        return None
 
     def wait_durable(self, node: int | None = None, timeout: float | None = None) -> None:
-        self._check_process()
-        with self._lock:
-            end = self._end_of(node)
-            self._wait(lambda: self.durable_until >= end, timeout, hurry_until=end)
+        self._wait_until(self._end_of(node), timeout)
 
     def durable(self, node: int) -> Durable:
-        self._check_process()
-        with self._lock:
-            end = self._end_of(node)
-            future = Durable(lambda: self._hurry(end), self._callback_failed)
-            if self.durable_until >= end:
-                future.set_result(node)
-            elif self.failure or self._stopped:
-                future.set_exception(self._cause())
-            else:
-                if not self._notifier:
-                    notifier = threading.Thread(target=self._notify, name="rootline-futures", daemon=True)
-                    notifier.start()
-                    self._notifier = notifier
-                heapq.heappush(self._futures, (node, next(self._asked), future))
-            return future
+        self._end_of(node)
+        return Durable(self, node)
 
-    def close(self, *, waits: bool) -> None:
+    def close(self) -> None:
         self._check_process()
-        with self._lock:
-            try:
-                if waits and not self._stopped:
-                    self._closing = True
-                    self._drain(None)
-                    if self._callback_error and not self._is_in_callback():
-                        error, self._callback_error = self._callback_error, None
-                        raise CallbackFailed(f"a callback raised {error!r}") from error
-            finally:
-                self._stop()
+        self._is_closing, self._is_told = True, False
+        try:
+            self._finish(None)
+        except RetryableError:
+            self._is_told = self._can_tell()
+            raise
+        if self.is_in_callback():
+            return
+        self.wait_for(self.completions.is_idle, COMPLETION_WAIT_S)
+        if error := self._callback_error:
+            self._callback_error = None
+            raise CallbackFailed(f"a callback raised {error!r}") from error
+        exits.unwatch(self._save_at_exit)
 
     def abandon(self) -> None:
         """The writer is collected. This may run on any thread at any point, so it does not wait."""
+        self._is_abandoned = True
         if os.getpid() == self._pid:
-            with self._lock:
-                self._abandoned = True
-                self._hurry()
-                self._stop_if_abandoned()
+            self._senders.bell.ring()
 
-    def _drain(self, callbacks_timeout: float | None) -> None:
-        """Waits for every node, for the callbacks, and for the nodes that those append."""
-        while True:
-            self.wait_durable()
-            if not self._is_in_callback():
-                self._changed.wait_for(
-                    lambda: not (self._is_notifying or self._has_due_future()), callbacks_timeout
-                )
-            if self.durable_until == self._open.end_id:
-                return
+    def hurry(self, end: int) -> None:
+        self._check_process()
+        self._senders.hurry(end)
 
-    def _is_closed(self) -> bool:
-        return self._stopped or (self._closing and not self._is_in_callback())
+    def wait_for(self, is_met: Callable[[], object], timeout: float) -> bool:
+        if self._is_on_sender() and not is_met():
+            raise Unavailable("a destructor that runs on a writer's own thread cannot wait for that writer")
+        return self._senders.bell.wait_for(is_met, timeout)
 
-    def _is_in_callback(self) -> bool:
-        return threading.current_thread() is self._notifier
+    def why_unsaved(self, node: int) -> BaseException | None:
+        if node < self.durable_until:
+            return None
+        return self.failure or BadRequest("the writer was given up before this was saved")
 
-    def _save_at_exit(self) -> None:
-        with self._lock:
-            try:
-                self._drain(self._stream.transport.retry_for)
-            except Exception as error:
-                self._report_loss(error)
-            self._report_callback_error()
+    def is_in_callback(self) -> bool:
+        return threading.current_thread() is self.callbacks.thread
 
-    def _callback_failed(self, error: BaseException) -> None:
+    def callback_failed(self, error: BaseException) -> None:
+        self._callback_error = self._callback_error or error
         # At once, since someone may wait for ever for the node that the callback was to hand over.
         traceback.print_exception(error)
-        with self._lock:
-            self._callback_error = self._callback_error or error
-            if self._stopped or exits.is_ending:
-                self._report_callback_error()
+        if self._senders.is_stopped or exits.is_ending():
+            self._report_callback_error()
+
+    def _make_room(self, full: Batch, end: int) -> None:
+        if self._is_on_sender():
+            full.cut()
+        else:
+            self._wait(lambda: self._senders.unsent.first_id > full.first_id, end, None)
+
+    def _finish(self, timeout: float | None) -> None:
+        """Waits for every node, for the callbacks and the nodes that those append, and ends the stream."""
+        while True:
+            batch, slot, _ = self._senders.unsent.tail()
+            end = batch.first_id + slot
+            self._wait_until(end, timeout)
+            if not self.is_in_callback():
+                self.wait_for(self.callbacks.is_idle, math.inf)
+            if batch.ends_stream or batch.put(slot, Batch(end, ends_stream=True)):
+                break
+        self._senders.is_stopped = True
+        self._senders.bell.ring()
+
+    def _finish_if_abandoned(self) -> None:
+        senders = self._senders
+        self.wait_for(lambda: self._is_abandoned or senders.is_stopped, math.inf)
+        try:
+            if not self._is_told:
+                self._finish(math.inf)
+        except Exception as error:
+            self._report_loss(error)
+        senders.is_stopped = True
+        senders.bell.ring()
+        self.callbacks.thread.join()
+        # A `close` may be about to raise the error.
+        self.wait_for(lambda: self._is_abandoned or not self._callback_error, math.inf)
+        self._report_callback_error()
+        exits.unwatch(self._save_at_exit)
+
+    def _save_at_exit(self) -> bool:
+        """Later nodes are not waited for: from now on `add` does that. Says whether a callback ran."""
+        patience, before = self._stream.transport.retry_for, self.callbacks.calls_made
+        try:
+            if not (self._is_told or self._is_reported):
+                self.wait_durable()
+        except Exception as error:
+            self._report_loss(error)
+        while not (self._is_stuck or self.is_in_callback()):
+            made = self.callbacks.calls_made
+            if self.wait_for(self.callbacks.is_idle, max(patience, 1)):
+                break
+            if made == self.callbacks.calls_made:
+                exits.report_loss(f"a callback of a writer of {self._stream.tree} has not returned")
+                self._is_stuck = True
+        self._report_callback_error()
+        return self.callbacks.calls_made != before
+
+    def _save_late(self, node: int) -> None:
+        try:
+            self.wait_durable(node)
+        except Exception as error:
+            self._report_loss(error)
+            exits.fail_if_saving_is_over()
+            raise
 
     def _report_callback_error(self) -> None:
         if error := self._callback_error:
-            self._callback_error = None
             exits.report_loss(f"a callback of a writer of {self._stream.tree} raised {error!r}")
-
-    def _stop_if_abandoned(self) -> None:
-        if not self._abandoned or self._stopped:
-            return
-        if self.failure:
-            self._report_loss(self.failure)
-        has_callbacks = self._futures or self._is_notifying
-        if self.failure or (self.durable_until == self._open.end_id and not has_callbacks):
-            self._stop()
+            self._callback_error = None
 
     def _report_loss(self, cause: BaseException) -> None:
-        if not self._is_told and (count := self._open.end_id - self.durable_until):
+        if not self._is_reported and (count := self._end_of(None) - self.durable_until):
             exits.report_loss(
                 f"a writer of {self._stream.tree} was not closed, and {count:,} of its nodes "
                 f"from id {self.durable_until} on may not be saved: {cause}"
             )
-            self._is_told = True
-
-    def _stop(self) -> None:
-        with self._lock:
-            self._closing = self._stopped = True
-            self._report_callback_error()
-            self._changed.notify_all()
-        exits.unwatch(self._save_at_exit)
+            self._is_reported = True
 
     def _tell_failure(self) -> BaseException | None:
-        # What is raised in a callback, or while the process ends, cannot reach the exit status.
-        if self.failure and not (exits.is_ending or self._is_in_callback()):
+        if self.failure and self._can_tell():
             self._is_told = True
         return self.failure
 
-    def _cause(self) -> BaseException:
-        return self.failure or BadRequest("the writer was closed before this was saved")
+    def _can_tell(self) -> bool:
+        """What is raised on a writer's thread, or while the process ends, cannot reach the exit status."""
+        return not (exits.is_ending() or threading.current_thread().name.startswith("rootline-"))
+
+    def _is_on_sender(self) -> bool:
+        """The garbage collector runs destructors on any thread."""
+        return threading.current_thread() in self._senders.threads
 
     def _check_process(self) -> None:
         if os.getpid() != self._pid:
             raise BadRequest("a writer does not survive a fork; open one in each process")
 
     def _end_of(self, node: int | None) -> int:
-        if node is not None and not self.first_id <= node < self._open.end_id:
-            raise BadRequest(f"the node {node} was not appended by this writer")
-        return self._open.end_id if node is None else node + 1
-
-    def _has_room(self, size: int) -> bool:
-        nodes = self._open.end_id - self._open.first_id
-        return nodes == 0 or (nodes < limits.BATCH_NODES and self._open.size + size <= self._batch_bytes)
-
-    def _hurry(self, end: float = math.inf) -> None:
-        """The open batch is sent without lingering if it starts before `end`."""
         self._check_process()
-        with self._lock:
-            if self._due_at and self._open.first_id < end:
-                self._due_at = 0.0
-                self._changed.notify_all()
+        end = self._senders.unsent.end_of_stream()
+        if node is not None and not self.first_id <= node < end:
+            raise BadRequest(f"the node {node} was not appended by this writer")
+        return end if node is None else node + 1
 
-    def _wait(self, done: Callable[[], bool], timeout: float | None, hurry_until: float = math.inf) -> None:
-        """With the lock held."""
+    def _wait_until(self, end: int, timeout: float | None) -> None:
+        self._wait(lambda: self.durable_until >= end, end, timeout)
+
+    def _wait(self, is_met: Callable[[], bool], end: int, timeout: float | None) -> None:
+        """Hurries the nodes before `end`, and gives up after `timeout` seconds in which none is saved."""
+        senders = self._senders
         timeout = self._stream.transport.retry_for if timeout is None else timeout
-        progress, deadline = self.durable_until, time.monotonic() + timeout
-        while not done():
-            if self._tell_failure() or self._stopped:
-                raise self._cause()
-            self._hurry(hurry_until)
-            if progress != self.durable_until:
-                progress, deadline = self.durable_until, time.monotonic() + timeout
-            if (left := deadline - time.monotonic()) <= 0:
-                setback = self._last_setback or Unavailable("no reply yet")
+
+        def has_changed() -> bool:
+            return is_met() or senders.has_ended() or senders.durable_until != progress
+
+        while True:
+            progress, has_ended = senders.durable_until, senders.has_ended()
+            if is_met():
+                return
+            if has_ended:
+                raise self._tell_failure() or BadRequest("the writer is closed")
+            senders.hurry(end)
+            if not self.wait_for(has_changed, timeout):
+                setback = senders.last_setback or Unavailable("no reply yet")
                 raise type(setback)(f"no node was saved for {timeout:g} s: {setback}") from setback
-            self._changed.wait(min(left, threading.TIMEOUT_MAX))
-
-    def _send_batches(self) -> None:
-        try:
-            while batch := self._take_due_batch():
-                encoded = batch.encode()
-                del batch  # Python's objects are several times the size of the encoded bytes.
-                self._send(encoded)
-                self._acknowledge(encoded.ids.stop)
-                del encoded
-        except BaseException as error:
-            with self._lock:
-                if not isinstance(error, RetryableError):  # Those only escape once the writer has ended.
-                    self.failure = self.failure or error
-                self._stop_if_abandoned()
-                self._changed.notify_all()
-
-    def _take_due_batch(self) -> Batch | None:
-        with self._lock:
-            while not (self._stopped or self.failure):
-                if not self._open.size or len(self._window) == self._in_flight:
-                    self._changed.wait()
-                elif (left := self._due_at - time.monotonic()) > 0:
-                    self._changed.wait(left)
-                else:
-                    batch, self._open = self._open, Batch(self._open.end_id)
-                    self._window.append(batch.end_id)
-                    self._changed.notify_all()
-                    return batch
-            return None
-
-    def _send(self, batch: EncodedBatch) -> None:
-        """A batch that a proxy finds too large goes in halves, and later ones stay well below its size."""
-        can_be_cut = len(batch.ids) > 1
-        if not can_be_cut or len(batch.body) < self._refused_bytes:
-            try:
-                return self._stream.append(batch, lambda error: self._try_again(batch.ids.start, error))
-            except TooLarge:
-                if not can_be_cut:
-                    raise
-            finally:
-                with self._lock:
-                    self._turned_away.discard(batch.ids.start)
-                    self._changed.notify_all()
-            with self._lock:
-                self._refused_bytes = min(self._refused_bytes, len(batch.body))
-                self._batch_bytes = min(self._batch_bytes, len(batch.body) // 2)
-        for half in batch.halves():
-            self._send(half)
-        return None
-
-    def _try_again(self, first_id: int, error: RetryableError) -> bool:
-        if not isinstance(error, SequenceGap):  # A gap is only the echo of an earlier batch's trouble.
-            self._last_setback = error
-        with self._lock:
-            if isinstance(error, Overloaded):
-                self._turned_away.add(first_id)
-            while min(self._turned_away, default=first_id) < first_id and not (self._stopped or self.failure):
-                self._turned_away.discard(first_id)
-                self._changed.wait()
-            return not (self._stopped or self.failure)
-
-    def _acknowledge(self, end: int) -> None:
-        with self._lock:
-            self._acknowledged.add(end)
-            while self._window and self._window[0] in self._acknowledged:
-                self.durable_until = self._window.popleft()
-                self._acknowledged.remove(self.durable_until)
-                self._last_setback = None
-            self._stop_if_abandoned()
-            self._changed.notify_all()
-
-    def _has_due_future(self) -> bool:
-        has_ended = self.failure is not None or self._stopped
-        return bool(self._futures) and (has_ended or self._futures[0][0] < self.durable_until)
-
-    def _notify(self) -> None:
-        while due := self._take_due_futures():
-            for node, _, future in due:
-                if not future.set_running_or_notify_cancel():
-                    continue
-                if node < self.durable_until:
-                    future.set_result(node)
-                else:
-                    future.set_exception(self._cause())
-
-    def _take_due_futures(self) -> list[tuple[int, int, Durable]]:
-        with self._lock:
-            self._is_notifying = False
-            self._stop_if_abandoned()
-            self._changed.notify_all()
-            self._changed.wait_for(lambda: self._has_due_future() or self.failure or self._stopped)
-            due = []
-            while self._has_due_future():
-                due.append(heapq.heappop(self._futures))
-            self._is_notifying = bool(due)
-            return due

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from rootline import limits, tables
 from rootline.errors import IncompleteReply, TooLarge
-from rootline.filters import Parameters
+from rootline.filters import Parameters, exact_number
 from rootline.reports import SearchPage
 from rootline.transport import Reply, Request, Transport
 
@@ -31,7 +31,7 @@ class Pages:
 
     def join(self, limit: int | EllipsisType | None, refused_past: int) -> SearchPage:
         """All pages as one, up to `limit` nodes."""
-        most = refused_past + 1 if limit is ... else limit
+        most = refused_past + 1 if limit is ... else exact_number(limit)
         parts, found, cursor = [], 0, None
         while True:
             wanted = limits.SEARCH_PAGE_NODES if most is None else min(most - found, limits.SEARCH_PAGE_NODES)

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from rootline import compact, tables
 from rootline.decoding import Decoder
 from rootline.errors import IncompleteReply, UnexpectedReply
-from rootline.filters import Parameters
+from rootline.filters import Parameters, exact_number
 from rootline.reports import PathSummary
 from rootline.transport import ARROW, Reply, Request
 
@@ -24,9 +24,9 @@ def narrowing(
         raise ValueError(f'keys is "all", "matching" or "none", not {keys!r:.80}')
     return {
         "nodes": "matching" if matching_only else None,
-        "from_depth": from_depth,
-        "to_depth": to_depth,
-        "last": last,
+        "from_depth": exact_number(from_depth),
+        "to_depth": exact_number(to_depth),
+        "last": exact_number(last),
         "keys": None if keys == "all" else keys,
     }
 
@@ -70,10 +70,11 @@ class PathQuery:
         return tables.with_summary(table, summary)
 
     def _flaw(self, table: pa.Table, rows: int, nodes: int) -> str | None:
-        end = nodes if self.to_depth is None else min(nodes, self.to_depth + 1)
-        start = self.from_depth or 0
-        if self.last is not None and not self.matching_only:
-            start = max(start, end - self.last)
+        from_depth, to_depth, last = map(exact_number, (self.from_depth, self.to_depth, self.last))
+        end = nodes if to_depth is None else min(nodes, to_depth + 1)
+        start = from_depth or 0
+        if last is not None and not self.matching_only:
+            start = max(start, end - last)
         if table.num_rows != rows:
             return f"has {table.num_rows:,} of its {rows:,} rows"
         if not self.matching_only and rows != max(0, end - start):

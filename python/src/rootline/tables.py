@@ -10,33 +10,15 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rootline.errors import BadRequest
+from rootline.frames import FOR_PANDAS
 from rootline.reports import PathSummary
 
 EVENTS = pa.list_(pa.struct({"kind": pa.string(), "time": pa.int64(), "body": pa.binary()}))
 #: One row for each node, in paths and diffs.
 NODE_SCHEMA = pa.schema({"depth": pa.uint32(), "id": pa.uint64(), "key": pa.string(), "events": EVENTS})
 
-#: pandas makes floats of a column with a null, which rounds ids and times, unless this names a nullable type.
-_FOR_PANDAS = {
-    b"pandas": json.dumps(
-        {
-            "index_columns": [],
-            "columns": [
-                {
-                    "name": name,
-                    "field_name": name,
-                    "pandas_type": of.lower(),
-                    "numpy_type": of,
-                    "metadata": None,
-                }
-                for name, of in (("parent", "UInt64"), ("time", "Int64"))
-            ],
-        }
-    ).encode()
-}
-
 #: The same for nodes that are not one path. A root's parent is null.
-FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64())).with_metadata(_FOR_PANDAS)
+FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64())).with_metadata(FOR_PANDAS)
 
 _SUMMARY = b"rootline.summary"
 _SINCE = b"rootline.since"
@@ -50,9 +32,9 @@ def events(nodes: pa.Table, *, text: bool = False) -> pa.Table:
     owners = nodes.drop_columns("events").take(pc.list_parent_indices(nodes["events"]))
     flat = pc.list_flatten(nodes["events"])
     kind, time, body = (pc.struct_field(flat, name) for name in ("kind", "time", "body"))
-    table = owners.append_column("kind", kind).append_column("time", time)
+    table = owners.append_column("kind", kind).append_column("time", time.cast(pa.int64()))
     table = table.append_column("body", _as_text(body) if text else body)
-    return table.replace_schema_metadata({**(nodes.schema.metadata or {}), **_FOR_PANDAS})
+    return table.replace_schema_metadata({**(nodes.schema.metadata or {}), **FOR_PANDAS})
 
 
 def summary(path: pa.Table) -> PathSummary:
@@ -72,7 +54,7 @@ def since(nodes: pa.Table | pa.RecordBatchReader) -> str:
 
 
 def schema_with_since(token: str) -> pa.Schema:
-    return FOREST_SCHEMA.with_metadata({**_FOR_PANDAS, _SINCE: token.encode()})
+    return FOREST_SCHEMA.with_metadata({**FOR_PANDAS, _SINCE: token.encode()})
 
 
 def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
@@ -80,7 +62,9 @@ def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
 
 
 def with_summary(path: pa.Table, summary: PathSummary) -> pa.Table:
-    return path.replace_schema_metadata({_SUMMARY: json.dumps(dataclasses.asdict(summary)).encode()})
+    return path.replace_schema_metadata(
+        {**FOR_PANDAS, _SUMMARY: json.dumps(dataclasses.asdict(summary)).encode()}
+    )
 
 
 def kinds_not_in(nodes: pa.Table, kinds: Iterable[str]) -> set[str]:

@@ -46,11 +46,11 @@ class Request:
         return f"{self.path}?{urlencode(given, quote_via=quote)}" if given else self.path
 
 
-def _parameter(name: str, value: Any) -> str | bytes | int:
+def _parameter(name: str, value: Any) -> bytes | int:
     """`urlencode` would send any other object's `str`, which the server would search for in vain."""
-    if isinstance(value, str | bytes):
-        return value
-    if isinstance(value, bytearray | memoryview):
+    if isinstance(value, str):
+        return value.encode()  # As the writer does. The `str` of a member of an `Enum` is its name.
+    if isinstance(value, bytes | bytearray | memoryview):
         return bytes(value)
     try:
         return operator.index(value)

@@ -1,9 +1,9 @@
 """The calls about one tree."""
 
+import math
 import re
 import warnings
 from collections.abc import Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from types import EllipsisType
 from typing import Literal, SupportsIndex, Unpack
@@ -11,13 +11,14 @@ from typing import Literal, SupportsIndex, Unpack
 import pyarrow as pa
 
 from rootline import forest, limits, streams, tables
-from rootline.batch import check_id
+from rootline.batch import check_id, exact_text
 from rootline.decoding import Decoder
 from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
 from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of_selection
 from rootline.keys import NodeName, plain, resolve
 from rootline.outbox import Outbox
 from rootline.pages import Follower, Pages
+from rootline.parallel import as_finished
 from rootline.path import Keys, PathQuery, narrowing
 from rootline.reports import (
     CommonAncestor,
@@ -53,10 +54,10 @@ class Tree:
         if not re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,62}", name):
             rule = "1 to 63 of a-z, 0-9, _ and -, starting with a letter or a digit"
             raise BadRequest(f"{name!r} is not a tree's name: use {rule}")
-        self.name = name
+        self.name = exact_text(name)
         self._transport = transport
         self._decoder = decoder
-        self._path = f"/v1/trees/{name}"
+        self._path = f"/v1/trees/{self.name}"
 
     def __repr__(self) -> str:
         return f"Tree({self.name!r})"
@@ -70,6 +71,8 @@ class Tree:
             raise BadRequest(f"in_flight is from 1 to {limits.STREAM_BATCHES_IN_FLIGHT}")
         if not 1 <= batch_bytes <= limits.BATCH_BYTES // 2:
             raise BadRequest(f"batch_bytes is from 1 to {limits.BATCH_BYTES // 2:,}")
+        if math.isnan(linger):
+            raise BadRequest("linger is a number of seconds")
         stream = streams.Stream(self._transport, self.name)
         return Writer(Outbox(stream, batch_bytes, in_flight, linger), self.node)
 
@@ -294,8 +297,8 @@ class Tree:
         ancestor = self.common_ancestor(leaves)
         start = 0 if ancestor is None else ancestor.depth + 1
         queries = [PathQuery(leaf, events, matching_only, start, None, None, keys) for leaf in leaves]
-        with ThreadPoolExecutor(2) as threads:
-            sides = list(threads.map(self._fetch, queries))
+        fetched = dict(as_finished(lambda side: (side, self._fetch(queries[side])), (0, 1), at_once=2))
+        sides = fetched[0], fetched[1]
         self._warn(self._unknown_among(names, pa.concat_tables(sides)))
         return Diff(ancestor, *sides)
 

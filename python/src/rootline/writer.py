@@ -5,14 +5,14 @@ from collections.abc import Callable, Iterable
 from types import TracebackType
 from typing import NoReturn, Self
 
-from rootline.batch import EventLike, check_id, check_node
+from rootline.batch import EventLike, check_id, check_node, exact_text
 from rootline.durable import Durable
 from rootline.keys import NodeName, resolve
 from rootline.outbox import Outbox
 
 
 class Writer:
-    """One stream of a tree; `Tree.writer` opens it. Safe to share between threads, but not processes.
+    """One stream of a tree; `Tree.writer` opens it. Threads and signal handlers can share it.
 
     A retryable error from `append` or `wait_durable` loses nothing: the writer keeps resending, and the
     call can be repeated. A final error from the server ends the writer, and every later call raises it.
@@ -26,6 +26,7 @@ class Writer:
         #: The stream's name, for `Tree.seal`, and the id of its first node.
         self.first_id = outbox.first_id
         weakref.finalize(self, outbox.abandon).atexit = False
+        outbox.start()
 
     @property
     def durable_until(self) -> int:
@@ -38,12 +39,12 @@ class Writer:
         """Adds a node and returns its id, which this writer can use as a parent at once.
 
         `parent` is an id, a key, or `None` for a root. One from another writer must be durable already.
-        If this raises, the node was not added.
+        If this raises, the node was not added, unless a signal handler raised: then it may be, and whole.
         """
         if parent is not None:
             parent = check_id(parent) if isinstance(parent, int) else resolve(parent, self._look_up)
         checked, size = check_node(key, events)
-        return self._outbox.add(parent, key, checked, size)
+        return self._outbox.add(parent, None if key is None else exact_text(key), checked, size)
 
     def durable(self, node: NodeName) -> Durable:
         """A future that gives the id of `node` once it and all before it are saved. It does not block.
@@ -61,8 +62,11 @@ class Writer:
         self._outbox.wait_durable(None if node is None else resolve(node, self._look_up), timeout)
 
     def close(self) -> None:
-        """Waits for every node and callback, and stops. If it raises, `durable_until` says how far it got."""
-        self._outbox.close(waits=True)
+        """Takes no more nodes, and returns once all are saved and their callbacks have run.
+
+        After a retryable error or an interrupt the writer goes on sending, and this can be called again.
+        """
+        self._outbox.close()
 
     def __enter__(self) -> Self:
         return self
@@ -71,7 +75,8 @@ class Writer:
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         # A search that crashed still wants its last nodes saved.
-        self._outbox.close(waits=error is None or error is not self._outbox.failure)
+        if error is None or error is not self._outbox.failure:
+            self._outbox.close()
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a writer belongs to one process; pass its tree, and open a writer there")
