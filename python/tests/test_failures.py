@@ -10,11 +10,13 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 import trustme
+import urllib3
 from cluster import Cluster, append_chain, cluster_up, lone_node
 from proxy import Answer, Call, Proxy
 
 import rootline
 from rootline import Client, Tree
+from rootline.connections import new_pool
 
 
 def with_rows(change: Callable[[pa.Table], pa.Table], *, recount: bool = False) -> Callable[[Answer], None]:
@@ -214,3 +216,12 @@ def test_writers_and_readers_carry_on_while_nodes_are_killed_and_frozen(tmp_path
         for ids in chains:
             assert tree.path(ids[-1])["id"].to_pylist() == ids
         assert tree.describe().nodes == 6 * 16_000
+
+
+def test_an_upload_that_times_out_stops_taking_the_link() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        pool = new_pool(f"http://127.0.0.1:{listener.getsockname()[1]}", None)
+        with pytest.raises(urllib3.exceptions.HTTPError):
+            pool.request("POST", "/", body=bytes(1 << 20), timeout=0.2, retries=False)
+        with listener.accept()[0] as node, pytest.raises(ConnectionResetError):
+            node.makefile("rb").read()

@@ -1,4 +1,4 @@
-"""A pool of connections for each node: urllib3's, with three changes.
+"""A pool of connections for each node: urllib3's, with four changes.
 
 The read buffer suits replies of many megabytes. A thread gives up Python's lock at every read of a socket,
 and must win it back from the others. With the standard 8 KiB that happens three times for each chunk.
@@ -6,6 +6,9 @@ and must win it back from the others. With the standard 8 KiB that happens three
 A connection to an address that was only hinted must answer a challenge before it carries anything else.
 
 Idle connections are kept without a lock. An interrupt can leave the lock of the standard queue held for good.
+
+A connection that times out is reset. Closed in the usual way, it would go on sending megabytes that nobody
+waits for, and take a slow link from the next attempt.
 """
 
 import http.client
@@ -13,8 +16,11 @@ import io
 import queue
 import socket
 import ssl
+import struct
 import threading
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
@@ -78,6 +84,14 @@ def new_pool(url: str, tls: ssl.SSLContext | None, proof: Proof | None = None) -
             super().__init__(*arguments, **named)
             self.user = threading.get_ident()
 
+        def request(self, *arguments: Any, **named: Any) -> None:
+            with _reset_on_timeout(self):
+                super().request(*arguments, **named)
+
+        def getresponse(self) -> Any:
+            with _reset_on_timeout(self):
+                return super().getresponse()
+
         def connect(self) -> None:
             super().connect()
             if proof and _ask(self.sock, parts, proof.challenge) != proof.answer.encode():
@@ -90,6 +104,16 @@ def new_pool(url: str, tls: ssl.SSLContext | None, proof: Proof | None = None) -
     manager = urllib3.PoolManager(maxsize=IDLE_CONNECTIONS, ssl_context=tls)
     manager.pool_classes_by_scheme = dict.fromkeys(("http", "https"), Pool)
     return manager.connection_from_url(url)
+
+
+@contextmanager
+def _reset_on_timeout(connection: http.client.HTTPConnection) -> Iterator[None]:
+    try:
+        yield
+    except TimeoutError:
+        if connection.sock:
+            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        raise
 
 
 def _ask(sock: socket.socket, node: urllib3.util.Url, challenge: str) -> bytes:

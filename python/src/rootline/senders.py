@@ -13,7 +13,7 @@ from collections import deque
 
 from rootline.batch import Batch, EncodedBatch
 from rootline.bell import Bell
-from rootline.errors import RetryableError, SequenceGap, TooLarge
+from rootline.errors import Overloaded, RetryableError, SequenceGap, TooLarge, Unavailable
 from rootline.streams import Stream
 
 #: A batch that took longer may have filled the link, so no more are let in beside it.
@@ -41,9 +41,9 @@ class Senders:
         #: The end ids of the batches in flight, oldest first, and those among them that are acknowledged.
         self._window: deque[int] = deque()
         self._acknowledged: set[int] = set()
-        #: How many of the oldest may be sent again. After a setback, later ones would only fail too, or
+        #: How many of the oldest may be on their way. After a setback, later ones would only fail too, or
         #: take the link from the one that all wait for.
-        self._resendable = in_flight
+        self._sendable = in_flight
         #: The smallest body that was refused for its size.
         self._refused_bytes = math.inf
         self.threads = [
@@ -96,22 +96,29 @@ class Senders:
 
     def _send(self, batch: EncodedBatch, end: int) -> None:
         """A batch that a proxy finds too large goes in halves, and later ones stay well below its size."""
-        sent_at = time.monotonic()
+
+        def wait_for_turn() -> float:
+            self.bell.wait_for(lambda: self.has_ended() or self._window.index(end) < self._sendable)
+            return time.monotonic()
+
+        # An overloaded node refuses a batch at once, so a first try costs the others nothing.
+        sent_at = time.monotonic() if isinstance(self.last_setback, Overloaded) else wait_for_turn()
 
         def try_again(error: RetryableError) -> bool:
             nonlocal sent_at
             if not isinstance(error, SequenceGap):  # A gap is only the echo of an earlier batch's trouble.
-                self.last_setback, self._resendable = error, 1
-            self.bell.wait_for(lambda: self.has_ended() or self._window.index(end) < self._resendable)
-            sent_at = time.monotonic()
+                self.last_setback, self._sendable = error, 1
+            sent_at = wait_for_turn()
             return not self.has_ended()
 
+        if self.has_ended():
+            raise Unavailable("the writer has ended")
         can_be_cut = len(batch.ids) > 1
         if not can_be_cut or len(batch.body) < self._refused_bytes:
             try:
                 self._stream.append(batch, try_again)
                 if time.monotonic() - sent_at < BRISK_S:
-                    self._resendable += 1
+                    self._sendable += 1
                 return
             except TooLarge:
                 if not can_be_cut:
