@@ -27,6 +27,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    pub fn with_seed(seed: u64) -> Self {
+        Cluster { seed: Arc::new(seed.into()), ..Cluster::default() }
+    }
+
     pub async fn from_files() -> Self {
         Cluster::from_files_of(env!("CARGO_CRATE_NAME")).await
     }
@@ -34,8 +38,11 @@ impl Cluster {
     pub async fn from_files_of(test: &str) -> Self {
         let bucket = format!("{}/tests/{test}/bucket", env!("CARGO_MANIFEST_DIR"));
         // The nodes that wrote the bucket had lower seeds.
-        let seed = if test == "format_v3" { 2000 } else { 1000 };
-        let cluster = Cluster { seed: Arc::new(seed.into()), ..Cluster::default() };
+        let cluster = Cluster::with_seed(match test {
+            "format_v4" => 6000,
+            "format_v3" => 2000,
+            _ => 1000,
+        });
         copy(&LocalFileSystem::new_with_prefix(bucket).unwrap(), &cluster.store).await;
         cluster
     }

@@ -55,6 +55,25 @@ impl Model {
 
     /// Each node also has an event of each of so many kinds.
     pub fn add_with_edges(&mut self, stream: NodeId, parents: &[Option<NodeId>], edges: usize) -> Batch {
+        self.add_with(stream, parents, |_, node| {
+            node.events.extend((0..edges).map(|edge| (&*format!("edge{edge}").leak(), None, Vec::new())));
+        })
+    }
+
+    /// The keys are long enough to lie apart from the events.
+    #[allow(dead_code, reason = "only format 4 stores keys apart")]
+    pub fn add_with_long_keys(&mut self, stream: NodeId, parents: &[Option<NodeId>]) -> Batch {
+        self.add_with(stream, parents, |number, node| {
+            node.key = Some(format!("{number:04x}").repeat(30).leak())
+        })
+    }
+
+    fn add_with(
+        &mut self,
+        stream: NodeId,
+        parents: &[Option<NodeId>],
+        change: impl Fn(usize, &mut Appended),
+    ) -> Batch {
         let first_id = self.next_id(stream);
         let mut payloads = Payloads::default();
         for (id, &parent) in (first_id..).zip(parents) {
@@ -62,7 +81,7 @@ impl Model {
             let depth = parent.map_or(0, |parent| self.nodes[&parent].depth + 1);
             let mut node =
                 Appended { depth, parent, key: KEYS.get(number % 50).copied(), events: events(number) };
-            node.events.extend((0..edges).map(|edge| (&*format!("edge{edge}").leak(), None, Vec::new())));
+            change(number, &mut node);
             node.push_to(&mut payloads, None);
             self.nodes.insert(id, node);
         }
@@ -70,7 +89,7 @@ impl Model {
         self.batches.last().unwrap().clone()
     }
 
-    fn next_id(&self, stream: NodeId) -> NodeId {
+    pub fn next_id(&self, stream: NodeId) -> NodeId {
         stream + self.nodes.range(stream..stream + (1 << 32)).count() as u64
     }
 
