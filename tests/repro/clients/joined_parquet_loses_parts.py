@@ -1,0 +1,49 @@
+"""`cat part-* | rootline import t -` works for CSV and JSON Lines. With Parquet parts of the same layout it saves only the first, and exits with 0.
+
+Promise (cli.md): the whole file is checked before anything is sent.
+Cause: the last part's footer is read, and its offsets count from the start of the first part. Nothing checks that its row groups and indexes
+reach to the footer. Parts of different sizes are refused as damaged.
+Expected: 100 nodes, or a refusal.
+"""
+
+# Open: Of two joined Parquet files, only the first is imported.
+
+import io
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from rig import *
+
+c = Cluster(*SMALL, *INSTANT)
+
+
+def imported(tree, data, *options):
+    """The saved nodes by key, or None if the file is refused."""
+    with open(f"{c.dir}/{tree}", "wb") as file:
+        file.write(data)
+    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
+    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
+    return (
+        None
+        if code
+        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
+    )
+
+
+def parquet(columns, **options):
+    out = io.BytesIO()
+    pq.write_table(pa.table(columns), out, **options)
+    return out.getvalue()
+
+
+def part(*workers):
+    keys = [f"w{worker}-{step:02}" for worker in workers for step in range(50)]
+    parents = [None if key.endswith("00") else key[:-2] + "00" for key in keys]
+    return parquet(
+        {"key": keys, "parent_key": parents, "kind": ["log"] * len(keys), "body": ["step"] * len(keys)}
+    )
+
+
+assert len(imported("one-file", part(1, 2))) == 100
+saved = imported("joined", part(1) + part(2))
+verdict(saved and len(saved) != 100, "of two joined Parquet files only the first is imported, without a word")

@@ -1,0 +1,34 @@
+"""`json.dump(frame.to_dict("records"))` writes NaN for a root's parent. As JSON Lines such objects import; as an array they are "not whole JSON".
+
+Promise (cli.md): "a JSON array of the same objects", and "`NaN` in JSON" for a missing value.
+Cause: `read_items` in import/source/json.rs parses each item strictly, before `Objects::emit` can mend it.
+Expected: the same two nodes from both.
+"""
+
+# Open: NaN in a body becomes null or nothing, and is refused in a JSON array.
+
+from rig import *
+
+c = Cluster(*SMALL, *INSTANT)
+
+
+def imported(tree, data, *options):
+    """The saved nodes by key, or None if the file is refused."""
+    with open(f"{c.dir}/{tree}", "wb") as file:
+        file.write(data)
+    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
+    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
+    return (
+        None
+        if code
+        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
+    )
+
+
+rows = [
+    {"key": "a", "parent_key": float("nan"), "kind": "log", "time": 1},
+    {"key": "b", "parent_key": "a", "kind": "log", "time": float("nan")},
+]
+assert len(imported("lines", "\n".join(map(json.dumps, rows)).encode())) == 2
+assert len(imported("nulls", json.dumps(rows).replace("NaN", "null").encode())) == 2
+verdict(len(imported("array", json.dumps(rows).encode()) or ()) != 2, "NaN is refused in a JSON array")

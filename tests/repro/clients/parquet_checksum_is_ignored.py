@@ -1,0 +1,55 @@
+"""A Parquet page whose checksum shows that it is damaged is imported with its wrong value. Java's writer, and so Spark, adds checksums by default.
+
+Promise (cli.md): the whole file is checked before anything is sent. Nodes cannot be taken back.
+Cause: crates/cli/Cargo.toml builds the `parquet` crate without its `crc` feature.
+Expected: "it is damaged or cut short", as for a gzip file with a wrong checksum.
+"""
+
+# Open: A Parquet page that fails its checksum is imported.
+
+import io
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from rig import *
+
+c = Cluster(*SMALL, *INSTANT)
+
+
+def imported(tree, data, *options):
+    """The saved nodes by key, or None if the file is refused."""
+    with open(f"{c.dir}/{tree}", "wb") as file:
+        file.write(data)
+    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
+    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
+    return (
+        None
+        if code
+        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
+    )
+
+
+def parquet(columns, **options):
+    out = io.BytesIO()
+    pq.write_table(pa.table(columns), out, **options)
+    return out.getvalue()
+
+
+sound = parquet(
+    {
+        "key": ["a", "b"],
+        "parent_key": [None, "a"],
+        "kind": ["log", "log"],
+        "body": ["balance 1000", "balance 2000"],
+    },
+    write_page_checksum=True,
+    write_statistics=False,
+    compression="none",
+)
+damaged = sound.replace(b"balance 2000", b"balance 3000")  # One bit.
+assert imported("sound", sound)["b"]["events"][0]["body"] == "balance 2000"
+try:
+    pq.read_table(io.BytesIO(damaged), page_checksum_verification=True)
+except OSError as error:
+    print("pyarrow:", error)
+verdict(imported("damaged", damaged), "a page that fails its own checksum is imported")

@@ -1,0 +1,52 @@
+"""Two documented forms of Parquet are refused: a map with integer keys as a body, and a list of UUIDs as parents.
+
+Promise (cli.md): "Parquet's structs, lists and maps, as JSON"; "UUIDs as keys"; several parents in "a list", with `--first-parent`.
+Cause: `json_text` in import/source/parquet/text.rs. Arrow's encoder takes only text for a map's keys, and writes a UUID as bare hex, while the key
+column gets hyphens. The refusal advises `--roots unlisted`, which then hangs the child under an invented root.
+Expected: the body `{"1":"leader"}`, and the child under its parent.
+"""
+
+# Open: `import` refuses our own JSON export, some nested Parquet types, and a footer without a count.
+
+import duckdb
+from rig import *
+
+c = Cluster(*SMALL, *INSTANT)
+
+
+def imported(tree, data, *options):
+    """The saved nodes by key, or None if the file is refused."""
+    with open(f"{c.dir}/{tree}", "wb") as file:
+        file.write(data)
+    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
+    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
+    return (
+        None
+        if code
+        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
+    )
+
+
+def parquet(query):
+    duckdb.sql(f"copy ({query}) to '{c.dir}/made.parquet'")
+    return open(f"{c.dir}/made.parquet", "rb").read()
+
+
+A, B = "11111111-2222-4333-8444-555555555555", "21111111-2222-4333-8444-555555555555"
+roles = lambda type: parquet(
+    f"select 'a' as key, null::text as parent_key, 'state' as kind, map {{1::{type}: 'leader'}} as body"
+)
+merge = lambda type: parquet(
+    f"select key::{type} as key, parents::{type}[] as parent_key from (values ('{A}', []), ('{B}', ['{A}'])) t(key, parents)"
+)
+has_map = lambda saved: saved and json.loads(saved["a"]["events"][0]["body"]) == {"1": "leader"}
+has_parent = lambda saved: saved and saved[B]["parent"] == saved[A]["id"]
+assert has_map(imported("text-map", roles("text"))) and has_parent(
+    imported("text-list", merge("text"), "--first-parent")
+)
+results = [
+    has_map(imported("int-map", roles("int"))),
+    has_parent(imported("uuid-list", merge("uuid"), "--first-parent")),
+    has_parent(imported("advised", merge("uuid"), "--first-parent", "--roots", "unlisted")),
+]
+verdict(not all(results), "a map with integer keys or a list of UUID parents is refused, or linked wrongly")

@@ -1,0 +1,87 @@
+"""128 callers send heavy questions across a tree to one query node of 256 MiB, beside light appends. The load has a core of its own.
+
+Expected (operating.md): heavy queries that find no room "get 429 within 2 s"; this allows 4 s. The node stays within a quarter
+over its --memory.
+"""
+
+# Open: Refusals come after over 4 s.
+
+import random
+
+from rig import *
+
+cores, rng, MEMORY = sorted(os.sched_getaffinity(0)), random.Random(1), 256
+os.sched_setaffinity(0, cores[:-1] or cores)
+c = Cluster(*SMALL)
+ingest, query = c.url("ingest0"), c.url("query0")
+must(ingest, "PUT", "/v1/trees/t")
+streams, tips, ids = [stream(ingest, "t") for _ in range(8)], [None] * 6, []
+for _ in range(100):  # 600,000 nodes in six lineages that hop between streams
+    at, nodes = rng.randrange(8), []
+    for id in range(streams[at], streams[at] + 6000):
+        lineage, kind = id // 20 % 6, rng.choices(["log", "cov", "fault", "crash"], [70, 27, 1, 2])[0]
+        nodes.append(node(id, tips[lineage], (kind, f"disk {rng.randrange(60)}")))
+        tips[lineage] = tips[lineage] if kind == "crash" else str(id)
+    append(ingest, "t", nodes)
+    streams[at] += 6000
+    ids += filter(None, tips)
+wait_for(lambda: not must(ingest, "GET", "/v1/trees/t")["pack_lag_s"], 90)
+c.stop("query0")
+c.procs["query0"]["env"]["ROOTLINE_MEMORY"] = f"{MEMORY}MiB"
+c.start("query0")
+os.sched_setaffinity(0, cores[-1:])
+replies, end = [], time.time() + 25
+
+
+def write():
+    first = stream(ingest, "t")
+    while time.time() < end:
+        append(ingest, "t", [node(first + at, rng.choice(ids), ("log", "")) for at in range(200)])
+        first += 200
+
+
+def ask():
+    while time.time() < end:
+        id = rng.choice(ids)
+        route = rng.choice(
+            [
+                f"/nodes/{id}/path",
+                f"/nodes/{id}/path?kinds=cov&contains=1",
+                "/export",
+                f"/counts?kinds=log&group_by=body&under={id}",
+                f"/nodes/{id}/children",
+                "/counts?kinds=log&preceded_by=fault&within=150",
+                f"/nodes/{id}/outcomes?kinds=crash",
+                f"/events?kinds=log&limit=10000&under={id}",
+                "/events?kinds=log&limit=10000&preceded_by=fault&within=150",
+                "/events?kinds=log&limit=10000",
+                f"/nodes/{id}/outcomes?kinds=crash,cov",
+                "/paths",
+            ]
+        )
+        body, began = {"ids": rng.sample(ids, 30)} if route == "/paths" else None, time.time()
+        status = call(
+            query,
+            "POST" if body else "GET",
+            "/v1/trees/t" + route,
+            body,
+            {"Accept": rng.choice(["application/json", ARROW])},
+            keep=False,
+        )[0]
+        replies.append((round(time.time() - began, 1), status, route.split("?")[0].split("/")[-1]))
+        time.sleep(0.2 * (status != 200))
+
+
+threads = [threading.Thread(target=ask) for _ in range(128)] + [
+    threading.Thread(target=write) for _ in range(6)
+]
+[t.start() for t in threads], [t.join() for t in threads]
+refusals, peak = sorted(r for r in replies if r[1] == 429), c.mib("query0")
+late = [r for r in refusals if r[0] > 4]
+print(
+    f"{sum(r[1] == 200 for r in replies)} answers and {len(refusals)} refusals; the slowest: {refusals[-3:]}"
+)
+verdict(
+    late or peak > 1.25 * MEMORY,
+    f"{len(late)} refusals took over 4 s; the node peaked at {peak} MiB with --memory {MEMORY}MiB",
+)

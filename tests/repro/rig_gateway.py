@@ -1,0 +1,89 @@
+"""A gateway before the store that can hold requests on their way, and fail over to a replica that lags. No request fails meanwhile."""
+
+import http.server
+
+from rig_store import *
+
+
+class Gateway:
+    """Requests for which `holds(method, path)` is true wait until `release()`, and then go to whichever store is the current one."""
+
+    def __init__(self, c):
+        self.c, self.store, self.holds, gateway = c, c.url("store0"), lambda *_: False, self
+        self.has_held, self.released = threading.Event(), threading.Event()
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version, wbufsize = "HTTP/1.1", -1
+
+            def serve(self):
+                body = self.rfile.read(int(self.headers.get("content-length", 0)))
+                if gateway.holds(self.command, self.path):
+                    gateway.has_held.set()
+                    gateway.released.wait()
+                status, data, headers = call(gateway.store, self.command, self.path, body, dict(self.headers))
+                self.send_response_only(status or 503)
+                for name, value in (headers or {"Content-Length": len(data)}).items():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(b"" if self.command == "HEAD" else data)
+
+            do_GET = do_PUT = do_HEAD = do_DELETE = do_POST = serve
+
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 512
+
+            def handle_error(self, *_):
+                pass
+
+        server = Server(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.url = f"http://127.0.0.1:{server.server_port}"
+        self.nodes = [name for name in c.procs if name != "store0"]
+        for name in self.nodes:
+            c.stop(name, signal.SIGTERM)
+            p = c.procs[name]
+            p["command"] = [word.replace(self.store, self.url) for word in p["command"]]
+            p["env"] = {key: value.replace(self.store, self.url) for key, value in p["env"].items()}
+        self.restart_nodes()
+
+    def restart_nodes(self):
+        for name in self.nodes:
+            self.c.stop(name)
+        for name in self.nodes:
+            self.c.start(name)
+
+    def replicate(self):
+        """Starts a second store on a copy of this moment."""
+        c = self.c
+        c.signal("store0", signal.SIGSTOP)
+        time.sleep(0.05)
+        shutil.copytree(c.dir + "/store", c.dir + "/replica")
+        c.signal("store0", signal.SIGCONT)
+        replica = subprocess.Popen(
+            [
+                *c.procs["store0"]["command"][:2],
+                "--dir",
+                c.dir + "/replica",
+                "--listen",
+                "127.0.0.1:0",
+                "--profile",
+                "instant",
+            ],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            text=True,
+        )
+        atexit.register(replica.kill)
+        self.replica = replica.stdout.readline().split()[-1]
+
+    def release(self):
+        self.released.set()
+        time.sleep(0.5)
+
+    def fail_over(self, lands_before):
+        """The held requests land just before the failover, or just after it."""
+        assert self.has_held.wait(60), "no request was held"
+        if lands_before:
+            self.release()
+        self.store = self.replica
+        self.release()

@@ -1,0 +1,103 @@
+"""Additions to rig.py: a loopback proxy in front of the stand-in store, further nodes, and the store's keys."""
+
+import http.server
+import re
+import urllib.parse
+
+from rig import *
+
+
+def s3_error(status, code, message):
+    return (
+        status,
+        f'<?xml version="1.0"?><Error><Code>{code}</Code><Message>{message}</Message></Error>'.encode(),
+    )
+
+
+class Proxy:
+    """`answer(method, path, headers)` gives (status, body) to reply by itself, or None to pass the request on."""
+
+    def __init__(self, store, answer=lambda *_: None):
+        self.answer, proxy = answer, self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version, wbufsize = "HTTP/1.1", -1
+
+            def serve(self):
+                body = self.rfile.read(int(self.headers.get("content-length", 0)))
+                own = proxy.answer(self.command, self.path, self.headers)
+                status, data, headers = (
+                    (*own, {}) if own else call(store, self.command, self.path, body, dict(self.headers))
+                )
+                self.send_response_only(status or 503)
+                for name, value in headers.items():
+                    self.send_header(name, value)
+                if not headers:
+                    self.send_header("Content-Length", len(data))
+                self.end_headers()
+                self.wfile.write(b"" if self.command == "HEAD" else data)
+
+            do_GET = do_PUT = do_HEAD = do_DELETE = do_POST = serve
+
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 512
+
+            def handle_error(self, *_):
+                pass
+
+        server = Server(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.url = f"http://127.0.0.1:{server.server_port}"
+
+
+class Node:
+    def __init__(self, role, store, endpoint, env=KEYS, wait=True):
+        self.log = tempfile.TemporaryFile("w+")
+        self.process = subprocess.Popen(
+            [
+                BIN,
+                "serve",
+                "--role",
+                role,
+                "--store",
+                store,
+                "--endpoint",
+                endpoint,
+                "--listen",
+                "127.0.0.1:0",
+                "--memory",
+                "512MiB",
+            ],
+            env=env,
+            stdout=subprocess.PIPE,
+            stderr=self.log,
+            text=True,
+        )
+        atexit.register(self.process.kill)
+        self.url = next(
+            (word for word in self.process.stdout.readline().split() if word.startswith("http")), None
+        )
+        for _ in range(300 if wait else 0):
+            if call(self.url, "GET", "/healthz")[0] == 200:
+                break
+            time.sleep(0.1)
+
+    def said(self):
+        self.log.seek(0)
+        return self.log.read()
+
+
+def objects(store, prefix=""):
+    """The size of each object, by its key."""
+    found, more = {}, ""
+    while True:
+        status, page, _ = call(store, "GET", f"/rootline?list-type=2&prefix={prefix}{more}")
+        assert status == 200, page
+        found |= {
+            key: int(size)
+            for key, size in re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)", page.decode(), re.DOTALL)
+        }
+        token = re.search("<NextContinuationToken>(.*?)<", page.decode())
+        if not token:
+            return found
+        more = "&continuation-token=" + urllib.parse.quote(token[1])

@@ -1,0 +1,36 @@
+"""The store fails over to a replica that lags, while the collector's delete of merged slots is on its way. The replica has not got that merge.
+
+Promise R12 and B1: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised", and says `corrupt`.
+But the copy's nodes are gone with no error, and `verify` calls the tree sound.
+
+Cause: jobs/collect.rs, delete, is unconditional, and nothing in the copy says how long its log was.
+
+Expected: the five nodes that the replica held are there.
+--control lets the delete land just before the failover."""
+
+# Open: A delete that a failover overtakes leaves 0 of 5 nodes, with status 200.
+
+from rig_gateway import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+ingest, query, gateway = c.url("ingest0"), c.url("query0"), Gateway(c)
+c.stop("compact0", signal.SIGTERM)
+must(ingest, "PUT", "/v1/trees/t?partitions=1")
+a = stream(ingest, "t")
+for n in range(5):
+    append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the replica"))])
+gateway.replicate()
+c.start("compact0")
+time.sleep(3)
+gateway.holds = lambda method, path: (
+    method == "DELETE" and "/log/" in path or method == "POST" and "delete" in path
+)
+gateway.fail_over(lands_before="--control" in sys.argv)
+gateway.restart_nodes()
+
+status, body, _ = call(query, "GET", "/v1/trees/t/counts")
+total, path = json.loads(body).get("total"), call(query, "GET", f"/v1/trees/t/nodes/{a + 4}/path")[0]
+print(
+    f"counts: {status} {body[:150]}; the last node's path: {path}; verify exits {c.verify('t', gateway.store)[0]}"
+)
+verdict(total != 5, f"of the replica's 5 nodes, counts give {total} with status {status}")

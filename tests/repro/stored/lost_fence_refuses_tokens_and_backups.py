@@ -1,0 +1,52 @@
+"""Something deletes one fence that was merged long ago, as a clean-up of old objects under `log/` would.
+
+Promise (promises.md, "A store that loses one object"): "a fence that was merged: Nothing". Cause: `merged_epoch_before`
+(lsm/continuity.rs) takes the next stored slot for the end of an epoch, and never checks that the fences it meets follow one another.
+The loss therefore reads as a restore. Expected: the follower's token and the next backup go on, or fail as `corrupt` and name the
+fence. They must not be told that the tree has lost appends.
+"""
+
+# Open: One lost old fence voids tokens, stops a query node and refuses backups.
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
+log = lambda: sorted((key, size) for key, size in objects(store, "trees/").items() if "/0/log/" in key)
+backup = lambda: run(
+    "backup",
+    "t",
+    "--store",
+    "s3://rootline",
+    "--endpoint",
+    store,
+    "--backups",
+    "s3://rootline/saved",
+    "--backups-endpoint",
+    store,
+)
+
+
+def root():
+    first = stream(ingest, "t")
+    append(ingest, "t", [node(first, None, ("log", "step"))])
+
+
+must(ingest, "PUT", "/v1/trees/t?partitions=1")
+root()
+since = must(query, "GET", "/v1/trees/t/events?since=now")["since"]
+assert backup()[0] == 0, backup()
+for _ in range(2):
+    c.stop("ingest0")
+    c.start("ingest0")
+    root()
+assert wait_for(lambda: len(log()) == 3, 60), "the log was not collected"
+assert len(must(query, "GET", f"/v1/trees/t/events?since={since}")["nodes"]) == 2
+call(store, "DELETE", "/rootline/" + log()[1][0])
+status, reply, _ = call(query, "GET", f"/v1/trees/t/events?since={since}")
+code, said = backup()
+print(f"the token: {status} {reply[:220]}\nthe backup: {code} {said[:220]}\nverify: {c.verify('t')}")
+verdict(
+    status == 400 or code and "has lost" in said,
+    "a sound tree that lacks one old fence refuses its tokens and its backup as if it had been restored",
+)

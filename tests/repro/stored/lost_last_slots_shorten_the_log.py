@@ -1,0 +1,36 @@
+"""The last three slots of a log are lost while no node runs. Every node takes the rest for the whole log, and `verify` calls the tree sound.
+
+Promise B1, B6 and R13 ("never a shorter log"); docs/promises.md excludes this under "What is not promised". Here the writer had been idle for 8 s
+and was stopped with SIGTERM, so it had time to record where its log ends.
+
+Cause: lsm/holes.rs proves a hole only by a later slot. Until a merge, nothing else in the store says how long a log is.
+
+Expected: all six nodes, or an error.
+--control deletes nothing."""
+
+# Open: A log's last slots are lost, and every node and `verify` take the rest for the whole.
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
+c.stop("compact0")  # so that the slots are still the only copy
+must(ingest, "PUT", "/v1/trees/t?partitions=1")
+a, slots = stream(ingest, "t"), lambda: {key for key in objects(store, "trees/") if "/log/" in key}
+for n in range(6):
+    if n == 3:
+        kept = slots()
+    append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "step"))])
+time.sleep(8)
+c.stop("ingest0", signal.SIGTERM), c.stop("query0", signal.SIGTERM)
+for key in [] if "--control" in sys.argv else slots() - kept:
+    call(store, "DELETE", "/rootline/" + key)
+c.start("ingest0"), c.start("query0")
+
+status, body, _ = call(query, "GET", "/v1/trees/t/counts")
+total, path = json.loads(body).get("total"), call(query, "GET", f"/v1/trees/t/nodes/{a + 5}/path")[0]
+print(f"counts: {status} {total}; the last node's path: {path}; verify exits {c.verify('t')[0]}")
+verdict(
+    total not in (None, 6) or path == 404,
+    f"counts give {total} of 6 acknowledged nodes with no error, and the last one's path {path}",
+)
