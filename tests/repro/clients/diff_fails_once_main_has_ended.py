@@ -8,8 +8,6 @@ Expected: both answer.
 --control: the main thread joins the worker.
 """
 
-# Open: `diff` and `export` fail in a thread that outlives the main one.
-
 from rig import *
 
 SCRIPT = """

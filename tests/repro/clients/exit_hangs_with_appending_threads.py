@@ -9,8 +9,6 @@ Expected: the process ends within `retry_for` (here 5 s) or so, as it does witho
 --control: the threads are told to stop first.
 """
 
-# Open: A process whose threads still append never exits.
-
 from rig import *
 
 CHILD = """

@@ -10,8 +10,6 @@ Expected: the reader goes on, or keeps raising. It ends cleanly only after every
 --control: no outage.
 """
 
-# Open: An export that is read again after an error ends cleanly, with 0 of 8,000 nodes.
-
 import rootline
 from rig import *
 

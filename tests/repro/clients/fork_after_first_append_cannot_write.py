@@ -10,8 +10,6 @@ Expected: every worker saves its node.
 --control: the parent waits for its node before it forks.
 """
 
-# Open: A worker that is forked just after the first append can save nothing.
-
 from rig import *
 
 PARENT = """

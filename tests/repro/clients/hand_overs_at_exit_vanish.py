@@ -10,8 +10,6 @@ Expected: all 100 ids arrive, or the worker says so or fails.
 --control: the worker closes its writer.
 """
 
-# Open: Hand-overs at exit vanish.
-
 from rig import *
 
 SCRIPT = """

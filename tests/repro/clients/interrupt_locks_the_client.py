@@ -9,8 +9,6 @@ Expected: each call returns or raises.
 --control: the handler does not raise.
 """
 
-# Open: A caught KeyboardInterrupt can lock the client for good.
-
 from rig import *
 
 SCRIPT = """

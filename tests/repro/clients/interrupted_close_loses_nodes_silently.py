@@ -11,8 +11,6 @@ Expected: the nodes are saved, or the loss is printed or shown in the exit statu
 --control: the signal comes inside the block.
 """
 
-# Open: An exit during `close` loses all, with no message.
-
 from rig import *
 
 WORKER = """

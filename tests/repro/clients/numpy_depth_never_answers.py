@@ -9,8 +9,6 @@ Expected: the same rows as with `int(depth)`.
 --control: the depth is made an int.
 """
 
-# Open: A depth from NumPy makes `path` reject every right reply.
-
 import warnings
 
 import rootline

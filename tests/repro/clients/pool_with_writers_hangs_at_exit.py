@@ -11,8 +11,6 @@ Expected: every pool ends.
 --control: the workers put SIGTERM's default back.
 """
 
-# Open: One pool in 250 hangs as its block is left.
-
 from rig import *
 
 SCRIPT = """

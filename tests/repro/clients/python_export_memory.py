@@ -4,8 +4,6 @@ Expected: memory that does not grow with the tree, as with `rootline export`. Pa
 client holds whole parts decoded, so here it holds the whole tree. Needs the client installed.
 """
 
-# Open: `search --all` panics past 4 GiB. Python's export holds the whole tree.
-
 from rig_arrow import *
 
 c = Cluster(*SMALL, *INSTANT)

@@ -8,8 +8,6 @@ Expected: `result()` gives the id, or raises.
 --control: the callback uses `wait_durable`.
 """
 
-# Open: `result()` inside a callback hangs, and so does `close`.
-
 import rootline
 from rig import *
 

@@ -11,8 +11,6 @@ Expected: `close` returns only if every node is saved. It may go on sending, or 
 --control: no outage and no refusal.
 """
 
-# Open: A second `close` after an error succeeds, with 1 of 1,001 nodes saved.
-
 import rootline
 from rig import *
 

@@ -12,8 +12,6 @@ Expected: each id that `append` returned names that node with that parent. A cal
 --control: the handler only sets a flag, and the main loop makes the same calls.
 """
 
-# Open: A signal handler that uses the writer drops nodes and gives other nodes' ids, and `close` succeeds.
-
 import random
 
 import rootline

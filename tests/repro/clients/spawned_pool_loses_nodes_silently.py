@@ -11,8 +11,6 @@ Expected: every node is saved, or a loss is printed.
 --control: the writer is opened in the Pool's initializer.
 """
 
-# Open: A module's writer in a `spawn` pool saves 0 of 4,000 nodes, with no message.
-
 from rig import *
 
 FUZZER = """

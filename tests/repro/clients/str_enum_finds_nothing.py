@@ -8,8 +8,6 @@ Expected: the same answers as with `.value`, or a TypeError.
 --control: the queries use `.value`.
 """
 
-# Open: A `(str, Enum)` is stored by value and sought by name, so answers are empty.
-
 import enum
 
 import rootline

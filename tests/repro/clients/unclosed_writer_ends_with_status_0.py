@@ -10,8 +10,6 @@ Cause: python/src/rootline/exits.py wraps `os._exit` only on import, and `report
 Expected: every node is saved, or the status is not 0.
 --control calls `os._exit`, and leaves the store up."""
 
-# Open: An unclosed writer loses nodes with status 0, by an early `os._exit` or in a pool.
-
 from rig import *
 
 EXIT = """
