@@ -39,7 +39,9 @@ mod verify;
 
 pub use backup::{Copied, back_up, restore};
 pub use base::{Environment, Host, Peers, Rank, Settings, TableSettings};
+pub use cluster::Address;
 pub use format::inspect::inspect;
+pub use format::names::stripe_of;
 pub use ingest::Routed;
 pub use node::Node;
 pub use query::PathReply;

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::base::{Budget, Trace};
 use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Freshness, Tree, lifecycle};
-use crate::cluster::{Command, Membership, Reply, Request};
+use crate::cluster::{Address, Call, Command, Membership, Reply, Request};
 use crate::compact::Compactor;
 use crate::format::names::PartitionKey;
 use crate::format::record::Record;
@@ -58,7 +58,7 @@ impl Node {
         storage.store.probe_conditional_writes().await?;
         storage.witness.start().await?;
         storage.runtime.spawn(storage.store.clone().keep_time());
-        let membership = Membership::join(storage.store.clone(), environment.peers, role, url).await?;
+        let membership = Membership::join(storage.witness.clone(), environment.peers, role, url).await?;
         storage.membership.get_or_init(|| Arc::downgrade(&membership));
         let (catalog, outbox) =
             (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
@@ -289,6 +289,16 @@ impl Node {
         self.query(tree, Freshness::All, &trace, |tree| describe::status(tree, &roster, &trace)).await
     }
 
+    /// What a call must carry to the member that serves at `url`, if it does not go through [`crate::Peers`].
+    pub fn address_of(&self, url: &str) -> Option<Address> {
+        self.0.membership.address_of(url)
+    }
+
+    /// Refuses a call that is meant for another node, or comes from another cluster.
+    pub async fn admit(&self, address: Address) -> Result<()> {
+        self.0.membership.admit(address).await
+    }
+
     /// Answers what another node sent through [`crate::Peers::call`].
     pub async fn answer_peer(&self, request: Bytes) -> Bytes {
         self.answer_peer_in_turn(request, async { Ok(()) }).await
@@ -296,17 +306,22 @@ impl Node {
 
     /// The same, where a forwarded command must wait for its `turn` as a client's does.
     pub async fn answer_peer_in_turn(&self, request: Bytes, turn: impl Future<Output = Result<()>>) -> Bytes {
-        let reply = match Request::decode(&request) {
-            Some(decoded) => {
+        let reply = match Call::decode(&request) {
+            Some(call) => {
                 drop(request);
-                self.answer(decoded, turn).await
+                self.answer(call, turn).await
             }
             None => Err(Error::unavailable("a node sent a request that this version cannot read")),
         };
         reply.unwrap_or_else(Reply::Failed).encode()
     }
 
-    async fn answer(&self, request: Request, turn: impl Future<Output = Result<()>>) -> Result<Reply> {
+    async fn answer(
+        &self,
+        Call { address, request }: Call,
+        turn: impl Future<Output = Result<()>>,
+    ) -> Result<Reply> {
+        self.admit(address).await?;
         match request {
             Request::Command { tree, command } => {
                 turn.await.inspect_err(|error| self.note_refusal(error))?;
@@ -331,7 +346,7 @@ impl Node {
                 Ok(Reply::Done)
             }
             Request::Liveness(message) => self.0.membership.answer(message),
-            Request::Relay { url, request } => self.0.membership.messenger.relay(&url, request).await,
+            Request::Relay { url, call } => self.0.membership.messenger.relay(&url, call).await,
         }
     }
 

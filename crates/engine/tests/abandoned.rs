@@ -121,8 +121,13 @@ async fn a_regular_expression_ends_with_its_request() {
     let (machine, store) = (Arc::new(Machine::default()), Arc::new(InMemory::new()));
     let start = async |role: Role| {
         let (url, seed) = (format!("http://{role:?}"), role as u64);
-        let environment =
-            Environment { store: store.clone(), peers: machine.clone(), host: machine.clone(), seed };
+        let environment = Environment {
+            store: store.clone(),
+            stripes: 1,
+            peers: machine.clone(),
+            host: machine.clone(),
+            seed,
+        };
         let settings = Settings { largest_span_bytes: 16 << 20, memory_bytes: 4 << 30, ..Settings::tiny() };
         let node = Node::start(role, url.clone(), environment, settings).await.unwrap();
         machine.nodes.lock().insert(url, node.clone());

@@ -5,11 +5,12 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
-use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rootline_engine::{Environment, Host, Peers, Rank};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::store::Striped;
 
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
 pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", 4));
@@ -57,9 +58,15 @@ pub fn cores() -> usize {
     MOST_CORES.get().map_or(machine, |&most| most.min(machine))
 }
 
-pub fn environment(store: Arc<dyn ObjectStore>, peers: impl Peers + 'static) -> Environment {
+pub fn environment(store: Striped, peers: impl Peers + 'static) -> Environment {
     let host = Arc::new(Machine { io: Handle::current(), cores: cores() as u32, stolen: Stolen::default() });
-    Environment { store, peers: Arc::new(peers), host, seed: rand::random() }
+    Environment {
+        stripes: store.count(),
+        store: Arc::new(store),
+        peers: Arc::new(peers),
+        host,
+        seed: rand::random(),
+    }
 }
 
 struct Machine {

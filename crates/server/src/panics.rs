@@ -69,8 +69,10 @@ mod tests {
         tracing_subscriber::fmt().with_writer(output::STDERR.clone()).init();
         install_hook();
         let peers = HttpPeers::new("http://", &Default::default(), &Default::default()).unwrap();
-        let (host, bug) =
-            (crate::host::environment(Arc::new(InMemory::new()), peers).host, || panic!("the bug"));
+        let (host, bug) = (
+            crate::host::environment(crate::store::Striped::new(vec![Arc::new(InMemory::new())]), peers).host,
+            || panic!("the bug"),
+        );
         let (child_task, _never_awaited) = async move { bug() }.remote_handle();
         match place.as_str() {
             "task" => host.spawn(async move { bug() }.boxed()),

@@ -164,7 +164,7 @@ impl Server {
     pub async fn start(&self, stores: Vec<Arc<dyn ObjectStore>>, settings: Settings) -> anyhow::Result<()> {
         let mut store = Striped::new(stores);
         store.limit_rewrites = settings.one_write_a_second;
-        let (checkup, store) = (Checkup::new(store.clone()), Arc::new(store));
+        let checkup = Checkup::new(store.clone());
         let attempt = async || {
             store.claim().await?;
             let environment = host::environment(store.clone(), self.peers.clone());

@@ -11,7 +11,7 @@ use rootline_engine::{Copied, Environment, Host, Node, Settings, Verification, V
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::world::{Process, World};
+use crate::world::{Bucket, Process, World};
 
 /// How long one call may take, with all its retries. A seed's faults last 18 s at most.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -57,6 +57,25 @@ impl Cluster {
         let name = self.next_name(role);
         self.boot(&name, role, url, 0).await;
         name
+    }
+
+    /// Starts a node of another cluster, whose store holds `bucket`, and which says that it is at `url`.
+    /// It is on this network as `name`. Returns its process and its site.
+    pub async fn add_stranger(
+        &self,
+        name: &str,
+        role: Role,
+        url: &str,
+        bucket: Bucket,
+    ) -> (Process, Arc<World>) {
+        self.world.note(format_args!("== {name} starts on another store, as {url}"));
+        let site = self.world.elsewhere(bucket);
+        let (process, settings) = (Process::new(&site, name), self.settings.lock().clone());
+        let peers = Process::new(&self.world, name).environment().peers;
+        let start =
+            Node::start(role, url.to_owned(), Environment { peers, ..process.environment() }, settings);
+        self.world.network.plug_in(process.clone(), process.call(start).await.expect("its store is sound"));
+        (process, site)
     }
 
     fn next_name(&self, role: Role) -> String {

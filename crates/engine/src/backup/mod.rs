@@ -51,6 +51,6 @@ fn storages(
 ) -> Result<[Arc<Storage>; 2]> {
     validate_tree_name(tree)?;
     let store = Arc::new(PrefixStore::new(backups, names::backup_folder(tree)));
-    let both = [environment, &Environment { store, ..environment.clone() }];
+    let both = [environment, &Environment { store, stripes: 1, ..environment.clone() }];
     Ok(both.map(|environment| Storage::new(environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest)))
 }

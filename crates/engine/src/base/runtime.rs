@@ -23,6 +23,8 @@ use super::{Rank, Stage};
 pub struct Environment {
     /// Must not retry by itself: the engine has to see every failed write. Must list keys in order.
     pub store: Arc<dyn ObjectStore>,
+    /// How many stores that one spreads its objects over, by [`crate::stripe_of`].
+    pub stripes: usize,
     pub peers: Arc<dyn Peers>,
     pub host: Arc<dyn Host>,
     /// Must differ between any two starts of any node: nonces come from it.

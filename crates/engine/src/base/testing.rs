@@ -13,7 +13,7 @@ use super::{Environment, Host, Peers};
 struct Alone;
 
 pub fn environment(store: Arc<dyn ObjectStore>, seed: u64) -> Environment {
-    Environment { store, peers: Arc::new(Alone), host: Arc::new(Alone), seed }
+    Environment { store, stripes: 1, peers: Arc::new(Alone), host: Arc::new(Alone), seed }
 }
 
 #[async_trait]

@@ -12,6 +12,21 @@ use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId, StoredRoster};
 
 #[derive(Serialize, Deserialize)]
+pub struct Call {
+    pub address: Address,
+    pub request: Request,
+}
+
+/// Who calls whom. The `gate` says why.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Address {
+    /// The id of the caller's witness.
+    pub(crate) from: MemberId,
+    /// `None` only in a poll, which any life may answer. The caller then checks who did.
+    pub(crate) to: Option<MemberId>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub enum Request {
     /// To a partition's owner.
     Command {
@@ -27,10 +42,10 @@ pub enum Request {
     /// To a compact node.
     Nudges(Vec<Nudge>),
     Liveness(Liveness),
-    /// To any node: pass this encoded request on to a member that the sender cannot reach.
+    /// To any node: pass this encoded call on to a member that the sender cannot reach.
     Relay {
         url: String,
-        request: Bytes,
+        call: Bytes,
     },
     /// To an owner: its log from this slot on.
     Tail {
@@ -89,8 +104,8 @@ pub struct Nudge {
 #[derive(Serialize, Deserialize)]
 pub enum Liveness {
     /// From a member that knows this `version` of the roster.
-    Heartbeat { coordinator: MemberId, from: Member, version: u64, report: Report },
-    /// Who is at this address?
+    Heartbeat { from: Member, version: u64, report: Report },
+    /// Are you at this address?
     Probe,
     /// Have you lost this coordinator too?
     Poll { coordinator: MemberId },
@@ -144,8 +159,8 @@ pub enum Reply {
     Tail(Tail),
 }
 
-impl Record for Request {
-    const MAGIC: [u8; 4] = *b"RLRQ";
+impl Record for Call {
+    const MAGIC: [u8; 4] = *b"RLCA";
 }
 
 impl Record for Reply {

@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::Liveness;
 use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT};
-use super::{Reply, Request, Roster};
+use super::{Address, Call, Reply, Request, Roster};
 use crate::base::{Peers, Runtime};
 use crate::format::record::Record;
+use crate::format::roster::{Member, MemberId};
 
 /// Members that are asked to relay a probe.
 const RELAYS_TRIED: usize = 3;
@@ -35,7 +36,7 @@ pub struct Messenger(Arc<Inner>);
 struct Inner {
     peers: Arc<dyn Peers>,
     runtime: Runtime,
-    url: String,
+    me: Member,
     roster: Arc<Mutex<Arc<Roster>>>,
     /// By address. Only those of which there has been some doubt.
     links: Mutex<BTreeMap<String, Link>>,
@@ -51,7 +52,7 @@ struct Link {
 #[derive(Clone, Debug, PartialEq)]
 enum Way {
     Direct,
-    Through(String),
+    Through(Member),
     /// The last survey found none. Calls are still tried directly, but not waited for.
     None,
 }
@@ -65,13 +66,13 @@ impl Messenger {
     pub(super) fn new(
         peers: Arc<dyn Peers>,
         runtime: Runtime,
-        url: String,
+        me: Member,
         roster: Arc<Mutex<Arc<Roster>>>,
     ) -> Self {
         Messenger(Arc::new(Inner {
             peers,
             runtime,
-            url,
+            me,
             roster,
             links: Mutex::default(),
             heard: Mutex::default(),
@@ -79,15 +80,16 @@ impl Messenger {
     }
 
     /// One attempt. It ends early if it turns out to have gone the wrong way.
-    pub async fn ask(&self, url: &str, request: &Request, patience: Duration) -> Result<Reply> {
+    pub async fn ask(&self, member: &Member, request: Request, patience: Duration) -> Result<Reply> {
+        let (url, call) = (&member.url, self.encode(Some(member.id), request));
         let way = self.way_to(url);
         if way != Way::Direct {
-            self.survey_after(if way == Way::None { SURVEY_TIME } else { DETOUR_TIME }, url);
+            self.survey_after(if way == Way::None { SURVEY_TIME } else { DETOUR_TIME }, member);
         }
         let wrong_way = async {
             sleep(LATE_AFTER).await;
             loop {
-                self.survey_after(SURVEY_TIME, url);
+                self.survey_after(SURVEY_TIME, member);
                 match (self.way_to(url), &way) {
                     (Way::Direct, Way::None) => {}
                     (now, _) if now == Way::None || now != way => return,
@@ -98,46 +100,58 @@ impl Messenger {
         };
         let reply = tokio::select! {
             biased;
-            reply = self.send(&way, url, request.encode(), Urgency::Usual, patience) => reply,
+            reply = self.send(&way, url, call, Urgency::Usual, patience) => reply,
             () = wrong_way => Err(Error::unavailable(format!("{url} cannot be reached"))),
         };
-        decode(url, &reply.inspect_err(|_| self.survey_after(SURVEY_TIME, url))?)
+        decode(url, &reply.inspect_err(|_| self.survey_after(SURVEY_TIME, member))?)
     }
 
     /// Tests the link itself, so it takes no detour.
     pub(super) async fn ask_directly(
         &self,
-        url: &str,
+        member: &Member,
         message: Liveness,
         patience: Duration,
     ) -> Result<Reply> {
-        let request = Request::Liveness(message).encode();
-        decode(url, &self.send(&Way::Direct, url, request, Urgency::Liveness, patience).await?)
+        let (url, call) = (&member.url, self.encode(Some(member.id), Request::Liveness(message)));
+        decode(url, &self.send(&Way::Direct, url, call, Urgency::Liveness, patience).await?)
+    }
+
+    /// Asks whichever life is at `url` whether it has lost `coordinator`. It may be of another cluster.
+    pub(super) async fn poll(&self, url: &str, coordinator: MemberId) -> Result<Reply> {
+        let call = self.encode(None, Request::Liveness(Liveness::Poll { coordinator }));
+        decode(url, &self.send(&Way::Direct, url, call, Urgency::Liveness, PROMPT).await?)
     }
 
     /// Answers [`Request::Relay`]. Only members are called, since the call carries this node's token.
-    pub async fn relay(&self, url: &str, request: Bytes) -> Result<Reply> {
+    pub async fn relay(&self, url: &str, call: Bytes) -> Result<Reply> {
         if !self.0.roster.lock().serving().iter().any(|member| member.url == url) {
             return Err(Error::unavailable(format!("{url} is not a serving member")));
         }
-        decode(url, &self.send(&Way::Direct, url, request, Urgency::Usual, RELAY_PATIENCE).await?)
+        decode(url, &self.send(&Way::Direct, url, call, Urgency::Usual, RELAY_PATIENCE).await?)
+    }
+
+    fn encode(&self, to: Option<MemberId>, request: Request) -> Bytes {
+        Call { address: Address { from: self.0.me.id, to }, request }.encode()
     }
 
     async fn send(
         &self,
         way: &Way,
         url: &str,
-        request: Bytes,
+        call: Bytes,
         urgency: Urgency,
         patience: Duration,
     ) -> Result<Bytes> {
-        let (first_stop, request) = match way {
-            Way::Through(relay) => (&relay[..], Request::Relay { url: url.to_owned(), request }.encode()),
-            Way::Direct | Way::None => (url, request),
+        let (first_stop, call) = match way {
+            Way::Through(relay) => {
+                (&relay.url[..], self.encode(Some(relay.id), Request::Relay { url: url.to_owned(), call }))
+            }
+            Way::Direct | Way::None => (url, call),
         };
         let call = match urgency {
-            Urgency::Usual => self.0.peers.call(first_stop, request),
-            Urgency::Liveness => self.0.peers.call_urgently(first_stop, request),
+            Urgency::Usual => self.0.peers.call(first_stop, call),
+            Urgency::Liveness => self.0.peers.call_urgently(first_stop, call),
         };
         let reply = timeout(patience, call).await;
         let reply = reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??;
@@ -150,8 +164,8 @@ impl Messenger {
     }
 
     /// Looks for a way in the background, unless that began within `pause`.
-    fn survey_after(&self, pause: Duration, url: &str) {
-        let mut links = self.0.links.lock();
+    fn survey_after(&self, pause: Duration, member: &Member) {
+        let (url, mut links) = (&member.url, self.0.links.lock());
         if links.get(url).is_some_and(|link| link.surveyed.elapsed() < pause) {
             return;
         }
@@ -159,10 +173,10 @@ impl Messenger {
         self.0.heard.lock().retain(|_, heard| heard.elapsed() < DETOUR_TIME);
         let surveyed = Instant::now();
         links.entry(url.to_owned()).or_insert(Link { way: Way::Direct, surveyed }).surveyed = surveyed;
-        let (messenger, url) = (self.clone(), url.to_owned());
+        let (messenger, member) = (self.clone(), member.clone());
         self.0.runtime.spawn(async move {
-            let way = messenger.find_way(&url).await;
-            if let Some(link) = messenger.0.links.lock().get_mut(&url).filter(|link| link.way != way) {
+            let (way, url) = (messenger.find_way(&member).await, &member.url);
+            if let Some(link) = messenger.0.links.lock().get_mut(url).filter(|link| link.way != way) {
                 tracing::info!(peer = url, ?way, "the way to another node changed");
                 link.way = way;
             }
@@ -170,10 +184,11 @@ impl Messenger {
     }
 
     /// The direct way has a head start, and after it the detour in use.
-    async fn find_way(&self, url: &str) -> Way {
+    async fn find_way(&self, Member { id, url, .. }: &Member) -> Way {
         let (roster, known) = (self.0.roster.lock().clone(), self.way_to(url));
-        let others = roster.serving().iter().filter(|member| member.url != url && member.url != self.0.url);
-        let mut relays: Vec<_> = others.map(|member| Way::Through(member.url.clone())).collect();
+        let others =
+            roster.serving().iter().filter(|member| member.url != *url && member.url != self.0.me.url);
+        let mut relays: Vec<_> = others.map(|member| Way::Through(member.clone())).collect();
         relays.sort_by_cached_key(|way| (*way != known, self.0.runtime.random()));
         let probe = |way: Way| {
             let handicap = match way {
@@ -181,10 +196,10 @@ impl Messenger {
                 _ if way == known => PROMPT / 2,
                 _ => PROMPT,
             };
-            let request = Request::Liveness(Liveness::Probe).encode();
+            let call = self.encode(Some(*id), Request::Liveness(Liveness::Probe));
             async move {
                 sleep(handicap).await;
-                decode(url, &self.send(&way, url, request, Urgency::Liveness, SURVEY_TIME - handicap).await?)
+                decode(url, &self.send(&way, url, call, Urgency::Liveness, SURVEY_TIME - handicap).await?)
                     .map(|_| way)
             }
             .boxed()
@@ -204,8 +219,14 @@ fn decode(url: &str, reply: &[u8]) -> Result<Reply> {
     }
 }
 
-/// One attempt by a program that is no member.
-pub async fn ask_from_outside(peers: &dyn Peers, url: &str, request: &Request) -> Result<Reply> {
-    let reply = timeout(RELAY_PATIENCE, peers.call(url, request.encode())).await;
+/// One attempt by a program that is no member, and has written the witness `from`.
+pub async fn ask_from_outside(
+    peers: &dyn Peers,
+    from: MemberId,
+    Member { id, url, .. }: &Member,
+    request: Request,
+) -> Result<Reply> {
+    let call = Call { address: Address { from, to: Some(*id) }, request };
+    let reply = timeout(RELAY_PATIENCE, peers.call(url, call.encode())).await;
     decode(url, &reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??)
 }

@@ -11,13 +11,15 @@
 //! One member is the `coordinator`. It takes each member's `pulse`, suspends those whose `health` is worse than
 //! their peers', and moves partitions to `balance` their `load`. If it fails, the others hold an `election`.
 //! `membership` runs all this in one node, and `roster` turns the result into a node for each partition.
-//! The `messenger` carries the other `messages`, round a broken link if need be.
+//! The `messenger` carries the other `messages`, round a broken link if need be. The `gate` keeps other
+//! clusters' nodes out.
 //!
 //! A node only ever measures time on its own clock.
 
 mod balance;
 mod coordinator;
 mod election;
+mod gate;
 mod health;
 mod load;
 mod membership;
@@ -28,7 +30,7 @@ mod roster;
 mod timing;
 
 pub use membership::Membership;
-pub use messages::{Command, Nudge, Reply, Request, SlotStart, Tail};
+pub use messages::{Address, Call, Command, Nudge, Reply, Request, SlotStart, Tail};
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;

@@ -2,6 +2,7 @@
 
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::base::id::mix;
 
@@ -17,6 +18,22 @@ pub const CATALOG: &str = "catalog";
 pub const ROSTER: &str = "members/roster";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
+
+/// Which of so many stores holds an object.
+pub fn stripe_of(key: &Path, stripes: usize) -> usize {
+    (xxh3_64(key.as_ref().as_bytes()) % stripes as u64) as usize
+}
+
+/// The name of a node's witness in one of so many stores: the first of `ID`, `ID-1`, `ID-2`… that lies there.
+pub fn witness_in(stripe: usize, stripes: usize, id: u64) -> Path {
+    let others = (1u64..).map(|number| format!("{}-{number}", witness(id)).into());
+    let mut names = [witness(id)].into_iter().chain(others);
+    names.find(|name| stripe_of(name, stripes) == stripe).expect("the names have no end")
+}
+
+pub fn witness(id: u64) -> Path {
+    format!("{WITNESSES}/{id:016x}").into()
+}
 
 pub fn descriptor(tree: &str) -> Path {
     Path::from_iter([CATALOG, tree])

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use super::names::PartitionKey;
 use super::record::{Record, Versioned};
 
-/// Random, and new at each start of a node.
+/// That of the node's witness: random, and new at each start.
 pub type MemberId = u64;
 
 /// One life of one node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub id: MemberId,
     pub role: Role,

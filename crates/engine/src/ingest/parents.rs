@@ -25,6 +25,7 @@ use crate::base::wire::{Reader, Writer, compress, decompress};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Reply, Request};
+use crate::format::roster::Member;
 use crate::lsm::Storage;
 use crate::skiptree::{Ancestry, Levels, PackedBlock};
 
@@ -47,7 +48,7 @@ const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 const USUAL_BYTES: usize = 160;
 
 /// An owner's address, and a tree's id and salt.
-type Asked = (String, u64, u64);
+type Asked = (Member, u64, u64);
 
 /// Packed, one after another, so that a parent costs no allocation.
 #[derive(Default)]
@@ -265,7 +266,7 @@ impl Parents {
         ids: &[NodeId],
         found: &mut Ancestries,
     ) -> bool {
-        let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<&str, Vec<NodeId>>::new());
+        let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<&Member, Vec<NodeId>>::new());
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
             let Some(partition) = tree.known_partition_of(ids[0]) else { continue };
             let owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
@@ -273,7 +274,7 @@ impl Parents {
                 .filter(|owner| owner.id != self.membership.me.id && rosters[0].serves(owner.id))
                 .dedup();
             if let Some(owner) = others.nth(nth) {
-                by_owner.entry(&owner.url).or_default().extend(ids);
+                by_owner.entry(owner).or_default().extend(ids);
             }
         }
         let answers =
@@ -286,7 +287,7 @@ impl Parents {
         !by_owner.is_empty()
     }
 
-    fn enqueue(self: &Arc<Self>, tree: &Tree, owner: &str, ids: Vec<NodeId>) -> oneshot::Receiver<Bytes> {
+    fn enqueue(self: &Arc<Self>, tree: &Tree, owner: &Member, ids: Vec<NodeId>) -> oneshot::Receiver<Bytes> {
         let (key, (answer, answered)) = ((owner.to_owned(), tree.id, tree.salt), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
@@ -314,7 +315,7 @@ impl Parents {
         let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
         let request = Request::Ancestries { tree: key.1, ids, salt: key.2 };
         let Ok(Reply::Ancestries(answers)) =
-            self.membership.messenger.ask(&key.0, &request, OWNER_PATIENCE).await
+            self.membership.messenger.ask(&key.0, request, OWNER_PATIENCE).await
         else {
             // Those that came meanwhile have waited too, so they also go to the store.
             return drop(self.take_waiting(&key, false));

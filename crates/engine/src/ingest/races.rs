@@ -16,7 +16,7 @@ fn a_log_with_entries_has_exactly_one_writer() {
     check(async |environment| {
         let storage = Storage::new(&environment, Settings::tiny(), Role::Ingest);
         let membership =
-            Membership::join(storage.store.clone(), environment.peers, Role::Ingest, "here".into()).await;
+            Membership::join(storage.witness.clone(), environment.peers, Role::Ingest, "here".into()).await;
         let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
         let tree = Tree::new(storage, "t", &Descriptor::default());
         let (_, epoch) = fence(&tree.partition(0), SlotKind::Fence).await.unwrap();

@@ -58,17 +58,17 @@ impl Ingest {
         let (value, incarnation) = if self.membership.is_me(Some(owner)) {
             (self.execute(tree.clone(), command.clone()).await?, tree.id)
         } else {
-            Box::pin(self.forward(tree, &owner.url, command)).await?
+            Box::pin(self.forward(tree, owner, command)).await?
         };
         Ok(Routed { value, owner: owner.url.clone(), tree: incarnation })
     }
 
-    async fn forward(&self, tree: &Tree, owner: &str, command: &Command) -> Result<(NodeId, u64)> {
+    async fn forward(&self, tree: &Tree, owner: &Member, command: &Command) -> Result<(NodeId, u64)> {
         let _copy = if let Command::Append(batch) = command { Some(self.room.reserve(batch)?) } else { None };
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
-        match self.membership.messenger.ask(owner, &request, COMMAND_DEADLINE).await? {
+        match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await? {
             Reply::Executed { value, incarnation } => Ok((value, incarnation)),
-            _ => Err(Error::unavailable(format!("{owner} sent an unexpected reply"))),
+            _ => Err(Error::unavailable(format!("{} sent an unexpected reply", owner.url))),
         }
     }
 

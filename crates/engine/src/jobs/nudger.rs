@@ -16,7 +16,7 @@ use crate::base::sync::Mutex;
 use crate::base::{Backoff, Peers, Runtime};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Nudge, Reply, Request, Roster, ask_from_outside};
-use crate::format::roster::MemberId;
+use crate::format::roster::{Member, MemberId};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
@@ -77,8 +77,8 @@ impl Outbox {
     pub fn offer(&self, tree: &Tree, partition: Option<u16>, load: usize) {
         let (roster, me) = (self.membership.roster(), &self.membership.me);
         let others = roster.serving().iter().filter(|member| member.role == Role::Compact && *member != me);
-        for (_, url) in others.map(|other| (self.runtime.random(), &other.url)).k_smallest(2) {
-            self.send_offer(url.clone(), tree, partition, load);
+        for (_, other) in others.map(|other| (self.runtime.random(), other)).k_smallest(2) {
+            self.send_offer(other.clone(), tree, partition, load);
         }
     }
 
@@ -95,15 +95,15 @@ impl Outbox {
     fn tell(&self, members: &[MemberId], tree: &Tree, partition: Option<u16>, load: usize) {
         for member in self.membership.roster().serving().iter().filter(|member| members.contains(&member.id))
         {
-            self.send_offer(member.url.clone(), tree, partition, load);
+            self.send_offer(member.clone(), tree, partition, load);
         }
     }
 
-    fn send_offer(&self, url: String, tree: &Tree, partition: Option<u16>, load: usize) {
+    fn send_offer(&self, member: Member, tree: &Tree, partition: Option<u16>, load: usize) {
         let (nudge, membership) =
             (Nudge { tree: tree.name.clone(), incarnation: tree.id, partition }, self.membership.clone());
         let offer = Request::Offer { nudge, load };
-        self.runtime.spawn(async move { membership.messenger.ask(&url, &offer, INTERVAL).await });
+        self.runtime.spawn(async move { membership.messenger.ask(&member, offer, INTERVAL).await });
     }
 
     async fn send_news(self: Arc<Self>) {
@@ -115,10 +115,7 @@ impl Outbox {
                     Some(number) => news.tree.keeper(&roster, Role::Compact, number),
                     None => roster.tree_keeper(&news.tree.name),
                 };
-                by_keeper
-                    .entry(keeper.map(|keeper| keeper.url.clone()))
-                    .or_default()
-                    .push(((id, partition), news));
+                by_keeper.entry(keeper.cloned()).or_default().push(((id, partition), news));
             }
             join_all(by_keeper.into_iter().map(|(keeper, news)| self.send_to(keeper, news))).await;
             pace.await;
@@ -132,7 +129,7 @@ impl Outbox {
     }
 
     /// Keeps what is not accepted, even if there is no keeper: no sweep need come to make up for it.
-    async fn send_to(&self, keeper: Option<String>, news: Vec<(Subject, News)>) {
+    async fn send_to(&self, keeper: Option<Member>, news: Vec<(Subject, News)>) {
         let nudge = |&((incarnation, partition), ref news): &(Subject, News)| Nudge {
             tree: news.tree.name.clone(),
             incarnation,
@@ -140,11 +137,11 @@ impl Outbox {
         };
         let mut accepted = Vec::new();
         for message in news.chunks(NUDGES_IN_A_MESSAGE) {
-            let (Some(url), request) = (&keeper, Request::Nudges(message.iter().map(nudge).collect_vec()))
+            let (Some(keeper), request) = (&keeper, Request::Nudges(message.iter().map(nudge).collect_vec()))
             else {
                 break;
             };
-            match self.membership.messenger.ask(url, &request, PATIENCE).await {
+            match self.membership.messenger.ask(keeper, request, PATIENCE).await {
                 Ok(Reply::Accepted(each)) => accepted.extend(each),
                 _ => break,
             }
@@ -162,13 +159,17 @@ impl Outbox {
 pub async fn nudge_from_outside(tree: &Tree, peers: &dyn Peers) -> Result<bool> {
     let roster = Roster::new(&tree.storage.store.load_roster().await?);
     let nudge = |number| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(number) };
-    let request = Request::Nudges((0..tree.partition_count()).map(nudge).collect());
+    let compact = roster.serving().iter().filter(|member| member.role == Role::Compact).collect_vec();
     // Any compact node passes them on to the partitions' keepers.
-    for member in roster.serving().iter().filter(|member| member.role == Role::Compact) {
-        let reply = ask_from_outside(peers, &member.url, &request).await;
-        if matches!(reply, Ok(Reply::Accepted(each)) if !each.contains(&false)) {
-            return Ok(true);
+    let tell_one = |from| async move {
+        for member in compact {
+            let request = Request::Nudges((0..tree.partition_count()).map(nudge).collect());
+            let reply = ask_from_outside(peers, from, member, request).await;
+            if matches!(reply, Ok(Reply::Accepted(each)) if !each.contains(&false)) {
+                return true;
+            }
         }
-    }
-    Ok(false)
+        false
+    };
+    Ok(roster.count(Role::Compact) > 0 && tree.storage.witness.visit(tell_one).await?)
 }

@@ -13,7 +13,7 @@ use super::{Chores, Outbox};
 use crate::base::races::{check, on_two_threads, until};
 use crate::base::{Peers, Settings};
 use crate::catalog::Tree;
-use crate::cluster::{Membership, Reply, Request};
+use crate::cluster::{Call, Membership, Reply, Request};
 use crate::format::descriptor::Descriptor;
 use crate::format::record::Record;
 use crate::lsm::Storage;
@@ -48,7 +48,7 @@ impl Work {
 #[async_trait]
 impl Peers for Work {
     async fn call(&self, _: &str, request: Bytes) -> Result<Bytes> {
-        let Some(Request::Nudges(nudges)) = Request::decode(&request) else {
+        let Some(Call { request: Request::Nudges(nudges), .. }) = Call::decode(&request) else {
             return Ok(Reply::Done.encode());
         };
         self.look().await;
@@ -84,7 +84,7 @@ fn a_message_follows_each_nudge() {
         let (storage, work) =
             (Storage::new(&environment, Settings::tiny(), Role::Compact), Arc::new(Work::default()));
         let membership =
-            Membership::join(storage.store.clone(), work.clone(), Role::Compact, "here".into()).await;
+            Membership::join(storage.witness.clone(), work.clone(), Role::Compact, "here".into()).await;
         let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
         let tree = Tree::new(storage, "t", &Descriptor::default());
         on_two_threads(|| {

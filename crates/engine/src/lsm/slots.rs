@@ -5,6 +5,8 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join;
 use object_store::{PutMode, UpdateVersion};
 use rootline_protocol::Result;
 
@@ -72,10 +74,20 @@ impl Partition {
         // What a slot says of the log must hold of whichever store an attempt reaches.
         let look_again = || {
             let partition = self.clone();
-            async move { if is_vouched_for { partition.confirm_slots_before(number).await } else { Ok(()) } }
+            async move {
+                partition.storage.witness.confirm_store_of(&partition.key.slot(number).path()).await?;
+                if is_vouched_for { partition.confirm_slots_before(number).await } else { Ok(()) }
+            }
         };
         let (store, path, mut mode) = (&self.storage.store, self.key.slot(number).path(), PutMode::Create);
-        while !store.offer_slot(&path, &file, mode, look_again).await? {
+        let offer = |mode| {
+            join(
+                store.offer_slot(&path, &file, mode, look_again),
+                self.storage.witness.confirm_store_of(&path),
+            )
+            .map(|(won, confirmed)| confirmed.and(won))
+        };
+        while !offer(mode).await? {
             let found = self.read_slot(number, trace).await?;
             let Some(other) = found.filter(|found| found.slot.header.follows() != header.follows()) else {
                 return Ok(false);

@@ -48,7 +48,7 @@ impl Storage {
         let (runtime, shares) = (Runtime::new(environment), settings.shares(role));
         let store = Store::new(environment.store.clone(), runtime.clone(), &settings, role);
         Arc::new(Storage {
-            witness: Witness::new(store.clone()),
+            witness: Witness::new(store.clone(), environment.stripes),
             store,
             membership: OnceLock::new(),
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),

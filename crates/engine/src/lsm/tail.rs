@@ -177,7 +177,7 @@ impl Partition {
         let owner = owner.filter(|&owner| *owner != membership.me)?;
         let with_keys = self.storage.keys_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
         let request = Request::Tail { tree: self.key.tree, partition: self.key.number, from, with_keys };
-        match membership.messenger.ask(&owner.url, &request, OWNER_PATIENCE).await {
+        match membership.messenger.ask(owner, request, OWNER_PATIENCE).await {
             Ok(Reply::Tail(tail)) => Some(tail),
             Ok(_) => None,
             Err(_) => {

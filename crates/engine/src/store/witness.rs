@@ -2,13 +2,14 @@
 //!
 //! All that a node caches is right only while the store keeps every write. So each node has an object of its
 //! own, whose count it raises while it is in use. A store with a lower count has lost writes, however much
-//! other nodes have written since, and the node stops.
+//! other nodes have written since, and the node stops. Of several stores any may go back alone, so each has one.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Store;
 use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
-use crate::format::names::WITNESSES;
+use crate::format::names::{self, WITNESSES};
 use crate::format::record::Count;
 
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
@@ -32,9 +33,10 @@ const IDLE_INTERVAL: Duration = Duration::from_hours(6);
 const ENDED_AFTER: Duration = Duration::from_hours(7 * 24);
 
 pub struct Witness {
-    store: Store,
-    id: u64,
-    path: Path,
+    pub store: Store,
+    pub id: u64,
+    /// One for each store.
+    paths: Vec<Path>,
     /// The store has confirmed this count. It stays 0 in a program that only reads.
     written: AtomicU64,
     /// When the request began that last found the count.
@@ -44,16 +46,16 @@ pub struct Witness {
     reads: Refresher<()>,
 }
 
-fn path_of(id: u64) -> Path {
-    format!("{WITNESSES}/{id:016x}").into()
+fn paths_of(id: u64, stripes: usize) -> Vec<Path> {
+    (0..stripes).map(|stripe| names::witness_in(stripe, stripes, id)).collect()
 }
 
 impl Witness {
-    pub fn new(store: Store) -> Arc<Self> {
+    pub fn new(store: Store, stripes: usize) -> Arc<Self> {
         let id = store.runtime().random();
         Arc::new(Witness {
             id,
-            path: path_of(id),
+            paths: paths_of(id, stripes),
             store,
             written: 0.into(),
             confirmed: Instant::now().into(),
@@ -80,11 +82,38 @@ impl Witness {
             return Ok(());
         }
         let witness = self.clone();
-        let read = |trace| async move {
+        let read = |trace: Trace| async move {
             let (began, written) = (Instant::now(), witness.written.load(SeqCst));
-            Ok(witness.judge(began, written, witness.store.load(&witness.path, &trace).await)?)
+            try_join_all(witness.paths.iter().map(|path| witness.check(path, written, trace.fork()))).await?;
+            witness.note_found(began);
+            Ok(())
         };
         self.reads.fresh(self.store.runtime(), trace, read).await
+    }
+
+    /// Succeeds if the one of several stores that holds `object` has lost nothing. Other objects do not show that.
+    pub async fn confirm_store_of(&self, object: &Path) -> Result<()> {
+        let written = self.written.load(SeqCst);
+        if self.paths.len() == 1 || written == 0 {
+            return Ok(());
+        }
+        self.check(&self.paths[names::stripe_of(object, self.paths.len())], written, Trace::default()).await
+    }
+
+    /// Whether each of this node's stores has the witness `id`.
+    pub async fn finds(&self, id: u64, trace: &Trace) -> Result<bool> {
+        let paths = paths_of(id, self.paths.len());
+        let found = try_join_all(paths.iter().map(|path| self.store.load::<Count>(path, trace))).await?;
+        Ok(found.iter().all(|found| found.count > 0))
+    }
+
+    /// Lets a program that is no node make `calls` to nodes, under the id of a witness that lasts as long.
+    pub async fn visit<T, F: Future<Output = T>>(&self, calls: impl FnOnce(u64) -> F) -> Result<T> {
+        let visitor = Witness::new(self.store.clone(), self.paths.len());
+        visitor.raise().await?;
+        let outcome = calls(visitor.id).await;
+        let _or_in_a_week = self.store.delete(&visitor.paths).await;
+        Ok(outcome)
     }
 
     pub fn voucher(&self) -> Voucher {
@@ -93,7 +122,7 @@ impl Witness {
 
     /// False if the store has gone back to before another node gave this.
     pub async fn honours(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
-        Ok(count == 0 || self.store.load::<Count>(&path_of(witness), trace).await?.count >= count)
+        Ok(count == 0 || self.store.load::<Count>(&names::witness(witness), trace).await?.count >= count)
     }
 
     async fn keep_raising(self: Arc<Self>) {
@@ -116,27 +145,35 @@ impl Witness {
             stored.count += u64::from(stored.count == written);
             Ok(())
         };
-        self.judge(began, written + 1, self.store.swap(&self.path, raise).await)?;
+        let raise_one =
+            |path| async move { self.judge(path, written + 1, self.store.swap(path, raise).await) };
+        try_join_all(self.paths.iter().map(raise_one)).await?;
+        self.note_found(began);
         self.written.store(written + 1, SeqCst);
         Ok(())
     }
 
-    fn judge(&self, began: Instant, least: u64, stored: Result<Count>) -> Result<()> {
+    async fn check(&self, path: &Path, least: u64, trace: Trace) -> Result<()> {
+        self.judge(path, least, self.store.load(path, &trace).await)
+    }
+
+    fn note_found(&self, began: Instant) {
+        let mut confirmed = self.confirmed.lock();
+        *confirmed = began.max(*confirmed);
+    }
+
+    fn judge(&self, path: &Path, least: u64, stored: Result<Count>) -> Result<()> {
         match stored {
-            Ok(stored) if stored.count >= least => {
-                let mut confirmed = self.confirmed.lock();
-                *confirmed = began.max(*confirmed);
-                Ok(())
-            }
+            Ok(stored) if stored.count >= least => Ok(()),
             Err(error) if error.code != Code::Corrupt => Err(error),
-            _ => Err(self.store.has_lost(&self.path)),
+            _ => Err(self.store.has_lost(path)),
         }
     }
 
     /// Only the store's own clock is read.
     async fn delete_ended(self: Arc<Self>) -> Result<()> {
         let listed = self.store.list(&WITNESSES.into()).await?;
-        let Some(own) = listed.iter().find(|object| object.location == self.path) else { return Ok(()) };
+        let Some(own) = listed.iter().find(|object| object.location == self.paths[0]) else { return Ok(()) };
         let ended = listed.iter().filter(|object| object.last_modified + ENDED_AFTER < own.last_modified);
         self.store.delete(&ended.map(|object| object.location.clone()).collect::<Vec<_>>()).await
     }

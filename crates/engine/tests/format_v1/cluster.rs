@@ -64,7 +64,7 @@ impl Cluster {
 
     pub fn environment(&self) -> Environment {
         let (this, seed) = (Arc::new(self.clone()), self.seed.fetch_add(1, Ordering::Relaxed));
-        Environment { store: self.store.clone(), peers: this.clone(), host: this, seed }
+        Environment { store: self.store.clone(), stripes: 1, peers: this.clone(), host: this, seed }
     }
 
     pub async fn start(&self, role: Role) -> Node {

@@ -2,10 +2,12 @@
 //!
 //! Each process answers challenges with a secret that it made up and never stores, so not even a copy of the
 //! cluster's bucket can answer for it. The client asks a node that it trusts what the member answers, and
-//! then asks the address itself. The trusted node believes the member only if that names the tree's
-//! incarnation, which a server that has taken over a dead member's address cannot.
+//! then asks the address itself. The trusted node's call names the member and itself, as all calls between
+//! nodes do. So no server that has taken over a dead member's address answers it, and no node of another store.
 
 use axum::Json;
+use axum::body::Body;
+use rootline_engine::Address;
 use rootline_protocol::identity::{Incarnation, Proof};
 use rootline_protocol::{Code, Error, query_string};
 use sha2::{Digest, Sha256};
@@ -38,8 +40,11 @@ impl Prover {
         Proof { incarnation, challenge: format!("{challenge:032x}"), answer: self.answer(challenge) }
     }
 
-    async fn proof_of(&self, member: &str, tree: &str) -> Option<Proof> {
-        serde_json::from_slice(&self.peers.ask(member, &PEER_PROOF_ROUTE.replace("{tree}", tree)).await?).ok()
+    async fn proof_of(&self, url: &str, address: Address, tree: &str) -> Option<Proof> {
+        let (route, body) = (PEER_PROOF_ROUTE.replace("{tree}", tree), serde_json::to_vec(&address).ok()?);
+        let reply = self.peers.ask(url, &route, body.into()).await?;
+        let (admitted, proof): (Address, Proof) = serde_json::from_slice(&reply).ok()?;
+        (admitted == address).then_some(proof)
     }
 }
 
@@ -71,15 +76,20 @@ pub async fn vouch(call: Call) -> Reply<Json<Proof>> {
     let incarnation = Incarnation(node.incarnation(tree).await?);
     let proof = if url == call.app.url {
         Some(prover.own_proof(incarnation))
-    } else if node.cluster_status().members.iter().any(|member| member.url == url) {
-        prover.proof_of(&url, tree).await.filter(|proof| proof.incarnation == incarnation)
+    } else if let Some(address) = node.address_of(&url) {
+        prover.proof_of(&url, address, tree).await.filter(|proof| proof.incarnation == incarnation)
     } else {
         None
     };
     Ok(Json(proof.ok_or_else(|| Error::unavailable("no member of this cluster answers at that URL"))?))
 }
 
-pub async fn prove_to_peer(call: Call) -> Reply<Json<Proof>> {
-    let incarnation = call.node(Right::Cluster)?.incarnation(call.tree()?).await?;
-    Ok(Json(call.app.prover.own_proof(Incarnation(incarnation))))
+pub async fn prove_to_peer(call: Call, body: Body) -> Reply<Json<(Address, Proof)>> {
+    let node = call.node(Right::Cluster)?;
+    let (body, _permit) = call.app.bodies.receive_peer_call(body).await?;
+    let address =
+        serde_json::from_slice(&body).map_err(|_| Code::BadRequest.error("the call names no member"))?;
+    node.admit(address).await?;
+    let incarnation = Incarnation(node.incarnation(call.tree()?).await?);
+    Ok(Json((address, call.app.prover.own_proof(incarnation))))
 }

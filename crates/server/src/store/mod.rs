@@ -65,6 +65,10 @@ pub struct StoreArgs {
 impl StoreArgs {
     /// Opens the store to look at it. Writes nothing.
     pub async fn open(&self) -> anyhow::Result<Arc<dyn ObjectStore>> {
+        Ok(Arc::new(self.open_checked().await?))
+    }
+
+    async fn open_checked(&self) -> anyhow::Result<Striped> {
         self.open_with(async |store| store.check().await.map(drop)).await
     }
 
@@ -76,7 +80,7 @@ impl StoreArgs {
     async fn open_with(
         &self,
         prepare: impl AsyncFn(&Striped) -> rootline_protocol::Result<()>,
-    ) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    ) -> anyhow::Result<Striped> {
         let mut store = Striped::new(self.connect()?);
         store.limit_rewrites = self.limits_rewrites();
         let mut attempts = 1;
@@ -85,7 +89,7 @@ impl StoreArgs {
             attempts += 1;
             tokio::time::sleep(OPEN_PAUSE).await;
         }
-        Ok(Arc::new(store))
+        Ok(store)
     }
 
     /// For a command that has failed to write here. The engine takes any refusal for an outage.
@@ -100,7 +104,7 @@ impl StoreArgs {
     /// What the engine needs to work on this store from outside the cluster.
     pub async fn environment(&self) -> anyhow::Result<Environment> {
         let peers = HttpPeers::new("http://", &TlsArgs::default(), &Default::default())?;
-        Ok(host::environment(self.open().await?, peers))
+        Ok(host::environment(self.open_checked().await?, peers))
     }
 
     /// Builds the clients, without a request.

@@ -13,7 +13,7 @@ use object_store::{CopyOptions, GetOptions, GetResult, ListResult, MultipartUplo
 use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use xxhash_rust::xxh3::xxh3_64;
+use rootline_engine::stripe_of;
 
 #[derive(Clone, Debug)]
 pub struct Striped {
@@ -28,10 +28,12 @@ impl Striped {
         Striped { stores: stores.into(), limit_rewrites: false }
     }
 
-    /// This choice is part of the stored format.
+    pub fn count(&self) -> usize {
+        self.stores.len()
+    }
+
     fn home(&self, key: &Path) -> &dyn ObjectStore {
-        let hash = xxh3_64(key.as_ref().as_bytes());
-        &*self.stores[(hash % self.stores.len() as u64) as usize]
+        &*self.stores[stripe_of(key, self.count())]
     }
 }
 

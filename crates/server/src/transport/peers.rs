@@ -76,9 +76,9 @@ impl HttpPeers {
         Ok(builder.build()?)
     }
 
-    /// The body of a node's prompt 200 to a call that has none.
-    pub async fn ask(&self, url: &str, route: &str) -> Option<Bytes> {
-        let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, Bytes::new(), false)).await;
+    /// The body of a node's prompt 200 to a small call.
+    pub async fn ask(&self, url: &str, route: &str, body: Bytes) -> Option<Bytes> {
+        let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, body, false)).await;
         reply.ok()?.ok().and_then(|(status, body)| (status == StatusCode::OK).then_some(body))
     }
 

@@ -114,6 +114,20 @@ where
 }
 
 impl World {
+    /// Another site, with a sound store that holds `bucket`.
+    pub fn elsewhere(&self, bucket: Bucket) -> Arc<World> {
+        let store = Store::default();
+        (*store.bucket.lock(), store.faults.lock().latency_ms) = (bucket, 10);
+        Arc::new(World {
+            dice: Dice::new(self.dice.roll(0..=u64::MAX)),
+            store,
+            network: Network::default(),
+            began: self.began,
+            trace_hash: Mutex::default(),
+            panics: self.panics.clone(),
+        })
+    }
+
     /// The time since the story began.
     pub fn now(&self) -> Duration {
         self.began.elapsed()

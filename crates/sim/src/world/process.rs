@@ -53,6 +53,7 @@ impl Process {
         let (world, caller) = (self.world.clone(), self.name.clone());
         Environment {
             store: Arc::new(StoreClient { world: world.clone(), caller: caller.clone() }),
+            stripes: self.world.store.stripes.lock().unwrap_or(1),
             peers: Arc::new(PeerClient { world, caller }),
             host: Arc::new(self.clone()),
             seed: self.world.dice.roll(0..=u64::MAX),

@@ -82,6 +82,8 @@ impl SlowKeys {
 #[derive(Default)]
 pub struct Store {
     pub bucket: Mutex<Bucket>,
+    /// Processes take the bucket for so many stores, if it is not one.
+    pub stripes: Mutex<Option<usize>>,
     pub faults: Mutex<StoreFaults>,
     traps: Mutex<Vec<Trap>>,
     /// The keys of writes that were held back. One may land after all work on its tree has ended.

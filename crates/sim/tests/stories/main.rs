@@ -32,6 +32,7 @@ mod repairs;
 mod requests;
 mod restores;
 mod slow_appends;
+mod strangers;
 mod streaming;
 mod tails;
 

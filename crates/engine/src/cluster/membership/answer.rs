@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootline_protocol::{Error, Result};
+use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::Membership;
@@ -16,10 +16,7 @@ impl Membership {
         self.runtime().unless_stopped()?;
         let mut state = self.state.lock();
         match message {
-            Liveness::Heartbeat { coordinator, .. } if coordinator != self.me.id => {
-                Err(Error::unavailable("another node has the coordinator's address now"))
-            }
-            Liveness::Heartbeat { from, version, report, .. } => {
+            Liveness::Heartbeat { from, version, report } => {
                 let (state, mut wants_store_check) = (&mut *state, false);
                 if let Some(coordinator) = &mut state.coordinator {
                     coordinator.note_report(&from, report);
@@ -55,7 +52,7 @@ impl Membership {
 
     async fn probe(self: Arc<Self>, member: Member) {
         let sent = Instant::now();
-        let reply = self.messenger.ask_directly(&member.url, Liveness::Probe, SLOW_WINDOW).await;
+        let reply = self.messenger.ask_directly(&member, Liveness::Probe, SLOW_WINDOW).await;
         if matches!(reply, Ok(Reply::Member(found)) if found == member)
             && let Some(coordinator) = &mut self.state.lock().coordinator
         {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rootline_protocol::Result;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Membership;
 use crate::base::Backoff;
@@ -13,7 +13,7 @@ use crate::cluster::Reply;
 use crate::cluster::election::{self, Candidate};
 use crate::cluster::messages::Liveness;
 use crate::cluster::timing::{ABANDONED_AFTER, HEARTBEAT, PROMPT, WRITE_GAP};
-use crate::format::roster::StoredRoster;
+use crate::format::roster::{Member, MemberId, StoredRoster};
 
 impl Membership {
     pub(super) async fn campaign(self: Arc<Self>) {
@@ -96,10 +96,11 @@ impl Membership {
         let ask = |url: &String| {
             let url = url.clone();
             async move {
-                self.messenger
-                    .ask_directly(&url, Liveness::Poll { coordinator }, PROMPT)
+                timeout(PROMPT, self.supporter_at(&url, coordinator))
                     .await
-                    .map_err(|_| url)
+                    .ok()
+                    .and_then(Result::ok)
+                    .ok_or(url)
             }
         };
         let (mut replies, mut unanswered) = (others.map(ask).collect::<FuturesUnordered<_>>(), Vec::new());
@@ -107,11 +108,16 @@ impl Membership {
             && let Some(reply) = replies.next().await
         {
             match reply {
-                Ok(Reply::Member(supporter)) => candidate.supporters.push(supporter),
-                Ok(_) => {}
+                Ok(supporter) => candidate.supporters.extend(supporter),
                 Err(url) => unanswered.push(url),
             }
         }
         unanswered
+    }
+
+    /// A node on a copy of the store may have lost the same coordinator.
+    async fn supporter_at(&self, url: &str, coordinator: MemberId) -> Result<Option<Member>> {
+        let Reply::Member(member) = self.messenger.poll(url, coordinator).await? else { return Ok(None) };
+        Ok(self.shares_store_with(member.id).await?.then_some(member))
     }
 }

@@ -85,8 +85,8 @@ impl Membership {
     /// Tells those that serve. One that misses the message learns the same from the roster, a little later.
     pub(super) fn tell_all(&self, state: &State, message: impl Fn() -> Liveness) {
         for member in state.expected().serving().filter(|member| member.url != self.me.url) {
-            let (messenger, url, message) = (self.messenger.clone(), member.url.clone(), message());
-            self.runtime().spawn(async move { messenger.ask_directly(&url, message, SLOW_WINDOW).await });
+            let (messenger, member, message) = (self.messenger.clone(), member.clone(), message());
+            self.runtime().spawn(async move { messenger.ask_directly(&member, message, SLOW_WINDOW).await });
         }
     }
 

@@ -15,20 +15,21 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Result, Role};
+use rootline_protocol::{Code, Error, Result, Role};
 use state::State;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
+use super::gate::Gate;
 use super::load::{Busy, Meter};
 use super::messages::{Liveness, Report};
 use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK};
-use super::{Messenger, Reply, Roster};
+use super::{Address, Messenger, Reply, Roster};
 use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
 use crate::format::names::PartitionKey;
-use crate::format::roster::Member;
-use crate::store::Store;
+use crate::format::roster::{Member, MemberId};
+use crate::store::{Store, Witness};
 
 /// Any host name fits, and the roster stays small.
 const URL_BYTES: usize = 300;
@@ -38,6 +39,7 @@ const LEAVING_TIME: Duration = Duration::from_secs(6);
 pub struct Membership {
     pub me: Member,
     pub messenger: Messenger,
+    gate: Arc<Gate>,
     store: Store,
     roster: Arc<Mutex<Arc<Roster>>>,
     /// That one and the few before it, newest first.
@@ -51,14 +53,21 @@ pub struct Membership {
 
 impl Membership {
     /// Founds the cluster if it has no members. Otherwise the node gets work once it answers at `url`.
-    pub async fn join(store: Store, peers: Arc<dyn Peers>, role: Role, url: String) -> Result<Arc<Self>> {
+    pub async fn join(
+        witness: Arc<Witness>,
+        peers: Arc<dyn Peers>,
+        role: Role,
+        url: String,
+    ) -> Result<Arc<Self>> {
         if url.len() > URL_BYTES {
             return Err(Code::BadRequest.error(format!("this node's URL has over {URL_BYTES} bytes")));
         }
+        let (store, me) = (witness.store.clone(), Member { id: witness.id, role, url });
         let (runtime, roster) = (store.runtime().clone(), Arc::default());
         let membership = Arc::new(Membership {
-            messenger: Messenger::new(peers, runtime.clone(), url.clone(), Arc::clone(&roster)),
-            me: Member { id: runtime.random(), role, url },
+            messenger: Messenger::new(peers, runtime.clone(), me.clone(), Arc::clone(&roster)),
+            me,
+            gate: Gate::new(witness, runtime.clone()),
             store,
             roster,
             rosters: Mutex::default(),
@@ -105,6 +114,23 @@ impl Membership {
         member.is_some_and(|member| member.id == self.me.id)
     }
 
+    /// Refuses a call that is meant for another life, or comes from another cluster.
+    pub async fn admit(&self, Address { from, to }: Address) -> Result<()> {
+        if to.is_some_and(|to| to != self.me.id) {
+            return Err(Error::unavailable(format!("another node is at {} now", self.me.url)));
+        }
+        if !self.shares_store_with(from).await? {
+            return Err(Error::unavailable(format!("the node at {} uses another store", self.me.url)));
+        }
+        Ok(())
+    }
+
+    /// For a call to the member that serves at `url`.
+    pub fn address_of(&self, url: &str) -> Option<Address> {
+        let to = self.roster().serving().iter().find(|member| member.url == url)?.id;
+        Some(Address { from: self.me.id, to: Some(to) })
+    }
+
     /// Whether the cluster goes on without this node, and out of its reach.
     pub fn is_cut_off(&self) -> bool {
         let state = self.state.lock();
@@ -139,6 +165,11 @@ impl Membership {
 
     fn runtime(&self) -> &Runtime {
         self.store.runtime()
+    }
+
+    async fn shares_store_with(&self, id: MemberId) -> Result<bool> {
+        let is_known = id == self.me.id || self.state.lock().stored.seat(id).is_some();
+        Ok(is_known || self.gate.finds_witness_of(id).await?)
     }
 
     async fn keep_beating(self: Arc<Self>) {
@@ -183,9 +214,9 @@ impl Membership {
     }
 
     async fn send_heartbeat(self: Arc<Self>, to: Member, version: u64, report: Report) {
-        let heartbeat = Liveness::Heartbeat { coordinator: to.id, from: self.me.clone(), version, report };
+        let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report };
         let sent = Instant::now();
-        let reply = self.messenger.ask_directly(&to.url, heartbeat, SLOW_WINDOW).await;
+        let reply = self.messenger.ask_directly(&to, heartbeat, SLOW_WINDOW).await;
         let Ok(Reply::Roster { newer, report, wants_store_check }) = reply else {
             self.store.metrics().failed_heartbeats.inc();
             return;

@@ -21,7 +21,7 @@ impl Membership {
         let Some(twin) = seated.filter(|_| stored.seat(self.me.id).is_none()) else { return };
         let (membership, twin) = (self.clone(), twin.member.clone());
         self.runtime().spawn(async move {
-            let reply = membership.messenger.ask_directly(&twin.url, Liveness::Probe, PROMPT).await;
+            let reply = membership.messenger.ask_directly(&twin, Liveness::Probe, PROMPT).await;
             if matches!(reply, Ok(Reply::Member(found)) if found == twin) {
                 membership.stop_for_twin();
             }
