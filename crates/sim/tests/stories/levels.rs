@@ -194,7 +194,7 @@ fn every_compact_node_builds_and_none_needs_to_reach_another() {
 }
 
 /// The nodes that each of four builders copies into the lowest level, when one window holds all that `write` appends
-/// to one partition. The first builder has a slow link.
+/// to one partition. The first builder has a slow link. It is not the keeper, which reads all the window's heads first.
 async fn copied_of_one_window(world: &Arc<World>, write: impl AsyncFn(&mut [Pen])) -> Vec<usize> {
     let settings = Settings { share_bytes: 2 << 10, file_bytes: 64 << 10, ..Settings::tiny() };
     let (cluster, tree) = scene_with(world, [1, 1, 4], settings).await;
@@ -205,22 +205,26 @@ async fn copied_of_one_window(world: &Arc<World>, write: impl AsyncFn(&mut [Pen]
     }
     write(&mut pens).await;
     wait(3.0).await;
-    world.network.links.limit("compact-0", Some(30_000));
+    let mut builders = cluster.named(|role| role == rootline_protocol::Role::Compact);
+    let keeper =
+        world.store.history.lock().iter().rfind(|request| request.writes(Object::LevelsManifest)).cloned();
+    builders.sort_by_key(|builder| keeper.as_ref().unwrap().is_from(builder));
+    world.network.links.limit(&builders[0], Some(30_000));
     stuck.release();
     let requests = world.store.requests_during(wait(30.0)).await;
-    world.network.links.limit("compact-0", None);
+    world.network.links.limit(&builders[0], None);
     fall_silent(&cluster).await;
     assert_served_by_levels(&tree, pens[0].leaf()).await;
     assert_intact(&tree).await;
 
     let files = requests.iter().filter(|request| request.writes(Object::Spans));
     let files: BTreeMap<_, _> = files.map(|file| (file.key.to_string(), &*file.caller)).collect();
-    let copied_by = |builder: usize| {
-        let own = files.iter().filter(|(_, caller)| **caller == format!("compact-{builder}"));
+    let copied_by = |builder: &String| {
+        let own = files.iter().filter(|(_, caller)| *caller == builder);
         let lowest = own.map(|(key, _)| world.inspect(key)).filter(|file| file.contains("spans of level 2,"));
         lowest.map(|file| file.lines().filter_map(copied_nodes).sum::<usize>()).sum()
     };
-    (0..4).map(copied_by).collect()
+    builders.iter().map(copied_by).collect()
 }
 
 #[test]
