@@ -13,7 +13,6 @@ for. node.rs, Node::answer, runs it on its own tree of that name, and the sender
 Expected: a retryable error.
 --control leaves the address unused."""
 
-# Open: An append is forwarded to a stranger at a dead owner's address, and gets 200 with a right receipt.
 
 import rootline
 from rig import *

@@ -10,7 +10,6 @@ Expected: from 10 s on the nodes have exited or give retryable errors. No final 
 --control has one store, so the witness is in it.
 """
 
-# Open: One of several stores comes back empty, and running nodes stay ready, call saved nodes unknown and acknowledge into it.
 
 from rig_store import *
 

@@ -10,7 +10,6 @@ Expected: every append that the original's nodes acknowledge is in the original.
 --control leaves `members/` out of the copy.
 """
 
-# Open: A node that is started on the documented copy of a prefix joins the original cluster.
 
 from rig_store import *
 
