@@ -13,7 +13,6 @@ for. node.rs, Node::answer, runs it on its own tree of that name, and the sender
 Expected: a retryable error.
 --control leaves the address unused."""
 
-
 import rootline
 from rig import *
 

@@ -10,7 +10,6 @@ Expected: from 10 s on the nodes have exited or give retryable errors. No final 
 --control has one store, so the witness is in it.
 """
 
-
 from rig_store import *
 
 folder = tempfile.mkdtemp(prefix="data-", dir=os.environ.get("WORK"))

@@ -12,7 +12,6 @@ answers a probe. No message and no roster names its cluster.
 Expected: the first cluster goes on with two ingest nodes, and every stream opens.
 --control starts the second cluster's node at its own address."""
 
-
 from collections import Counter
 
 from rig import *

@@ -10,7 +10,6 @@ Expected: every append that the original's nodes acknowledge is in the original.
 --control leaves `members/` out of the copy.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

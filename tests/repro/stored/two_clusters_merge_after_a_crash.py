@@ -11,7 +11,6 @@ Expected: each cluster keeps its own nodes, and has every append that it has ack
 --control stops A with SIGTERM to `up` alone, which empties its roster. An argument of digits is the first of 16 free ports.
 """
 
-
 import random
 import socket
 
