@@ -9,8 +9,6 @@ Cause: crates/cli/src/import/overlap.rs, upload_missing, compares with one snaps
 Expected: each node once, whether the second copy waits or is refused.
 --control runs one after the other."""
 
-# Open: `copy-paths` doubles nodes: when resumed after another copy, beside another, or while batches land.
-
 from rig import *
 
 c = Cluster(*SMALL, "--memory", "512MiB")

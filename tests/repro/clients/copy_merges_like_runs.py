@@ -9,8 +9,6 @@ Expected: four nodes, and two different ids.
 --control: both are copied at once.
 """
 
-# Open: `copy-paths` merges runs that look alike, or hangs a branch from the wrong one.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

@@ -10,8 +10,6 @@ another stream, and neither seals nor continues the first.
 Expected: each node once.
 --control ends the store's slowness, and lets the batches land, before the second run."""
 
-# Open: `copy-paths` doubles nodes: when resumed after another copy, beside another, or while batches land.
-
 from rig import *
 
 N, control = 150_000, "--control" in sys.argv

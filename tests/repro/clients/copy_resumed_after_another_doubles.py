@@ -11,8 +11,6 @@ Expected: the target ends with each node once.
 --control: the first copy is not interrupted.
 """
 
-# Open: `copy-paths` doubles nodes: when resumed after another copy, beside another, or while batches land.
-
 import rootline
 from rig import *
 

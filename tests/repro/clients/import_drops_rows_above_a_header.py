@@ -11,8 +11,6 @@ Expected: each file is refused, or imported whole.
 --control: the first file has no further column, and the header stays on top.
 """
 
-# Open: `import` drops rows above a later header as titles, and exits with 0.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

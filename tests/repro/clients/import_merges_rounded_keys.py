@@ -10,8 +10,6 @@ Expected: each file is refused, or gives its three nodes.
 --control: the numbers are small.
 """
 
-# Open: `import` takes rounded float keys, and merges nodes.
-
 import duckdb
 from rig import *
 

@@ -7,8 +7,6 @@ Cause: crates/cli/src/import/overlap.rs, pair, knows a node only by its path's c
 Expected: each later leaf forks from its sibling at depth 1, as in the source.
 --control gives the two children different bodies."""
 
-# Open: `copy-paths` merges runs that look alike, or hangs a branch from the wrong one.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -6,7 +6,7 @@ use rootline_client::Client;
 use rootline_protocol::{NodeId, validate_tree_name};
 
 use crate::exit::is_retryable;
-use crate::import::{Progress, plan_copy, upload_missing};
+use crate::import::{Paths, Progress, copy_into};
 use crate::nodes::{ManyNodes, with_ids};
 use crate::output::{count, note, print};
 
@@ -23,9 +23,9 @@ pub async fn run(client: Client, Args { from, to, leaves }: Args) -> Result<()> 
     validate_tree_name(&to)?;
     ensure!(from != to, "{from} has these paths already; name another tree to copy them into");
     let progress = Progress::new();
-    let read = async |ids: &[NodeId]| plan_copy(&client, &from, ids, &progress).await;
-    let (plan, positions) = with_ids(&client, &from, &leaves.names()?, leaves.numbers(), read).await?;
-    let added = upload_missing(&client, &to, &plan, &positions, &progress).await.map_err(|error| {
+    let read = async |ids: &[NodeId]| Paths::read(&client, &from, ids, &progress).await;
+    let paths = with_ids(&client, &from, &leaves.names()?, leaves.numbers(), read).await?;
+    let added = copy_into(&client, &to, &paths, &progress).await.map_err(|error| {
         let stopped = "the copy stopped; the same command continues it";
         let outcome = if is_retryable(&error) { stopped } else { "the copy failed" };
         error.context(outcome)
@@ -35,8 +35,9 @@ pub async fn run(client: Client, Args { from, to, leaves }: Args) -> Result<()> 
     if added.shares_keys {
         note(format!("warning: {to} also has other nodes with keys from these paths; name such nodes by id"));
     }
+    let plan = &paths.plan;
     let content =
-        format!("{} with {}", count(positions.len() as u64, "path"), count(plan.nodes.into(), "node"));
+        format!("{} with {}", count(added.ids.len() as u64, "path"), count(plan.nodes.into(), "node"));
     note(match plan.nodes - added.nodes {
         0 => format!("Copied {content} into {to}."),
         saved if saved == plan.nodes => format!("Nothing to add: {to} already has these {content}."),

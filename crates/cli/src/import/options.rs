@@ -23,6 +23,9 @@ pub struct Options {
     /// How the cells of a text table are quoted
     #[arg(long)]
     pub quoting: Option<Quoting>,
+    /// How many lines above the header are titles, whatever they look like
+    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
+    pub titles: usize,
     /// The word for an empty cell in a text table, or '' if there is none
     #[arg(long, value_name = "WORD")]
     pub null: Option<String>,

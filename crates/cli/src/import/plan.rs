@@ -8,7 +8,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Batch, NodeId, Payloads, limits};
-use xxhash_rust::xxh3::Xxh3;
 
 use super::forest::{Nodes, numbered};
 use super::order::{self, NONE};
@@ -100,15 +99,12 @@ impl Plan {
     }
 
     /// The nodes for which `saved` has no id, in the same order. They hang from those for which it has one.
-    pub(super) fn without(&self, saved: &[Option<NodeId>]) -> Result<Plan> {
-        let nodes = saved.iter().filter(|id| id.is_none()).count() as u32;
+    pub(super) fn without(&self, mut saved: impl Iterator<Item = Option<NodeId>> + Clone) -> Result<Plan> {
+        let (nodes, mut next) = (saved.clone().filter(Option::is_none).count() as u32, 0u32);
         let (mut placed, mut positions, mut saved_parents) = (Spool::new()?, Vec::new(), Vec::new());
-        let (mut digest, mut next) = (Xxh3::new(), 0u32);
-        digest.update(&self.digest.to_be_bytes());
         self.for_each(|parent, payload| {
-            let position = match saved[positions.len()] {
+            let position = match saved.next().flatten() {
                 Some(id) => {
-                    digest.update([positions.len() as u64, id].map(u64::to_be_bytes).as_flattened());
                     saved_parents.push(id);
                     nodes + saved_parents.len() as u32 - 1
                 }
@@ -122,7 +118,7 @@ impl Plan {
             positions.push(position);
             Ok(())
         })?;
-        Ok(Plan { nodes, digest: digest.digest128(), placed: placed.finish()?, saved_parents, ..*self })
+        Ok(Plan { nodes, placed: placed.finish()?, saved_parents, ..*self })
     }
 
     /// The nodes at `positions`, for a stream that begins at `first_id`.

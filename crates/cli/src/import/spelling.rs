@@ -8,7 +8,7 @@ use chrono::Utc;
 use super::options::TimeUnit;
 
 /// From here on, a 64-bit float cannot tell neighbouring integers apart.
-const EXACT_FLOATS: u128 = 1 << 53;
+const EXACT_FLOATS: f64 = (1u64 << 53) as f64;
 
 /// As databases and data frames write a missing value.
 pub fn is_null_word(text: &str) -> bool {
@@ -19,21 +19,25 @@ pub fn is_null_word(text: &str) -> bool {
 
 /// The whole number that was written as a float, such as `12.0` or `1e+05`. Fails if it may have been rounded.
 pub fn whole_float(text: &str) -> Result<Option<i64>> {
-    const PLACES: i8 = 18;
     // A hash such as `12e3` has neither.
-    if !text.contains(['.', '+']) {
-        return Ok(None);
-    }
-    let Ok(scaled) = parse_decimal::<Decimal128Type>(text, 38, PLACES) else { return Ok(None) };
-    let one = 10i128.pow(PLACES as u32);
-    if scaled % one != 0 {
-        return Ok(None);
-    }
+    if text.contains(['.', '+']) { whole_number(text) } else { Ok(None) }
+}
+
+/// The same for text that is known to be a number. An integer is left as it is written.
+pub fn whole_number(text: &str) -> Result<Option<i64>> {
+    const PLACES: i8 = 18;
+    let is_integer = text.trim_start_matches(['+', '-']).bytes().all(|byte| byte.is_ascii_digit());
+    // Parsing may round it away.
+    let has_fraction = !text.contains(['e', 'E'])
+        && text.split_once('.').is_some_and(|(_, rest)| rest.contains(|c| c != '0'));
+    let number = text.parse().ok().filter(|number: &f64| number.fract() == 0.0 || number.is_infinite());
+    let Some(number) = number.filter(|_| !is_integer && !has_fraction) else { return Ok(None) };
     ensure!(
-        (scaled / one).unsigned_abs() < EXACT_FLOATS && !is_shortened(text),
+        number.abs() < EXACT_FLOATS && !is_shortened(text),
         "{text} was written as a float, and may have lost digits; write the column as integers or text"
     );
-    Ok(Some((scaled / one) as i64))
+    let exact = parse_decimal::<Decimal128Type>(text, 38, PLACES).ok();
+    Ok((exact == Some(number as i128 * 10i128.pow(PLACES as u32))).then_some(number as i64))
 }
 
 /// Spreadsheets write what they show, as in `1.78E+09`, and `printf` keeps six digits, as in `1.77236e+09`.

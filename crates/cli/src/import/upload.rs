@@ -18,51 +18,61 @@ const BATCHES_IN_FLIGHT: usize = 8;
 const BYTES_IN_FLIGHT: usize = 32 << 20;
 
 pub struct Uploaded {
-    /// The id of the node at position 0.
-    pub first_id: NodeId,
     /// How many of the nodes an earlier import had saved.
     pub saved_before: u32,
     /// The first key also names nodes that are not from this file.
     pub shares_keys: bool,
 }
 
-struct Upload<'a> {
-    client: &'a Client,
-    tree: &'a str,
-    plan: &'a Plan,
-    progress: &'a Progress,
+pub(super) struct Upload<'a> {
+    pub client: &'a Client,
+    pub tree: &'a str,
+    pub plan: &'a Plan,
+    pub progress: &'a Progress,
 }
 
 pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progress) -> Result<Uploaded> {
     let upload = Upload { client, tree, plan, progress };
-    let first_id = stream_of(client, tree, plan).await?;
-    let (saved, mut others) = tokio::try_join!(upload.saved_nodes(first_id), upload.nodes_with_first_key())?;
+    let first_id = stream_of(client, tree, plan.digest).await?;
+    let (saved, mut others) =
+        tokio::try_join!(saved_nodes(client, tree, first_id, plan.nodes), upload.nodes_with_first_key())?;
     others.retain(|&id| id != first_id);
     if saved == 0 {
         for &other in &others {
             if upload.is_whole_copy(other).await? {
-                return Ok(Uploaded {
-                    first_id: other,
-                    saved_before: plan.nodes,
-                    shares_keys: others.len() > 1,
-                });
+                return Ok(Uploaded { saved_before: plan.nodes, shares_keys: others.len() > 1 });
             }
         }
     }
     progress.begin("Sending", plan.nodes.into());
     progress.bar.set_position(saved.into());
     upload.send(first_id, saved..plan.nodes).await?;
-    Ok(Uploaded { first_id, saved_before: saved, shares_keys: !others.is_empty() })
+    Ok(Uploaded { saved_before: saved, shares_keys: !others.is_empty() })
 }
 
-/// The first id of the stream that is named after the plan. Creates the tree if need be.
-pub(super) async fn stream_of(client: &Client, tree: &str, plan: &Plan) -> Result<NodeId> {
+/// The first id of the stream that is named after a plan. Creates the tree if need be.
+async fn stream_of(client: &Client, tree: &str, digest: u128) -> Result<NodeId> {
     client.create_tree(tree, None).await?;
-    Ok(client.open_named_stream(tree, &format!("import-{:032x}", plan.digest)).await?)
+    Ok(client.open_named_stream(tree, &format!("import-{digest:032x}")).await?)
+}
+
+/// At least this many of a stream's `nodes` are saved; another process may be adding more.
+pub(super) async fn saved_nodes(client: &Client, tree: &str, first_id: NodeId, nodes: u32) -> Result<u32> {
+    let holds = |count: u32| exists(client, tree, first_id + u64::from(count) - 1);
+    let (mut saved, mut unsaved) = match tokio::try_join!(holds(1), holds(nodes))? {
+        (_, true) => return Ok(nodes),
+        (false, _) => return Ok(0),
+        _ => (1, nodes),
+    };
+    while saved + 1 < unsaved {
+        let middle = saved.midpoint(unsaved);
+        *(if holds(middle).await? { &mut saved } else { &mut unsaved }) = middle;
+    }
+    Ok(saved)
 }
 
 impl Upload<'_> {
-    async fn nodes_with_first_key(&self) -> Result<Vec<NodeId>> {
+    pub async fn nodes_with_first_key(&self) -> Result<Vec<NodeId>> {
         let first = self.plan.batches(0, 0..1)?.next().context("the plan is empty")??;
         let Some(key) = first.payloads.get(0).key() else { return Ok(Vec::new()) };
         Ok(self.client.find_key(self.tree, key).await?)
@@ -71,22 +81,6 @@ impl Upload<'_> {
     /// Whether the first `count` ids from `first_id` on are saved.
     async fn holds(&self, first_id: NodeId, count: u32) -> Result<bool> {
         exists(self.client, self.tree, first_id + u64::from(count) - 1).await
-    }
-
-    /// At least this many are saved; another import may be adding more.
-    async fn saved_nodes(&self, first_id: NodeId) -> Result<u32> {
-        let nodes = self.plan.nodes;
-        let (mut saved, mut unsaved) =
-            match tokio::try_join!(self.holds(first_id, 1), self.holds(first_id, nodes))? {
-                (_, true) => return Ok(nodes),
-                (false, _) => return Ok(0),
-                _ => (1, nodes),
-            };
-        while saved + 1 < unsaved {
-            let middle = saved.midpoint(unsaved);
-            *(if self.holds(first_id, middle).await? { &mut saved } else { &mut unsaved }) = middle;
-        }
-        Ok(saved)
     }
 
     /// Whether a stream without the name holds just these nodes, as after an import that is older than the names.
@@ -110,7 +104,7 @@ impl Upload<'_> {
         }
     }
 
-    async fn send(&self, first_id: NodeId, positions: Range<u32>) -> Result<()> {
+    pub async fn send(&self, first_id: NodeId, positions: Range<u32>) -> Result<()> {
         let Upload { client, tree, plan, progress } = self;
         let appends = stream::iter(plan.batches(first_id, positions)?).map(async |batch| {
             let batch = batch?;

@@ -5,10 +5,12 @@
 mod across;
 mod appends;
 mod commands;
+mod copies;
 mod failures;
 mod import;
 mod import_exports;
 mod import_files;
+mod import_losses;
 mod import_parquet;
 mod import_spellings;
 mod limits;

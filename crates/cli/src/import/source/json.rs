@@ -13,7 +13,7 @@ use super::header::{Column, Header};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, skip_while, unreadable};
 use crate::import::Options;
-use crate::import::spelling::whole_float;
+use crate::import::spelling::whole_number;
 
 pub const REPLY_START: &[u8] = br#"{"nodes":["#;
 const LONE_SURROGATE: &str = "it holds half a surrogate pair, as Python writes for a byte that is not UTF-8; \
@@ -179,6 +179,6 @@ pub fn cell<'a>(column: Column, json: &'a str, options: &Options) -> Result<Cow<
             parents.first().map_or(Ok("".into()), |first| cell(column, first.get(), options))?
         }
         [b'[' | b'{', ..] => bail!("it must be a string or a number"),
-        _ => whole_float(json)?.map_or(json.into(), |whole| whole.to_string().into()),
+        _ => whole_number(json)?.map_or(json.into(), |whole| whole.to_string().into()),
     })
 }

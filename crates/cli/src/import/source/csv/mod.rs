@@ -3,6 +3,7 @@
 mod lines;
 mod nulls;
 mod quoting;
+mod titles;
 
 use std::cmp::Reverse;
 use std::io::{self, BufRead, Read};
@@ -17,6 +18,7 @@ use super::header::{Column, Header, Links};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
 use crate::import::Options;
+use crate::import::options::Roots;
 use crate::import::spelling::whole_float;
 use crate::output::from_spreadsheet_text;
 
@@ -36,6 +38,7 @@ pub struct Table {
 pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
     let mut above = vec![0; table.offset];
     text.read_exact(&mut above)?;
+    titles::check(&above, &table, rows.options)?;
     let mut reader = table.dialect.parser().from_reader(Lines::after(&above, text));
     let mut record = ByteRecord::new();
     while reader.read_byte_record(&mut record).map_err(|error| unreadable(io_error(error)))? {
@@ -56,7 +59,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
 }
 
 impl Table {
-    /// Takes the first line that is a header, so that titles and comments above it are passed over.
+    /// Takes the first line that is a header. Only [`titles`] may stand above it.
     pub fn find(head: &[u8], options: &Options) -> Result<Table> {
         let (mut offset, mut refusals) = (0, Vec::new());
         for line in head.split_inclusive(|byte| b"\r\n".contains(byte)).take(200) {
@@ -110,6 +113,13 @@ impl Table {
         utf8(record.as_slice())?;
         self.dialect.unquote(record, written, self.padded)?;
         self.check_length(record)?;
+        // Otherwise such a row is refused for its parent.
+        if rows.options.roots == Some(Roots::Unlisted) {
+            let names = record.iter().map(utf8).collect::<Result<Vec<_>>>()?;
+            let is_header =
+                Header::known(&names, rows.options) > 1 && Header::of_table(&names, rows.options).is_ok();
+            ensure!(!is_header, "this header differs from the first; give all parts the same columns");
+        }
         let (mut cells, links) = (Cells::default(), self.header.links);
         for (column, cell) in self.header.columns.iter().zip(&*record) {
             let Some(column) = *column else { continue };
@@ -118,8 +128,8 @@ impl Table {
                 cell = from_spreadsheet_text(cell);
             } else if column == Column::Key {
                 // Rounding may have given several nodes this key.
-                if cell.contains('+') {
-                    whole_float(cell)?;
+                if cell.contains(['.', '+']) {
+                    whole_float(&cell.trim().replace(',', "."))?;
                 }
             } else if let Some(null) = &rows.options.null {
                 cell = if cell == null { "" } else { cell };

@@ -17,9 +17,6 @@ use crate::import::source::header::Column;
 use crate::import::source::json;
 use crate::import::source::rows::utf8;
 
-/// From here on, a 32-bit float cannot tell neighbouring integers apart.
-const EXACT_FLOAT32: f32 = (1 << 24) as f32;
-
 pub struct Texts {
     pub column: Column,
     /// Ends before the first cell that is wrong.
@@ -79,15 +76,17 @@ impl Texts {
                     Ok(cell.trim_end_matches('0').strip_suffix('.').unwrap_or(cell).into())
                 })
             }
-            Float32 if !is_body => plain(text(array)?).map(|cell| {
+            narrow @ (Float16 | Float32) if !is_body => plain(text(array)?).map(|cell| {
+                // From here on, the type cannot tell neighbouring integers apart.
+                let (bits, exact) = if *narrow == Float16 { (16, 1 << 11) } else { (32, 1 << 24) };
                 let number: f32 = utf8(cell)?.parse()?;
                 ensure!(
-                    number.is_nan() || number.abs() < EXACT_FLOAT32,
-                    "{number} may have lost digits as a 32-bit float"
+                    number.is_nan() || number.abs() < exact as f32,
+                    "{number} may have lost digits as a {bits}-bit float"
                 );
                 as_json(cell)
             }),
-            Float16 | Float64 if !is_body => plain(text(array)?).map(as_json),
+            Float64 if !is_body => plain(text(array)?).map(as_json),
             nested if nested.is_nested() => plain(json_text(array)?).map(as_json),
             _ => plain(text(array)?),
         })

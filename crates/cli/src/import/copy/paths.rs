@@ -1,38 +1,52 @@
 //! Plans an import of paths that another tree holds.
 //!
 //! The nodes are sorted on disk by their old ids. That drops those that came twice, in a retry or for two groups of
-//! leaves, and numbers them the same way whatever order they came in, so a second copy finds the first.
+//! leaves, and numbers them the same way whatever order they came in.
 
 use std::cell::RefCell;
 
 use anyhow::{Context, Result, anyhow};
 use rootline_client::Client;
-use rootline_protocol::{Leaves, NodeId, PathQuery, PathsQuery, Rows, limits};
+use rootline_protocol::identity::Incarnation;
+use rootline_protocol::{Code, Leaves, NodeId, PathQuery, PathsQuery, Rows, limits};
 use tokio::task::block_in_place;
 
-use super::forest::Nodes;
-use super::order::{self, NONE};
-use super::spill::{DAMAGED, Sorter, Spool};
-use super::{Memory, Plan, Progress};
+use crate::import::forest::Nodes;
+use crate::import::order::{self, NONE};
+use crate::import::spill::{DAMAGED, Sorter, Spool};
+use crate::import::{Memory, Plan, Progress};
 
-/// Ordering's five numbers, and the old ids of a node and its parent.
-const MEMORY_PER_NODE: u64 = 36;
+/// A node's ids in both trees, what the target has for it, and its part of the record.
+const MEMORY_PER_NODE: u64 = 64;
 
-/// The plan, and each leaf's position in it.
-pub async fn plan_copy(
-    client: &Client,
-    tree: &str,
-    leaves: &[NodeId],
-    progress: &Progress,
-) -> Result<(Plan, Vec<u32>)> {
-    progress.begin("Reading", leaves.len() as u64);
-    let fetched = RefCell::new(Ok(Sorter::new()));
-    for group in leaves.chunks(limits::UNION_PATHS) {
-        let query = PathsQuery { leaves: Leaves::Ids(group.into()), path: PathQuery::default() };
-        client.paths_into(tree, &query, || Fetched(&fetched)).await?;
-        progress.bar.inc(group.len() as u64);
+pub struct Paths {
+    pub plan: Plan,
+    pub(super) source: Incarnation,
+    /// The source's id for each position of the plan.
+    pub(super) ids: Vec<NodeId>,
+    /// Their positions, in the order given.
+    pub(super) leaves: Vec<u32>,
+}
+
+impl Paths {
+    pub async fn read(client: &Client, tree: &str, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
+        progress.begin("Reading", leaves.len() as u64);
+        let (source, fetched) = (client.incarnation(tree).await?, RefCell::new(Ok(Sorter::new())));
+        let (mut unread, mut at_once) = (leaves, limits::UNION_PATHS);
+        while !unread.is_empty() {
+            let (group, rest) = unread.split_at(at_once.min(unread.len()));
+            let query = PathsQuery { leaves: Leaves::Ids(group.into()), path: PathQuery::default() };
+            match client.paths_into(tree, &query, || Fetched(&fetched)).await {
+                Err(error) if error.code == Code::TooLarge && group.len() > 1 => at_once = group.len() / 2,
+                read => {
+                    read?;
+                    progress.bar.inc(group.len() as u64);
+                    unread = rest;
+                }
+            }
+        }
+        block_in_place(|| plan(source, fetched.into_inner()?, leaves, progress))
     }
-    block_in_place(|| plan(fetched.into_inner()?, leaves, progress))
 }
 
 /// From id to parent and payload. A root is its own parent.
@@ -52,7 +66,7 @@ impl Extend<Rows> for Fetched<'_> {
     }
 }
 
-fn plan(fetched: Sorter, leaves: &[NodeId], progress: &Progress) -> Result<(Plan, Vec<u32>)> {
+fn plan(source: Incarnation, fetched: Sorter, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
     let (mut fetched, mut payloads) = (fetched.finish()?.read()?, Spool::new()?);
     let (mut ids, mut old_parents, mut largest, memory) = (Vec::new(), Vec::new(), 0, Memory::of_machine());
     while let Some((id, value)) = fetched.take()? {
@@ -77,5 +91,12 @@ fn plan(fetched: Sorter, leaves: &[NodeId], progress: &Progress) -> Result<(Plan
         .map_err(|fault| anyhow!("the paths do not form a tree: {fault:?}"))?;
     let nodes = Nodes::numbered(count, largest, payloads.finish()?);
     let leaves = leaves.iter().map(|&leaf| Ok(positions[number(leaf)?])).collect::<Result<_>>()?;
-    Ok((Plan::of_nodes(&nodes, &parents, &positions, progress)?, leaves))
+    let mut placed_ids = vec![0; ids.len()];
+    ids.into_iter().zip(&positions).for_each(|(id, &position)| placed_ids[position as usize] = id);
+    Ok(Paths {
+        plan: Plan::of_nodes(&nodes, &parents, &positions, progress)?,
+        source,
+        ids: placed_ids,
+        leaves,
+    })
 }

@@ -1,0 +1,125 @@
+//! What each copy set out to add to a tree, and from where.
+//!
+//! A node has no room for that beside its key and events, so the records of all targets are nodes of a tree of their
+//! own. A target's are one named stream: the server takes one content for each id, so each turn has one winner.
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use rootline_client::Client;
+use rootline_protocol::identity::Incarnation;
+use rootline_protocol::{Batch, Event, NodeId, PathQuery};
+use serde::{Deserialize, Serialize};
+
+pub const TREE: &str = "rootline-copies";
+/// It names the encoding too: a [`Record`] in postcard, in zstd.
+const KIND: &str = "copy-1";
+/// A longer record begins in its node's ancestors.
+const PIECE_BYTES: usize = 256 << 10;
+const READS_IN_FLIGHT: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    source: Incarnation,
+    /// The first id and the length of the target's stream that the copy sends. It may have saved only a part.
+    pub stream: Option<(NodeId, u32)>,
+    /// For the nodes that it sends, and those that it took for the source's by their look.
+    runs: Vec<Run>,
+}
+
+/// Consecutive ids of the target that stand for consecutive ids of the source.
+#[derive(Serialize, Deserialize)]
+struct Run {
+    target: NodeId,
+    source: NodeId,
+    nodes: u64,
+}
+
+impl Record {
+    pub fn new(source: Incarnation, stream: Option<(NodeId, u32)>) -> Record {
+        Record { source, stream, runs: Vec::new() }
+    }
+
+    pub fn push(&mut self, target: NodeId, source: NodeId) {
+        match self.runs.last_mut() {
+            Some(run) if (run.target + run.nodes, run.source + run.nodes) == (target, source) => {
+                run.nodes += 1
+            }
+            _ => self.runs.push(Run { target, source, nodes: 1 }),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+}
+
+/// Which node of one source each node of the target stands for. In the order of the target's ids.
+pub struct Origins(Vec<Run>);
+
+impl Origins {
+    pub fn of(source: Incarnation, records: Vec<Record>) -> Origins {
+        let of_source = records.into_iter().filter(|record| record.source == source);
+        let mut runs = Vec::from_iter(of_source.flat_map(|record| record.runs));
+        runs.sort_unstable_by_key(|run| run.target);
+        Origins(runs)
+    }
+
+    pub fn get(&self, target: NodeId) -> Option<NodeId> {
+        let run = self.0[..self.0.partition_point(|run| run.target <= target)].last()?;
+        (target - run.target < run.nodes).then(|| run.source + (target - run.target))
+    }
+}
+
+/// Those of one target.
+pub struct Records<'a> {
+    client: &'a Client,
+    /// The target's incarnation: the stream's name, and each record's key.
+    name: String,
+    first_id: NodeId,
+}
+
+impl<'a> Records<'a> {
+    pub async fn open(client: &'a Client, target: Incarnation) -> Result<Records<'a>> {
+        let name = target.to_string();
+        client.create_tree(TREE, None).await?;
+        Ok(Records { client, first_id: client.open_named_stream(TREE, &name).await?, name })
+    }
+
+    /// Oldest first.
+    pub async fn read(&self) -> Result<Vec<Record>> {
+        let turns = self.client.find_key(TREE, &self.name).await?.len() as u64;
+        let read = async |id: NodeId| {
+            let pieces = self.client.path(TREE, id, &PathQuery::default()).await?.rows.payloads;
+            let events = pieces.iter().flat_map(|piece| piece.events()).filter(|event| event.kind == KIND);
+            let bytes = Vec::from_iter(events.map(|event| event.body)).concat();
+            let decode = || anyhow::Ok(postcard::from_bytes(&zstd::decode_all(&bytes[..])?)?);
+            decode().with_context(|| format!("node {id} of {TREE} is not the record of a copy"))
+        };
+        stream::iter(self.first_id..self.first_id + turns)
+            .map(read)
+            .buffered(READS_IN_FLIGHT)
+            .try_collect()
+            .await
+    }
+
+    /// Fails with a conflict if the turn has another record.
+    pub async fn write(&self, turn: usize, record: &Record) -> Result<()> {
+        let bytes = zstd::encode_all(&postcard::to_stdvec(record)?[..], 0)?;
+        let (ancestors, own) = bytes.split_at(bytes.len().saturating_sub(PIECE_BYTES));
+        let mut parent = None;
+        for piece in ancestors.chunks(PIECE_BYTES) {
+            let id = match parent {
+                Some(parent) => parent + 1,
+                None => self.client.open_stream(TREE).await?,
+            };
+            self.append(id, parent.replace(id), None, piece).await?;
+        }
+        self.append(self.first_id + turn as u64, parent, Some(&self.name), own).await
+    }
+
+    async fn append(&self, id: NodeId, parent: Option<NodeId>, key: Option<&str>, body: &[u8]) -> Result<()> {
+        let mut batch = Batch { first_id: id, parents: vec![parent], ..Batch::default() };
+        batch.payloads.push(key, [Event { kind: KIND, time: None, body }]);
+        Ok(self.client.append(TREE, &batch).await.map(drop)?)
+    }
+}
