@@ -9,6 +9,8 @@ Cause: crates/cli/src/import/overlap.rs, upload_missing, compares with one snaps
 Expected: each node once, whether the second copy waits or is refused.
 --control runs one after the other."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from rig import *
 
 c = Cluster(*SMALL, "--memory", "512MiB")
