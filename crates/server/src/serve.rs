@@ -21,7 +21,7 @@ const MIN_MEMORY: ByteSize = ByteSize::mib(64);
 /// What an ingest node holds whatever its budget: the program, and thousands of writers' sockets.
 const INGEST_OVERHEAD: u64 = 48 << 20;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// Ingest nodes commit appends, query nodes serve reads, compact nodes merge and build levels
     #[arg(long, env = "ROOTLINE_ROLE", value_parser = roles())]

@@ -23,7 +23,8 @@ for a in range(0, DEPTH, 100):
     for i, s in enumerate(sockets, a):
         body = json.dumps({"nodes": [node(f + i, f + i - 1 if i else None, ("log", f"step {i}"))]}).encode()
         s.sendall(
-            b"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
+            b"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+            % (len(body), body)
         )
     for file in files:
         assert b"200" in file.readline()

@@ -38,7 +38,7 @@ def peak(path):
     c.start("query0")
     clients = [socket.create_connection(("127.0.0.1", int(query.rsplit(":", 1)[1]))) for _ in range(CLIENTS)]
     for s in clients:
-        s.sendall(f"GET /v1/trees/t/{path} HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n".encode())
+        s.sendall(f"GET /v1/trees/t/{path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".encode())
     end = time.time() + 15
     while time.time() < end and c.mib("query0") < 2.5 * MEMORY:
         time.sleep(0.1)

@@ -11,8 +11,6 @@ routes/across.rs, `paths`, hands it the body too.
 Expected: appends and plain paths go on meanwhile. --control puts the same pattern into the query string.
 """
 
-# Open: A pattern in a union's body freezes the node, which is then suspended.
-
 from urllib.parse import quote
 
 from rig import *

@@ -10,8 +10,6 @@ type into the text of a query string.
 Expected: 400, or an answer that has all that was asked for. --control sends well-formed bodies.
 """
 
-# Open: A union's body with a list for `contains`, or a repeated field, gets 200 and a wrong answer.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "256MiB")

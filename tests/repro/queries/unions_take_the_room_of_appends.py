@@ -11,8 +11,6 @@ routes/across.rs, `paths`, keeps it until the engine has answered.
 Expected: no append is refused for room, and no union for appends. --control asks for single paths instead.
 """
 
-# Open: One reader's unions get another caller's appends refused.
-
 from rig_arrow import *
 
 is_control, READERS = "--control" in sys.argv, 24

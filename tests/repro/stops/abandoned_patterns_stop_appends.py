@@ -11,8 +11,6 @@ in that same pool, and reread.rs reads the token files there.
 Expected: soon after the reader has left, appends are saved and a revocation applies. --control uses a cheap pattern.
 """
 
-# Open: Abandoned queries with long patterns stop appends, and a revoked token keeps working.
-
 from urllib.parse import quote
 
 from rig import *

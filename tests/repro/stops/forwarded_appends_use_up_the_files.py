@@ -44,7 +44,7 @@ async def write(id):
             if not writer:
                 reader, writer = await asyncio.open_connection(*c.url("query0")[7:].split(":"))
             writer.write(
-                f"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: node\r\nContent-Length: {len(body)}\r\n\r\n".encode()
+                f"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n".encode()
                 + body
             )
             head = (await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 15)).lower()

@@ -7,8 +7,6 @@ Expected: a node without tokens refuses a `Host` that is not a loopback address,
 --control sends the node's own address as `Host`, which must be served. No browser is run: these are the headers that one sends.
 """
 
-# Open: A node without tokens serves any `Host`, so a web page that rebinds its name can read and drop trees.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -34,7 +34,7 @@ async def write(number, id):
     reader, writer = await asyncio.open_connection(*url[7:].split(":"))
     body = json.dumps({"nodes": [node(id, None)]}).encode()
     writer.write(
-        f"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: node\r\nContent-Length: {len(body) + PIECES * len(PIECE)}\r\n\r\n".encode()
+        f"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body) + PIECES * len(PIECE)}\r\n\r\n".encode()
         + body
     )
     try:

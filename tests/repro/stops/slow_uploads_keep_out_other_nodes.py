@@ -44,7 +44,7 @@ async def write(number, id):
     while time.time() < end:
         body = json.dumps({"nodes": [node(id, root, ("log", "x" * 2000))]}).encode()
         request = (
-            f"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: node\r\nContent-Length: {len(body)}\r\n\r\n".encode()
+            f"POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n".encode()
             + body
         )
         early = 0 if "--control" in sys.argv else 1000

@@ -69,6 +69,8 @@ async fn token_files_are_reread_and_no_change_opens_the_node() {
 
     save("read", "");
     eventually("the last reader is revoked", async || !reads(&query, "new").await).await;
+    let restarted = start("query").await;
+    assert!(reads(&restarted, "next").await && !reads(&restarted, "new").await);
     save("admin", "");
     query.logged("keeps what it read before").await;
     assert!(reads(&query, "next").await && !reads(&query, "").await);

@@ -4,6 +4,7 @@
 //! is refused, since ignoring it would answer another question than the one that was meant.
 
 mod queries;
+mod union;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -19,6 +20,11 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'
 /// For a call that takes no parameters.
 pub fn parse_nothing(query: &str) -> Result<()> {
     parameters(query, []).map(drop)
+}
+
+/// Whether parsing it compiles a regular expression, which can take seconds.
+pub fn has_pattern(query: &str) -> bool {
+    pairs(query).any(|(name, _)| decode(name) == b"regex")
 }
 
 /// `key=K`
@@ -106,10 +112,8 @@ struct Parameters(Vec<Parameter>);
 
 impl Parameters {
     fn of(query: &str, names: &[&'static str]) -> Result<Self> {
-        let decode = |text: &str| percent_decode_str(&text.replace('+', " ")).collect::<Vec<u8>>();
         let mut found: Vec<_> = names.iter().map(|&name| Parameter { name, value: None }).collect();
-        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
-            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+        for (name, value) in pairs(query) {
             let name = decode(name);
             let Some(parameter) = found.iter_mut().find(|parameter| parameter.name.as_bytes() == name) else {
                 let known = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
@@ -127,6 +131,14 @@ impl Parameters {
         let parameter = self.0.iter_mut().find(|parameter| parameter.name == name);
         Parameter { name, value: parameter.expect("the call takes this parameter").value.take() }
     }
+}
+
+fn pairs(query: &str) -> impl Iterator<Item = (&str, &str)> {
+    query.split('&').filter(|pair| !pair.is_empty()).map(|pair| pair.split_once('=').unwrap_or((pair, "")))
+}
+
+fn decode(text: &str) -> Vec<u8> {
+    percent_decode_str(&text.replace('+', " ")).collect()
 }
 
 fn parameters<const N: usize>(query: &str, names: [&'static str; N]) -> Result<[Parameter; N]> {
@@ -160,7 +172,7 @@ fn count(text: &str, limit: usize, whole: &str, unit: &str) -> Result<usize> {
 }
 
 fn pair(name: &str, value: impl AsRef<[u8]>) -> String {
-    format!("{name}={}", percent_encode(value.as_ref(), ESCAPED))
+    format!("{}={}", percent_encode(name.as_bytes(), ESCAPED), percent_encode(value.as_ref(), ESCAPED))
 }
 
 fn list(name: &str, items: impl IntoIterator<Item: Display>) -> String {

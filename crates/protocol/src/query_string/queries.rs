@@ -1,12 +1,9 @@
 //! The queries that take several parameters.
 
-use serde_json::{Map, Value};
-
 use super::{Parameter, Parameters, count, kind_set, list, number, pair};
 use crate::error::{bad_request, quoted};
-use crate::json::Id;
-use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Keys, Leaves, OutcomesQuery};
-use crate::{PathQuery, PathsQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
+use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Keys, OutcomesQuery};
+use crate::{PathQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
 
 const FILTER: &[&str] = &["kinds", "contains", "regex", "from_time", "to_time"];
 const SELECTION: &[&str] = &["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within"];
@@ -42,47 +39,6 @@ impl PathQuery {
                 Keys::NAMES[1..].iter().find_map(|&(name, keys)| (keys == self.keys).then_some(name)),
             ),
         ]))
-    }
-}
-
-impl PathsQuery {
-    /// The body's fields other than the list of `ids` or of `keys` count as parameters.
-    pub fn parse(query: &str, body: &[u8]) -> Result<Self> {
-        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-        let malformed = |place| move |error| bad_request(format!("{place}: {error}"));
-        let mut fields: Map<_, _> = serde_json::from_slice(body).map_err(malformed("the request body"))?;
-        fields.retain(|_, value| !value.is_null());
-        let ids = fields.remove("ids");
-        let is_parameter = ids.is_some() && fields.get("keys").is_some_and(Value::is_string);
-        let leaves = match (ids, if is_parameter { None } else { fields.remove("keys") }) {
-            (Some(ids), None) => {
-                let ids: Vec<Id> = serde_json::from_value(ids).map_err(malformed("ids"))?;
-                rules::at_most(ids.len(), limits::UNION_PATHS, "a request", "ids")?;
-                Leaves::Ids(ids.into_iter().map(|id| id.0).collect())
-            }
-            (None, Some(keys)) => {
-                let keys: Vec<String> = serde_json::from_value(keys).map_err(malformed("keys"))?;
-                rules::at_most(keys.len(), limits::UNION_PATHS, "a request", "keys")?;
-                keys.iter().try_for_each(|key| rules::check_key_length(key.len()))?;
-                Leaves::Keys(keys)
-            }
-            _ => return Err(bad_request("the request body needs either \"ids\" or \"keys\"")),
-        };
-        let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-        let pairs = fields.iter().map(|(name, value)| match value.as_array() {
-            Some(items) => Some(list(name, items.iter().map(text))),
-            None => Some(pair(name, text(value))),
-        });
-        Ok(PathsQuery { leaves, path: PathQuery::parse(&join(pairs.chain([Some(query.to_owned())])))? })
-    }
-
-    /// The query string is that of `path`.
-    pub fn to_body(&self) -> Vec<u8> {
-        let body = match &self.leaves {
-            Leaves::Ids(ids) => serde_json::json!({"ids": ids.iter().copied().map(Id).collect::<Vec<_>>()}),
-            Leaves::Keys(keys) => serde_json::json!({"keys": keys}),
-        };
-        body.to_string().into_bytes()
     }
 }
 
@@ -266,6 +222,6 @@ fn shown(name: &str, value: Option<impl ToString>) -> Option<String> {
     value.map(|value| pair(name, value.to_string()))
 }
 
-fn join(pairs: impl IntoIterator<Item = Option<String>>) -> String {
+pub(super) fn join(pairs: impl IntoIterator<Item = Option<String>>) -> String {
     pairs.into_iter().flatten().collect::<Vec<_>>().join("&")
 }

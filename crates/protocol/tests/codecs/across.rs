@@ -38,19 +38,45 @@ fn queries_come_back_unchanged() {
     }
     for leaves in [Leaves::Ids(vec![7, u64::MAX]), Leaves::Keys(vec!["a,\"".into(), String::new()])] {
         let paths = PathsQuery { leaves, path: PathQuery { filter: filter(), ..PathQuery::default() } };
-        assert_eq!(PathsQuery::parse(&paths.path.to_query_string(), &paths.to_body()), Ok(paths));
+        assert_eq!(parse_union(&paths.path.to_query_string(), &paths.to_body()), Ok(paths));
+    }
+}
+
+pub fn parse_union(query: &str, body: &[u8]) -> rootline_protocol::Result<PathsQuery> {
+    let (leaves, query) = PathsQuery::split(query, body)?;
+    Ok(PathsQuery { leaves, path: PathQuery::parse(&query)? })
+}
+
+#[test]
+fn a_unions_body_that_could_be_misread_is_refused_by_name() {
+    for (fields, naming) in [
+        (r#""contains": ["a", "b"]"#, "contains"),
+        (r#""contains": 1.50"#, "contains"),
+        (r#""contains": true"#, "contains"),
+        (r#""regex": {"a": 1}"#, "regex"),
+        (r#""kinds": [["a"]]"#, "kinds"),
+        (r#""kinds": [null]"#, "kinds"),
+        (r#""kinds": ["a,b"]"#, "kinds"),
+        (r#""last": [1]"#, "last"),
+        (r#""kinds": "a", "kinds": "b""#, "twice"),
+        (r#""kinds": "a", "kinds": null"#, "twice"),
+        (r#""ids": ["8"]"#, "twice"),
+        (r#""last=1&kinds": "a""#, "unknown parameter"),
+    ] {
+        let error = parse_union("", format!(r#"{{"ids": ["7"], {fields}}}"#).as_bytes()).unwrap_err();
+        assert!(error.code == Code::BadRequest && error.message.contains(naming), "{fields}: {error:?}");
     }
 }
 
 #[test]
 fn a_unions_filters_may_stand_in_its_body() {
-    let in_body = PathsQuery::parse("last=2", br#"{"ids": ["7"], "kinds": ["a", "b"], "from_time": -1}"#);
+    let in_body = parse_union("last=2", br#"{"ids": ["7"], "kinds": ["a", "b"], "from_time": -1}"#);
     assert_eq!(in_body.unwrap().path, PathQuery::parse("kinds=a,b&from_time=-1&last=2").unwrap());
 }
 
 #[test]
 fn a_question_that_cannot_be_meant_is_refused_by_name() {
-    let union = |query, body: &str| PathsQuery::parse(query, body.as_bytes()).map(drop);
+    let union = |query, body: &str| parse_union(query, body.as_bytes()).map(drop);
     for (parsed, code, naming) in [
         (
             SearchQuery::parse("regex=(a").map(drop),

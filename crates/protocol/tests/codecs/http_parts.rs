@@ -6,7 +6,7 @@ use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName};
 use rootline_protocol::query_string::*;
 use rootline_protocol::{
-    Code, Error, EventFilter, Format, Keys, PathQuery, PathSummary, PathsQuery, SearchQuery, StoreCost,
+    Code, Error, EventFilter, Format, Keys, PathQuery, PathSummary, SearchQuery, StoreCost,
 };
 
 use crate::samples::assert_refused;
@@ -52,7 +52,8 @@ fn query_strings_read_as_browsers_and_scripts_write_them() {
     assert_eq!(PathQuery::parse(""), Ok(PathQuery::default()));
     assert_eq!(PathQuery::parse("keys=all"), Ok(PathQuery::default()));
     assert!(PathQuery::parse("keys=some").unwrap_err().message.contains(r#""matching" nor "none""#));
-    let in_union = |query, body: &str| PathsQuery::parse(query, body.as_bytes()).map(|union| union.path.keys);
+    let in_union =
+        |query, body: &str| crate::across::parse_union(query, body.as_bytes()).map(|union| union.path.keys);
     assert_eq!(in_union("keys=none", r#"{"keys": ["a"]}"#), Ok(Keys::None));
     assert_eq!(in_union("", r#"{"ids": ["7"], "keys": "matching"}"#), Ok(Keys::Matching));
     assert!(

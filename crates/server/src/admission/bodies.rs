@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::door::Door;
-use super::{Caller, Permit, Pool};
+use super::{Caller, Permit, Pool, query_places};
 use crate::transport::body_error;
 
 /// A full batch with its parents and the engine's framing.
@@ -93,19 +93,18 @@ impl Bodies {
         decoded.await.map_err(|_| Error::unavailable("decoding the batch failed inside the node"))?
     }
 
-    /// The body of a query.
-    pub async fn receive_question(&self, caller: Caller, body: Body) -> Result<(Bytes, Permit)> {
-        let mut permit = self.pool.empty_permit(caller);
-        let charge = |size| permit.resize((PARSED_GROWTH * size) as u64);
-        Ok((receive(body, limits::UNION_REQUEST_BYTES, "ask for fewer paths", charge).await?, permit))
-    }
-
     /// Small calls, such as lookups of parents, are never refused.
     pub async fn receive_peer_call(&self, body: Body) -> Result<(Bytes, Permit)> {
         let mut permit = self.pool.empty_permit(Caller::Peers);
         let charge = |size| if size > SMALL_BYTES { permit.resize(size as u64) } else { Ok(()) };
         Ok((receive(body, PEER_CALL_BYTES, "send smaller batches", charge).await?, permit))
     }
+}
+
+/// The body of a query, which its own permit covers.
+pub async fn receive_question(permit: &mut Permit, body: Body) -> Result<Bytes> {
+    let charge = |size| permit.resize(query_places(PARSED_GROWTH * size));
+    receive(body, limits::UNION_REQUEST_BYTES, "ask for fewer paths", charge).await
 }
 
 /// An append also holds its own state and its connection's buffers, which grow with the body up to a limit.

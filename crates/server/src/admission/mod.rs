@@ -3,11 +3,13 @@
 
 mod bodies;
 mod door;
+mod patterns;
 mod pool;
 
 use std::time::Duration;
 
-pub use bodies::Bodies;
+pub use bodies::{Bodies, receive_question};
+pub use patterns::PATTERN_TURNS;
 pub use pool::{Caller, Permit, Pool, PoolMetrics};
 
 const MEMORY_PER_CONNECTION: u64 = 256 << 10;
@@ -19,6 +21,11 @@ const MIN_CONNECTIONS: u64 = 10_000;
 /// the chunks on their way to its client.
 const MEMORY_PER_QUERY: u64 = 2 << 20;
 const MOST_QUERIES: u64 = 1024;
+
+/// The places among the queries that one takes whose body or rendered reply holds this much.
+pub fn query_places(bytes: usize) -> u64 {
+    1 + bytes as u64 / (MEMORY_PER_QUERY / 4)
+}
 
 #[derive(Clone, Debug)]
 pub struct Limits {

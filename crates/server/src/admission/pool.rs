@@ -14,9 +14,11 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::panics::run_contained;
 
 const HELD_PER_FREE: u64 = 8;
 /// Long enough for the larger holders to finish some work, and the smaller one to come back.
@@ -159,9 +161,27 @@ impl Permit {
         Ok(())
     }
 
+    /// Runs the query that this permit is for.
+    pub async fn run<T>(self, query: impl Future<Output = Result<T>>) -> Result<(T, Self)> {
+        let outcome = query.await;
+        if outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
+            self.report_overload();
+        }
+        Ok((outcome?, self))
+    }
+
+    /// Runs a job off the I/O threads. The permit goes with it, since it runs on if the client leaves.
+    pub async fn run_aside<T: Send + 'static>(
+        self,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<(T, Self)> {
+        let done = tokio::task::spawn_blocking(move || Ok((run_contained(job)?, self))).await;
+        done.map_err(|_| Error::unavailable("the request failed inside the node"))?
+    }
+
     /// Says that the work behind the door was refused, so the pool is in fact full. If this caller holds
     /// less than an equal part, those who hold more are kept to theirs for a while, to make room for it.
-    pub fn report_overload(&self) {
+    fn report_overload(&self) {
         let mut holdings = self.pool.holdings.lock();
         let equal_part = holdings.equal_part();
         if holdings.by_caller.get(&self.caller).is_some_and(|&held| held < equal_part) {

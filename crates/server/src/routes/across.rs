@@ -10,14 +10,16 @@ use rootline_protocol::json::{ForestBody, Id, PathsRequest, SearchBody};
 use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Format, Group, Outcomes,
 };
-use rootline_protocol::{OutcomesQuery, PathsQuery, Result, SearchPage, SearchQuery, query_string};
+use rootline_protocol::{
+    OutcomesQuery, PathQuery, PathsQuery, Result, SearchPage, SearchQuery, query_string,
+};
 use serde::Serialize;
 
 use super::call::Call;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, Paging, Selection, TreeName};
 use super::queries::render;
 use super::refusal::Reply;
-use crate::admission::Permit;
+use crate::admission::{Permit, query_places, receive_question};
 use crate::tokens::Right;
 use crate::transport::download::in_turns;
 
@@ -39,7 +41,7 @@ const ENTRY_BYTES: usize = 160;
 )]
 pub async fn search(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    Ok(render_page(call.admit(node.search(tree, call.parse(SearchQuery::parse).await?)).await?).await?)
+    Ok(render_page(call.ask(SearchQuery::parse, |query| node.search(tree, query)).await?).await?)
 }
 
 /// A node's children, in id order
@@ -52,8 +54,7 @@ pub async fn search(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn children(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, parent) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    Ok(render_page(call.admit(node.children(tree, parent, call.parse(ChildrenQuery::parse).await?)).await?)
-        .await?)
+    Ok(render_page(call.ask(ChildrenQuery::parse, |query| node.children(tree, parent, query)).await?).await?)
 }
 
 /// Counts the selected events in groups, each with its shallowest and its newest node
@@ -68,7 +69,7 @@ pub async fn children(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn counts(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    let (counts, permit) = call.admit(node.counts(tree, call.parse(CountsQuery::parse).await?)).await?;
+    let (counts, permit) = call.ask(CountsQuery::parse, |query| node.counts(tree, query)).await?;
     let bytes = |group: &Group| group.body.as_ref().or(group.body_base64.as_ref()).map_or(0, String::len);
     let bytes = counts.groups.iter().map(|group| ENTRY_BYTES + bytes(group)).sum();
     Ok(render_json(permit, bytes, counts).await?)
@@ -88,8 +89,7 @@ pub async fn counts(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn outcomes(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let (outcomes, permit) =
-        call.admit(node.outcomes(tree, leaf, call.parse(OutcomesQuery::parse).await?)).await?;
+    let (outcomes, permit) = call.ask(OutcomesQuery::parse, |query| node.outcomes(tree, leaf, query)).await?;
     Ok(render_json(permit, ENTRY_BYTES * outcomes.forks.len(), outcomes).await?)
 }
 
@@ -106,9 +106,13 @@ pub async fn outcomes(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn paths(call: Call, body: Body) -> Reply<impl IntoResponse> {
     let (node, tree, format) = (call.node(Right::Read)?, call.tree()?, forest_format(&call)?);
-    let (body, _permit) = call.app.bodies.receive_question(call.caller(), body).await?;
-    let query = call.parse(move |query| PathsQuery::parse(query, &body)).await?;
-    Ok(stream(call.admit(node.paths(tree, query, format)).await?, format))
+    let (mut permit, query) = (call.enter()?, call.query().to_owned());
+    let body = receive_question(&mut permit, body).await?;
+    let body_bytes = body.len();
+    let ((leaves, query), permit) = permit.run_aside(move || PathsQuery::split(&query, &body)).await?;
+    let (path, mut permit) = call.parse(permit, &query, PathQuery::parse).await?;
+    permit.resize(query_places(body_bytes))?;
+    Ok(stream(permit.run(node.paths(tree, PathsQuery { leaves, path }, format)).await?, format))
 }
 
 /// Cuts a snapshot of the tree into parts that can be exported side by side

@@ -7,17 +7,15 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
 use rootline_engine::Node;
-use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, parse_id, validate_tree_name};
+use rootline_protocol::{
+    Code, Error, Format, NodeId, Result, headers, parse_id, query_string, validate_tree_name,
+};
 
-use super::Refusal;
-use crate::admission::{Caller, Permit};
-use crate::panics::run_contained;
+use super::{Refusal, origin};
+use crate::admission::{Caller, PATTERN_TURNS, Permit};
 use crate::server::App;
 use crate::tokens::{Right, Trees};
 use crate::transport::connections::ClientAddress;
-
-/// A longer query is read off the I/O threads.
-const INLINE_QUERY_BYTES: usize = 128;
 
 pub struct Call {
     pub app: Arc<App>,
@@ -47,12 +45,14 @@ impl FromRequestParts<Arc<App>> for Call {
 impl Call {
     /// Checks the right on the URL's tree, if it names one, and says on which trees the caller has it.
     pub fn require(&self, right: Right) -> Result<Trees> {
-        // A browser lets any site post to an open node on its machine, and says so in this header.
-        let from_other_site = self.headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site");
-        if from_other_site && right != Right::Read {
-            return Err(Code::Forbidden.error("another site's page may not write here"));
+        if right != Right::Read {
+            origin::refuse_other_sites(&self.headers)?;
         }
-        let trees = self.app.tokens.read().require(right, &self.app.url, self.headers.get(AUTHORIZATION))?;
+        let tokens = self.app.tokens.read();
+        if tokens.is_open() {
+            origin::refuse_foreign_names(&self.headers, &self.app.url)?;
+        }
+        let trees = tokens.require(right, &self.app.url, self.headers.get(AUTHORIZATION))?;
         if self.path_part("tree").is_ok_and(|tree| !trees.includes(tree)) {
             return Err(Code::Forbidden.error("this token may not do that with this tree"));
         }
@@ -71,14 +71,40 @@ impl Call {
         Caller::client((self.headers.get(AUTHORIZATION), name, address))
     }
 
-    /// Runs a query if the caller has room for one more.
+    /// A place among the node's queries, if the caller has room for one more.
+    pub fn enter(&self) -> Result<Permit> {
+        self.app.queries.admit(self.caller(), 1)
+    }
+
     pub async fn admit<T>(&self, query: impl Future<Output = Result<T>>) -> Result<(T, Permit)> {
-        let permit = self.app.queries.admit(self.caller(), 1)?;
-        let outcome = query.await;
-        if outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
-            permit.report_overload();
+        self.enter()?.run(query).await
+    }
+
+    /// Admits a query that may hold a regular expression, and only then parses it.
+    pub async fn ask<Q: Send + 'static, T, F: Future<Output = Result<T>>>(
+        &self,
+        parse: fn(&str) -> Result<Q>,
+        answer: impl FnOnce(Q) -> F,
+    ) -> Result<(T, Permit)> {
+        let (query, permit) = self.parse(self.enter()?, self.query(), parse).await?;
+        permit.run(answer(query)).await
+    }
+
+    pub async fn parse<Q: Send + 'static>(
+        &self,
+        permit: Permit,
+        query: &str,
+        parse: fn(&str) -> Result<Q>,
+    ) -> Result<(Q, Permit)> {
+        if !query_string::has_pattern(query) {
+            return Ok((parse(query)?, permit));
         }
-        Ok((outcome?, permit))
+        let (turn, query) = (PATTERN_TURNS.take(self.caller()).await?, query.to_owned());
+        let compile = move || {
+            let _turn = turn;
+            parse(&query)
+        };
+        permit.run_aside(compile).await
     }
 
     /// For a reply that may fail after its 200.
@@ -92,19 +118,6 @@ impl Call {
 
     pub fn query(&self) -> &str {
         self.uri.query().unwrap_or_default()
-    }
-
-    /// For a query that may hold a regular expression. A long one can take seconds to compile.
-    pub async fn parse<T: Send + 'static>(
-        &self,
-        parse: impl FnOnce(&str) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        if self.query().len() <= INLINE_QUERY_BYTES {
-            return parse(self.query());
-        }
-        let query = self.query().to_owned();
-        let parsed = tokio::task::spawn_blocking(move || run_contained(|| parse(&query))).await;
-        parsed.map_err(|_| Error::unavailable("reading the query failed inside the node"))?
     }
 
     pub fn tree(&self) -> Result<&str> {

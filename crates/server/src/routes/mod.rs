@@ -5,6 +5,7 @@ mod appends;
 mod call;
 mod node;
 mod openapi;
+mod origin;
 mod outline;
 mod proofs;
 mod queries;

@@ -41,13 +41,14 @@ pub struct Outline {
 )]
 pub async fn outline(call: Call) -> Reply<Json<Outline>> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let query = PathQuery { keys: Keys::None, ..call.parse(PathQuery::parse).await? };
+    let (query, permit) = call.parse(call.enter()?, call.query(), PathQuery::parse).await?;
+    let query = PathQuery { keys: Keys::None, ..query };
     if query.to_depth.is_some() || query.last.is_some() {
         return Err(Code::BadRequest.error("an outline takes a filter and from_depth").into());
     }
     let from_depth = query.from_depth.unwrap_or(0);
     let counting = node.fold_path(tree, leaf, query, |nodes| Outline::new(nodes, from_depth), Outline::add);
-    let (outline, _permit) = call.admit(counting).await?;
+    let (outline, _permit) = permit.run(counting).await?;
     Ok(Json(outline))
 }
 

@@ -11,17 +11,15 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use rootline_engine::PathReply;
 use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds};
-use rootline_protocol::{Error, Format, PathQuery, Result, StoreCost, query_string};
+use rootline_protocol::{Format, PathQuery, Result, StoreCost, query_string};
 
 use super::call::Call;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
 use super::refusal::Reply;
-use crate::admission::Permit;
+use crate::admission::{Permit, query_places};
 use crate::tokens::Right;
 use crate::transport::download::in_turns;
 
-/// A rendered reply is outside the engine's budget, so it takes one more place for each of these.
-const REPLY_BYTES_PER_PLACE: usize = 512 << 10;
 /// The most that an id takes as a number and in JSON.
 const ID_BYTES: usize = 32;
 
@@ -46,8 +44,8 @@ const ID_BYTES: usize = 32;
 )]
 pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let (query, format) = (call.parse(PathQuery::parse).await?, call.streamed_format()?);
-    let (reply, permit) = call.admit(node.path(tree, leaf, query, format)).await?;
+    let format = call.streamed_format()?;
+    let (reply, permit) = call.ask(PathQuery::parse, |query| node.path(tree, leaf, query, format)).await?;
     Ok(stream(reply, format, permit))
 }
 
@@ -121,12 +119,9 @@ pub(super) async fn render(
             &self.json
         }
     }
-    let places = |bytes| 1 + (bytes / REPLY_BYTES_PER_PLACE) as u64;
-    permit.resize_to_finish(places(bytes))?;
-    let written = tokio::task::spawn_blocking(move || (write(), permit)).await;
-    let (json, mut permit) =
-        written.map_err(|_| Error::unavailable("writing the reply failed inside the node"))?;
-    permit.resize_to_finish(places(json.len()))?;
+    permit.resize_to_finish(query_places(bytes))?;
+    let (json, mut permit) = permit.run_aside(move || Ok(write())).await?;
+    permit.resize_to_finish(query_places(json.len()))?;
     Ok(([(CONTENT_TYPE, Format::Json.media_type())], Bytes::from_owner(Rendered { json, _permit: permit })))
 }
 

@@ -1,14 +1,17 @@
 //! Tokens as an operator writes them, in files and variables.
 
-use std::path::PathBuf;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use rootline_protocol::validate_tree_name;
 
 use super::{Right, Token, Tokens, Trees};
 
 /// Tokens are never flags, which anyone on the machine can read in the list of processes.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct TokenArgs {
     /// Tokens that may read, one a line, each perhaps followed by trees=NAME,PREFIX* [or the tokens in ROOTLINE_READ_TOKEN]
     #[arg(long, value_name = "FILE")]
@@ -22,9 +25,13 @@ pub struct TokenArgs {
     /// Secrets by which nodes know each other; calls use the first [or ROOTLINE_CLUSTER_TOKEN; default: the admin tokens]
     #[arg(long, value_name = "FILE")]
     cluster_token_file: Option<PathBuf>,
+    /// What each pipe among those files held. It cannot be read again.
+    #[arg(skip)]
+    piped: Arc<Mutex<HashMap<PathBuf, Vec<u8>>>>,
 }
 
 impl TokenArgs {
+    /// Those that may change.
     pub fn files(&self) -> Vec<PathBuf> {
         let files = [
             &self.read_token_file,
@@ -32,12 +39,13 @@ impl TokenArgs {
             &self.admin_token_file,
             &self.cluster_token_file,
         ];
-        files.into_iter().flatten().cloned().collect()
+        files.into_iter().flatten().filter(|&path| !self.piped.lock().contains_key(path)).cloned().collect()
     }
 
-    /// At start-up an empty secret is a mistake, and must not leave the node open.
+    /// Takes what a running node would, but empty secrets must not leave the node open.
     pub fn load(&self) -> anyhow::Result<Tokens> {
-        self.read(false)
+        let tokens = self.reload()?;
+        if tokens.is_open() { self.read(false) } else { Ok(tokens) }
     }
 
     /// Emptying a file revokes its last token.
@@ -45,12 +53,24 @@ impl TokenArgs {
         self.read(true)
     }
 
+    fn contents(&self, path: &Path) -> std::io::Result<Vec<u8>> {
+        let mut piped = self.piped.lock();
+        if let Some(bytes) = piped.get(path) {
+            return Ok(bytes.clone());
+        }
+        let bytes = std::fs::read(path)?;
+        if !path.metadata()?.is_file() {
+            piped.insert(path.to_owned(), bytes.clone());
+        }
+        Ok(bytes)
+    }
+
     fn read(&self, may_be_empty: bool) -> anyhow::Result<Tokens> {
         let load = |right: Right, file: &Option<PathBuf>| {
             let variable = format!("ROOTLINE_{}_TOKEN", right.name().to_uppercase());
             let (source, bytes) = match (file, std::env::var_os(&variable)) {
                 (Some(path), _) => {
-                    let bytes = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+                    let bytes = self.contents(path).with_context(|| format!("reading {}", path.display()))?;
                     (path.display().to_string(), bytes)
                 }
                 (None, Some(value)) => (variable, value.into_encoded_bytes()),
@@ -126,6 +146,25 @@ mod tests {
         ] {
             assert!(!refusal(wrong.as_bytes()).contains("s3cret"));
         }
+    }
+
+    #[test]
+    fn tokens_from_a_pipe_outlast_a_reload() {
+        use std::io::Write;
+        use std::os::fd::AsRawFd;
+
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(b"secret").unwrap();
+        drop(writer);
+        let args = TokenArgs {
+            read_token_file: Some(format!("/dev/fd/{}", reader.as_raw_fd()).into()),
+            append_token_file: None,
+            admin_token_file: None,
+            cluster_token_file: None,
+            piped: Arc::default(),
+        };
+        assert_eq!(args.load().unwrap().read, ["secret".into()]);
+        assert_eq!((args.reload().unwrap().read, args.files()), (vec!["secret".into()], vec![]));
     }
 
     #[test]

@@ -87,6 +87,30 @@ async fn another_sites_page_cannot_write_to_an_open_node() {
     json(rig.post("/v1/trees/t/streams").header("sec-fetch-site", "same-origin")).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_node_serves_only_its_own_names_and_one_with_tokens_any() {
+    let open = Rig::with_tree(|_| {}).await;
+    let closed = Rig::start(Config { tokens: tokens("cluster"), ..config(Role::Query) }, &store()).await;
+    for own in ["localhost", "LocalHost:8080", "127.0.0.2:1", "[::1]:7400"] {
+        json(open.get("/v1/trees").header("host", own).header("origin", format!("http://{own}"))).await;
+    }
+    for (name, foreign) in [
+        ("host", "page.example:7400"),
+        ("host", "localhost.page.example"),
+        ("host", "127.0.0.1.page.example"),
+        ("host", "0.0.0.0:7400"),
+        ("origin", "http://page.example"),
+        ("origin", "null"),
+    ] {
+        for request in
+            [open.get("/v1/trees"), open.get("/metrics"), open.request(Method::DELETE, "/v1/trees/t")]
+        {
+            assert!(refused(request.header(name, foreign), 403, "forbidden").await.contains(name));
+        }
+        json(closed.get("/v1/trees").bearer_auth("read").header(name, foreign)).await;
+    }
+}
+
 #[tokio::test]
 async fn unsafe_settings_are_refused_before_listening() {
     let refusal = |config| Server::listen(config).err().unwrap().to_string();

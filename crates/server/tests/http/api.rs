@@ -21,7 +21,7 @@ async fn a_path_larger_than_the_node_comes_whole_and_ends_with_its_cost() {
 
     let route = path_to(batch.end_id() - 1);
     let mut socket = small
-        .raw(&format!("GET {route} HTTP/1.1\r\nHost: x\r\nTE: trailers\r\nConnection: close\r\n\r\n"))
+        .raw(&format!("GET {route} HTTP/1.1\r\nHost: localhost\r\nTE: trailers\r\nConnection: close\r\n\r\n"))
         .await;
     let (status, head) = read_head(&mut socket).await;
     assert!(status == 200 && head.contains("trailer: rootline-store-reads"), "{head}");

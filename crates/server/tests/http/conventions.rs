@@ -26,8 +26,8 @@ async fn head_gives_a_paths_headers_and_leaves_the_connection_usable() {
     let rig = Rig::with_tree(|_| {}).await;
     let root = rig.open_stream().await;
     json(rig.append(Format::Json, &chain(root, 3, b"x"))).await;
-    let head = format!("HEAD {} HTTP/1.1\r\nHost: x\r\n\r\n", path_to(root + 2));
-    let mut socket = rig.raw(&format!("{head}GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n")).await;
+    let head = format!("HEAD {} HTTP/1.1\r\nHost: localhost\r\n\r\n", path_to(root + 2));
+    let mut socket = rig.raw(&format!("{head}GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")).await;
     let (status, head) = read_head(&mut socket).await;
     assert!(status == 200 && head.contains("rootline-rows: 3") && !head.contains("content-length"), "{head}");
     assert_eq!(read_reply(&mut socket).await, (200, "ok\n".to_owned()));
@@ -42,7 +42,7 @@ async fn a_chunked_append_is_invited_and_then_read_in_any_pieces() {
     let root = rig.open_stream().await;
     let mut socket = rig
         .raw(
-            "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\
+            "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\
              Content-Type: Application/Vnd.Apache.Arrow.Stream; charset=binary\r\nContent-Encoding: Identity\r\n\r\n",
         )
         .await;

@@ -96,8 +96,9 @@ async fn a_body_past_the_cap_is_refused_before_it_is_sent() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_body_of_unknown_length_is_charged_and_capped_as_it_comes() {
     let rig = Rig::with_tree(|_| {}).await;
-    let mut sender =
-        rig.raw("POST /v1/trees/t/nodes HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n").await;
+    let mut sender = rig
+        .raw("POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n")
+        .await;
     let chunk = format!("{MIB:x}\r\n{}\r\n", " ".repeat(MIB));
     for _ in 0..limits::REQUEST_BYTES / MIB {
         sender.write_all(chunk.as_bytes()).await.unwrap();

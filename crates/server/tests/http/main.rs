@@ -7,5 +7,6 @@ mod conventions;
 mod identity;
 mod limits;
 mod overload;
+mod questions;
 mod rig;
 mod slow_clients;

@@ -164,10 +164,11 @@ async fn a_client_that_writes_before_it_reads_sees_the_429_and_keeps_its_connect
     let mut client = rig.announce("writer", 32 * MIB).await;
     client.write_all(&vec![b' '; 32 * MIB]).await.unwrap();
     assert_eq!(read_reply(&mut client).await.0, 429);
-    client.write_all(b"GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n").await.unwrap();
+    client.write_all(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
     assert_eq!(read_reply(&mut client).await.0, 200);
 
-    let head = "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: x\r\nRootline-Caller: writer\r\nContent-Length: 9";
+    let head =
+        "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nRootline-Caller: writer\r\nContent-Length: 9";
     let mut asking = rig.raw(&format!("{head}\r\nExpect: 100-continue\r\n\r\n")).await;
     assert_eq!(read_head(&mut asking).await.0, 429, "it is not told to go on");
 }

@@ -112,7 +112,7 @@ impl Rig {
 
     /// Asks for a large reply, and reads only its head.
     pub async fn stalled_reader(&self, caller: &str, route: &str) -> TcpStream {
-        let request = format!("GET {route} HTTP/1.1\r\nHost: x\r\nRootline-Caller: {caller}\r\n\r\n");
+        let request = format!("GET {route} HTTP/1.1\r\nHost: localhost\r\nRootline-Caller: {caller}\r\n\r\n");
         let mut socket = self.raw(&request).await;
         assert_eq!(read_head(&mut socket).await.0, 200);
         socket
@@ -120,7 +120,7 @@ impl Rig {
 
     /// Announces an append of this size, and sends none of it.
     pub async fn announce(&self, caller: &str, bytes: usize) -> TcpStream {
-        let head = "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: x";
+        let head = "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost";
         self.raw(&format!("{head}\r\nRootline-Caller: {caller}\r\nContent-Length: {bytes}\r\n\r\n")).await
     }
 

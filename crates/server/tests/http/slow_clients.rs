@@ -58,7 +58,7 @@ async fn idle_connections_make_way_and_a_reply_in_flight_does_not() {
     let rig = Rig::with_tree(|limits| limits.connections = 32).await;
     let mut reader = rig.stalled_reader("reader", &rig.large_path().await).await;
     let mut idle = Vec::new();
-    let whole = "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n";
+    let whole = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
     for sent in ["", &whole[..10], whole, &format!("{whole}GET /hea")].repeat(30) {
         idle.push(rig.raw(sent).await);
     }
@@ -73,10 +73,11 @@ async fn idle_connections_make_way_and_a_reply_in_flight_does_not() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_parked_connection_loses_no_byte_wherever_its_client_pauses() {
     let rig = Rig::with_tree(|_| {}).await;
-    let health = "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n";
+    let health = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
     // A body that is refused unread, and that would be a request if it were taken for one.
-    let head = format!("POST /v1/trees/UPPER/nodes HTTP/1.1\r\nHost: x\r\nContent-Length: {}", health.len());
-    let last = "GET /nowhere HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+    let head =
+        format!("POST /v1/trees/UPPER/nodes HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", health.len());
+    let last = "GET /nowhere HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
     let sent = format!("{health}{head}\r\n\r\n{health}{health}{last}");
     let converse = async |pause_at| {
         let (before, after) = sent.split_at(pause_at);
