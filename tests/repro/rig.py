@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor  # noqa: F401 (the scripts import it from here)
 
 BIN = os.environ["ROOTLINE"]
 ARROW = "application/vnd.apache.arrow.stream"
