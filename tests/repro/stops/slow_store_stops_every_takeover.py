@@ -10,7 +10,6 @@ blames "another node" that does not exist.
 Expected: the stream is opened, slowly.
 --control has requests of 2.5 s."""
 
-# Open: On a store that takes 3.5 s for each request, no partition can be taken over.
 
 from collections import Counter
 

@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Appends a fence of this `kind`, and returns a view that holds everything up to it, and its epoch.
 /// A log that is closed already is left as it is.
 pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<View>, Epoch)> {
-    let (trace, began) = (Trace::default(), Instant::now());
+    let trace = Trace::default();
     // A tree whose log has a hole can still be dropped.
     let holes = if kind == SlotKind::Close { Holes::Ignored } else { Holes::RuledOut };
     let confirm = partition.storage.witness.confirm(Duration::ZERO, &trace);
@@ -30,13 +30,14 @@ pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<Vi
     let remembered = partition.confirm_slots(end.saturating_sub(MOST_STRAYS + 1)..end, &trace);
     let (mut view, (), ()) =
         try_join3(partition.prove_even_if_closed(holes, &trace), remembered, confirm).await?;
+    let race_began = Instant::now();
     loop {
         let epoch =
             Epoch { id: partition.storage.runtime.random(), start: view.end(), follows: view.epoch().id };
         if view.is_closed() {
             return Ok((view, epoch));
         }
-        if began.elapsed() > PATIENCE {
+        if race_began.elapsed() > PATIENCE {
             return Err(Error::unavailable("another node keeps writing to the partition's log"));
         }
         let written_ms = partition.storage.runtime.unix_ms();

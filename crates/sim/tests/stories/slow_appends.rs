@@ -97,3 +97,14 @@ fn a_slow_attempts_success_is_not_passed_on_once_the_tree_is_dropped() {
         tree.append("ingest-0", ids).await.unwrap_err();
     });
 }
+
+#[test]
+fn a_partition_is_taken_over_on_a_store_that_takes_seconds_for_each_request() {
+    story(|world| async move {
+        let (_, tree) = scene_with(&world, [1, 1, 1], rootline_engine::Settings::for_memory(256 << 20)).await;
+        let delay = std::time::Duration::from_millis(3500);
+        world.store.faults.lock().slow_keys =
+            Some(rootline_sim::world::SlowKeys { one_in: 1, salt: 0, delay });
+        Pen::open(&tree, "ingest-0").await.write(1).await;
+    });
+}
