@@ -19,6 +19,10 @@ impl Throttling {
         if reply.contains("429 Too Many Requests") {
             return Some(Throttling::TooManyRequests);
         }
+        // MinIO says these while it has too few drives, however few the requests.
+        if reply.contains("SlowDownRead") || reply.contains("SlowDownWrite") {
+            return None;
+        }
         let codes = ["SlowDown", "ServerBusy", "Throttl", "RequestLimitExceeded", "TooManyRequests"];
         codes.iter().any(|code| reply.contains(code)).then_some(Throttling::SlowDown)
     }
@@ -43,4 +47,21 @@ pub fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<
 
 fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
     std::iter::successors(Some(error), |&error| error.source())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_quorum_of_minio_is_an_outage_and_no_throttling() {
+        let throttling = |code| {
+            let reply: Box<dyn Error> = format!("503 Service Unavailable: <Code>{code}</Code>").into();
+            Throttling::of(&*reply)
+        };
+        assert_eq!(
+            ["SlowDown", "SlowDownRead", "SlowDownWrite"].map(throttling),
+            [Some(Throttling::SlowDown), None, None]
+        );
+    }
 }
