@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
@@ -94,7 +94,12 @@ impl ObjectStore for Striped {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        in_key_order(self.stores.iter().map(|store| store.list_with_offset(prefix, offset)).collect())
+        // Some stores ignore the offset, and list from the start.
+        let list = |store: &Arc<dyn ObjectStore>| {
+            let (listing, offset) = (store.list_with_offset(prefix, offset), offset.clone());
+            listing.try_filter(move |object| ready(object.location > offset)).boxed()
+        };
+        in_key_order(self.stores.iter().map(list).collect())
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
@@ -121,6 +126,28 @@ mod tests {
 
     async fn count(store: &dyn ObjectStore) -> usize {
         store.list(None).count().await
+    }
+
+    #[tokio::test]
+    async fn a_listing_starts_after_its_offset_although_the_store_ignores_that() {
+        let page = "<ListBucketResult>".to_owned()
+            + &["a", "b", "c"].map(|key| {
+                format!("<Contents><Key>{key}</Key><Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>")
+            }).concat()
+            + "</ListBucketResult>";
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = object_store::aws::AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_http_connector(super::super::Connector::new(1))
+            .with_bucket_name("bucket")
+            .with_access_key_id("id")
+            .with_secret_access_key("secret");
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(async move || page)).into_future());
+        let listing =
+            Striped::new(vec![Arc::new(store.build().unwrap())]).list_with_offset(None, &"b".into());
+        let listed: Vec<_> = listing.map_ok(|object| object.location).try_collect().await.unwrap();
+        assert_eq!(listed, ["c".into()]);
     }
 
     #[tokio::test]
