@@ -60,14 +60,8 @@ impl Cluster {
     }
 
     /// Starts a node of another cluster, whose store holds `bucket`, and which says that it is at `url`.
-    /// It is on this network as `name`. Returns its process and its site.
-    pub async fn add_stranger(
-        &self,
-        name: &str,
-        role: Role,
-        url: &str,
-        bucket: Bucket,
-    ) -> (Process, Arc<World>) {
+    /// It is on this network as `name`.
+    pub async fn add_stranger(&self, name: &str, role: Role, url: &str, bucket: Bucket) -> Process {
         self.world.note(format_args!("== {name} starts on another store, as {url}"));
         let site = self.world.elsewhere(bucket);
         let (process, settings) = (Process::new(&site, name), self.settings.lock().clone());
@@ -75,7 +69,7 @@ impl Cluster {
         let start =
             Node::start(role, url.to_owned(), Environment { peers, ..process.environment() }, settings);
         self.world.network.plug_in(process.clone(), process.call(start).await.expect("its store is sound"));
-        (process, site)
+        process
     }
 
     fn next_name(&self, role: Role) -> String {

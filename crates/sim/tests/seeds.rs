@@ -1,7 +1,7 @@
 //! The random simulation: a quick fixed set of seeds, and every seed that ever failed.
 //! `examples/sweep.rs` runs more.
 
-use rootline_sim::workload::{Tally, run_seed};
+use rootline_sim::workload::{FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
 use rootline_sim::world::Ending;
 
 #[global_allocator]
@@ -41,6 +41,11 @@ fn the_first_hundred_seeds_keep_every_promise() {
 #[test]
 fn the_second_hundred_seeds_keep_every_promise() {
     run_hundred_from(100);
+}
+
+#[test]
+fn a_hundred_seeds_with_nodes_of_other_clusters_keep_every_promise() {
+    run_hundred_from(FIRST_SEED_WITH_STRANGERS);
 }
 
 #[test]

@@ -46,6 +46,8 @@ pub enum Incident {
     NewNode,
     /// A file of the levels rots or is lost, or none does, and an operator runs `verify`, perhaps to repair.
     Verify,
+    /// A node dies, and one of another cluster has its address for a while, mostly on a copy of the store.
+    Stranger,
 }
 
 impl Incident {
@@ -212,6 +214,19 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
                 }
                 Err(error) => assert!(error.is_retryable(), "verify fails with {:?}: {error}", error.code),
             }
+        }
+        Incident::Stranger => {
+            cluster.kill(victim);
+            let bucket = dice.maybe(0.8, || world.store.bucket.lock().clone()).unwrap_or_default();
+            let (name, role) =
+                (format!("stranger-at-{victim}"), dice.pick(&[Role::Ingest, Role::Query, Role::Compact]));
+            let stranger = cluster.add_stranger(&name, role, victim, bucket).await;
+            world.network.shared_addresses.lock().insert(victim.to_owned(), vec![name.clone()]);
+            over.await;
+            world.network.shared_addresses.lock().remove(victim);
+            stranger.kill();
+            world.network.unplug(&name);
+            cluster.restart(victim).await;
         }
         Incident::NewNode => {
             if cluster.named(|_| true).len() < 9 {

@@ -38,8 +38,11 @@ pub struct Tally {
     pub repairs: u64,
 }
 
+/// Earlier seeds meet none, so that those which once failed keep their faults.
+pub const FIRST_SEED_WITH_STRANGERS: u64 = 100_000_000;
+
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
-    simulate(seed, story)
+    simulate(seed, |world| story(world, seed))
 }
 
 /// What the actors share.
@@ -79,8 +82,11 @@ impl Stage {
     }
 }
 
-async fn story(world: Arc<World>) -> Tally {
-    let plan = Plan::draw(&world.dice);
+async fn story(world: Arc<World>, seed: u64) -> Tally {
+    let mut plan = Plan::draw(&world.dice);
+    if seed >= FIRST_SEED_WITH_STRANGERS {
+        plan.incidents.push(faults::Incident::Stranger);
+    }
     let settings = random_settings(&world.dice);
     world.note(format_args!("{plan:?} {settings:?}"));
     let cluster = Cluster::start(&world, settings, plan.node_counts).await;

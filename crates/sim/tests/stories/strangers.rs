@@ -63,7 +63,7 @@ fn a_stranger_at_a_dead_owners_address_takes_no_append() {
             let mut pen = Pen::start(&tree, 3).await;
             cluster.kill("ingest-0");
             let bucket = if is_copy { copy_of(&world) } else { Bucket::default() };
-            let (stranger, _) = cluster.add_stranger("ingest-0", Role::Ingest, "ingest-0", bucket).await;
+            let stranger = cluster.add_stranger("ingest-0", Role::Ingest, "ingest-0", bucket).await;
             let ids = pen.number(3);
             for _ in 0..4 {
                 assert!(tree.append("query-0", ids.clone()).await.is_err_and(|error| error.is_retryable()));
