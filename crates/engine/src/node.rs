@@ -87,6 +87,11 @@ impl Node {
         Ok(node)
     }
 
+    /// Begins to leave the cluster. The last ingest node keeps its partitions until [`Self::drain`].
+    pub fn offer_to_leave(&self) {
+        self.0.membership.offer_to_leave();
+    }
+
     /// Leaves the cluster. Returns once the others have had time to take this node's partitions.
     pub async fn drain(&self) {
         self.0.membership.leave().await;

@@ -31,6 +31,8 @@ use crate::{TlsArgs, Tokens, host, routes};
 const START_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
 /// The two together stay under the 20 to 30 s that supervisors commonly allow before SIGKILL.
 const DRAIN_DEADLINE: Duration = Duration::from_secs(10);
+/// After a long drain, for the last ingest node to give up its seat.
+const LEAVING_TIME: Duration = Duration::from_secs(2);
 const LAST_REPLIES_DEADLINE: Duration = Duration::from_secs(8);
 
 pub struct Config {
@@ -205,15 +207,15 @@ impl Server {
     /// Hands this node's work to others while still serving, then lets the requests in flight finish.
     pub async fn shut_down(self) {
         self.app.health.set(State::Draining);
-        let drained = Instant::now() + self.drain;
+        let began = Instant::now();
         tracing::info!("draining");
-        if let Some(node) = self.app.node.get()
-            && timeout(DRAIN_DEADLINE, node.drain()).await.is_err()
-        {
-            tracing::warn!("the hand-over did not finish; other nodes take over as after a crash");
-        }
-        if self.app.node.get().is_some() {
-            _ = timeout_at(drained, self.stopped()).await;
+        if let Some(node) = self.app.node.get() {
+            node.offer_to_leave();
+            _ = timeout(self.drain, self.stopped()).await;
+            if timeout_at(began + DRAIN_DEADLINE.max(self.drain + LEAVING_TIME), node.drain()).await.is_err()
+            {
+                tracing::warn!("the hand-over did not finish; other nodes take over as after a crash");
+            }
         }
         drop(self.stop);
         if timeout(LAST_REPLIES_DEADLINE, self.serving).await.is_err() {

@@ -10,7 +10,6 @@ Cause: engine/src/cluster/membership/mod.rs. `leave` gives up the seat at once, 
 Expected: appends get 200 until the drain's end. --control sends no SIGTERM, and kills the coordinator all the same.
 """
 
-# Open: With `--drain` the only ingest node refuses every append, and a draining node never learns of a new coordinator.
 
 import re
 

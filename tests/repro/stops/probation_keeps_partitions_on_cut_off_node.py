@@ -12,7 +12,6 @@ healthy node suspended, since for it can_spare counts the cut-off node as a peer
 Expected: every stream takes appends again within 5 s (15 s are allowed here).
 --control leaves the earlier pauses out."""
 
-# Open: A cut-off ingest node keeps its partitions while a healthy peer is on probation, for up to 5 minutes.
 
 from rig import *
 

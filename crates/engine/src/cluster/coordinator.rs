@@ -12,13 +12,15 @@ use tokio::time::Instant;
 
 use super::balance::Balancer;
 use super::health::{Health, Signs};
-use super::messages::Report;
+use super::messages::{Plan, Report};
 use super::pulse::Pulse;
 use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, LATE_AFTER, MINORITY_PATIENCE, PROMPT, probation};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
 /// Of a role's members that answer, at most one in this many is kept from work.
 const ONE_SUSPENDED_IN: usize = 3;
+/// After an outage, members find the store back at different times, but within this of each other.
+const WITHOUT_STORE_FOR: Duration = Duration::from_secs(2);
 
 pub struct Coordinator {
     /// Every member with a seat, and those that ask for one.
@@ -32,13 +34,14 @@ struct Watch {
     report: Option<Report>,
     /// As last judged.
     health: Health,
+    health_since: Instant,
     /// `None` until it has been watched for long enough.
     well_since: Option<Instant>,
 }
 
 impl Watch {
-    fn is_leaving(&self) -> bool {
-        self.report.as_ref().is_some_and(|report| report.is_leaving)
+    fn plan(&self) -> Plan {
+        self.report.as_ref().map_or(Plan::Stay, |report| report.plan)
     }
 
     fn has_been_well_for(&self, time: Duration) -> bool {
@@ -90,6 +93,9 @@ impl Coordinator {
         let healths = self.watches.values().map(health).collect_vec();
         for (watch, health) in self.watches.values_mut().zip(healths) {
             let is_well = health == Health::Well && watch.pulse.is_known();
+            if health != watch.health {
+                watch.health_since = Instant::now();
+            }
             (watch.health, watch.well_since) =
                 (health, is_well.then(|| watch.well_since.unwrap_or_else(Instant::now)));
         }
@@ -108,10 +114,11 @@ impl Coordinator {
     /// has not been slow itself.
     pub fn revise(&mut self, stored: &StoredRoster, silent: &[MemberId], is_sound: bool) -> StoredRoster {
         let mut roster = stored.clone();
-        roster.seats.retain(|seat| !self.of(&seat.member).is_leaving());
+        roster.seats.retain(|seat| !self.is_leaving(stored, &seat.member));
         silent.iter().for_each(|&id| suspend(&mut roster, id));
         if is_sound {
             self.suspend_slow(&mut roster);
+            self.suspend_those_without_store(&mut roster);
         }
         self.seat_newcomers(&mut roster);
         self.reinstate(&mut roster);
@@ -137,6 +144,7 @@ impl Coordinator {
             pulse: Pulse::new(),
             report: None,
             health: Health::Well,
+            health_since: Instant::now(),
             well_since: None,
         })
     }
@@ -152,6 +160,16 @@ impl Coordinator {
 
     fn serving<'a>(&'a self, roster: &'a StoredRoster) -> impl Iterator<Item = &'a Watch> {
         roster.serving().filter_map(|member| self.watches.get(&member.id))
+    }
+
+    /// An ingest node that drains keeps its partitions while there is nobody to hand them to.
+    fn is_leaving(&self, roster: &StoredRoster, member: &Member) -> bool {
+        let stays = |seat: &Seat| seat.is_serving && self.of(&seat.member).plan() == Plan::Stay;
+        match self.of(member).plan() {
+            Plan::Stay => false,
+            Plan::Drain => member.role != Role::Ingest || peers(roster, member).any(stays),
+            Plan::Leave => true,
+        }
     }
 
     fn answers(&self, member: &Member) -> bool {
@@ -172,21 +190,41 @@ impl Coordinator {
                 .values()
                 .any(|at| at.member.url == member.url && at.member != *member && self.answers(&at.member))
         };
-        let slow = roster.serving().find(|&member| {
-            self.of(member).health == Health::Slow && !has_twin(member) && self.can_spare(roster, member)
-        });
+        let slow = roster
+            .serving()
+            .find(|&member| self.is_slow(member) && !has_twin(member) && self.can_spare(roster, member));
         // The room that the others had for its work is not there for a second.
         if let Some(id) = slow.map(|member| member.id) {
             suspend(roster, id);
         }
     }
 
+    /// However many they are: the peer that showed them up is given work, if no other has any.
+    fn suspend_those_without_store(&self, roster: &mut StoredRoster) {
+        let is_lost = |watch: &&Watch| {
+            watch.health == Health::WithoutStore && watch.health_since.elapsed() > WITHOUT_STORE_FOR
+        };
+        let lost = self.serving(roster).filter(is_lost).map(|watch| watch.member.id).collect_vec();
+        lost.into_iter().for_each(|id| suspend(roster, id));
+    }
+
+    /// Whether a slow peer keeps its work only because too many are suspended.
+    fn is_awaited(&self, roster: &StoredRoster, member: &Member) -> bool {
+        peers(roster, member)
+            .filter(|seat| seat.is_serving)
+            .any(|Seat { member, .. }| self.is_slow(member) && !self.can_spare(roster, member))
+    }
+
+    fn is_slow(&self, member: &Member) -> bool {
+        matches!(self.of(member).health, Health::Slow | Health::WithoutStore)
+    }
+
     /// A new life takes over the strikes of its address, and serves at once unless it has restarted before.
     fn seat_newcomers(&self, roster: &mut StoredRoster) {
-        for watch @ Watch { member, pulse, .. } in self.watches.values() {
+        for Watch { member, pulse, .. } in self.watches.values() {
             let earlier = roster.seats.iter().find(|seat| seat.member.url == member.url);
             let is_taken = earlier.is_some_and(|seat| seat.member == *member || self.answers(&seat.member));
-            if pulse.has_answered && self.answers(member) && !watch.is_leaving() && !is_taken {
+            if pulse.has_answered && self.answers(member) && !self.is_leaving(roster, member) && !is_taken {
                 let strikes = earlier.map_or(0, |seat| seat.strikes.saturating_add(seat.is_serving.into()));
                 let is_serving = strikes.saturating_sub(usual_strikes(roster, member)) <= 1;
                 roster.seats.retain(|seat| seat.member.url != member.url);
@@ -200,11 +238,12 @@ impl Coordinator {
         for index in (0..roster.seats.len()).sorted_by_key(|&index| roster.seats[index].strikes) {
             let Seat { member, strikes, .. } = &roster.seats[index];
             let watch = self.of(member);
-            let probation = match self.can_spare(roster, member) {
+            let probation = match self.can_spare(roster, member) && !self.is_awaited(roster, member) {
                 true => probation(strikes.saturating_sub(usual_strikes(roster, member))),
                 false => Duration::ZERO,
             };
-            let is_last = roster.serving().all(|other| other.role != member.role);
+            let has_better_peer = watch.health == Health::WithoutStore;
+            let is_last = !has_better_peer && roster.serving().all(|other| other.role != member.role);
             // Slow peers excuse a silence, but do not end one.
             let is_heard = watch.pulse.has_answered && !watch.pulse.is_silent();
             roster.seats[index].is_serving |= is_heard && (is_last || watch.has_been_well_for(probation));

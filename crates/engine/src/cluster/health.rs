@@ -11,12 +11,14 @@ use itertools::Itertools;
 
 use super::messages::Report;
 use super::pulse::Pulse;
-use super::timing::{LATE_AFTER, SILENT_AFTER, STORE_CHECK};
+use super::timing::{LATE_AFTER, PROMPT, SILENT_AFTER, STORE_CHECK};
 
 /// A member is slow if it is prompt less often than this percentage of how often its peers are.
 pub const LEAST_PROMPTNESS: u32 = 60;
 /// A silence, or a wait for the store, must be this many times as long as its peers'.
 const WORSE: u32 = 3;
+/// A member that waits this long for the store, beside a peer that does not, has lost it.
+const STORE_LOST_AFTER: Duration = STORE_CHECK.saturating_mul(2);
 /// A process that uses this share of its cores has no room: the kernel needs the rest.
 const FULL: f64 = 0.75;
 
@@ -26,6 +28,8 @@ pub enum Health {
     /// Worse than its peers, but they may do no better with its work.
     Doubtful,
     Slow,
+    /// It gets nothing done, so one peer that reaches the store does better.
+    WithoutStore,
     Silent,
 }
 
@@ -43,6 +47,15 @@ impl Signs<'_> {
             return Health::Silent;
         }
         let peers = peers.iter().copied().filter(|peer| !peer.pulse.is_silent()).collect_vec();
+        if self.store_wait() > STORE_LOST_AFTER {
+            // A peer that has not tested the store lately reports no wait at all.
+            let prompt = peers.iter().map(|peer| peer.store_wait()).filter(|&wait| wait < PROMPT).max();
+            match prompt {
+                Some(Duration::ZERO) => return Health::Doubtful,
+                Some(_) => return Health::WithoutStore,
+                None => {}
+            }
+        }
         let Some(Reverse(promptness)) = median(&peers, |peer| Reverse(peer.pulse.promptness())) else {
             return Health::Well;
         };

@@ -119,10 +119,19 @@ pub enum Liveness {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Report {
     pub store: StoreCheck,
-    pub is_leaving: bool,
+    pub plan: Plan,
     /// The share of its cores that it has used in the last second or so.
     pub busy: f64,
     pub load: Load,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Plan {
+    #[default]
+    Stay,
+    /// It will leave soon, and takes requests until then.
+    Drain,
+    Leave,
 }
 
 /// A member's test of its way to the store.

@@ -27,7 +27,16 @@ impl Store {
             return Ok(found);
         }
         next.version += 1;
-        let bytes = next.encode();
+        self.put_roster(next, mode).await
+    }
+
+    /// Writes `roster` if there is none. Returns the newest either way.
+    pub async fn create_roster(&self, roster: StoredRoster) -> Result<StoredRoster> {
+        self.put_roster(roster, PutMode::Create).await
+    }
+
+    async fn put_roster(&self, next: StoredRoster, mode: PutMode) -> Result<StoredRoster> {
+        let (path, bytes) = (Path::from(ROSTER), next.encode());
         let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
         if self.write(Class::Liveness, &path, bytes.len(), write).await? {
             Ok(next)

@@ -198,6 +198,113 @@ fn a_node_that_cannot_reach_the_store_loses_its_partitions() {
 }
 
 #[test]
+fn a_node_that_cannot_reach_the_store_does_not_wait_for_a_peers_probation() {
+    for ingest in [2, 3] {
+        story(|world| async move {
+            let mut writers = Writers::start(&world, [ingest, 1, 1]).await;
+            let cluster = writers.cluster.clone();
+            for _ in 0..3 {
+                while !serving(&cluster, "query-0").await.contains(&"ingest-1".into()) {
+                    wait(0.5).await;
+                }
+                cluster.pause("ingest-1");
+                wait(4.0).await;
+                cluster.resume("ingest-1");
+            }
+            writers.write_for(5.0).await;
+            assert!(!serving(&cluster, "query-0").await.contains(&"ingest-1".into()));
+            let victim = if ingest == 2 { "ingest-0" } else { "ingest-2" };
+            world.network.cut(victim, Network::STORE);
+            let seen = writers.write_for(8.0).await;
+            assert!(seen.wait < 5.0 && !seen.owners.contains(&victim.into()), "{seen:?}");
+        });
+    }
+}
+
+#[test]
+fn nodes_that_cannot_reach_the_store_lose_their_partitions_however_many_they_are() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        for victim in ["ingest-1", "ingest-2"] {
+            world.network.cut(victim, Network::STORE);
+        }
+        let seen = writers.write_for(10.0).await;
+        assert!(seen.wait < 8.0 && seen.owners == ["ingest-0"], "{seen:?}");
+        writers.assert_calm(40.0).await;
+        world.network.mend("ingest-1", Network::STORE);
+        world.network.mend("ingest-2", Network::STORE);
+        writers.assert_given_back_to("ingest-1").await;
+    });
+}
+
+#[test]
+fn an_outage_of_the_store_suspends_nobody_as_it_begins_or_ends() {
+    stories(0..8, |world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        let cluster = writers.cluster.clone();
+        let outage = async {
+            world.store.faults.lock().outage = true;
+            wait(world.dice.roll(6.0..10.0)).await;
+            world.store.faults.lock().outage = false;
+        };
+        let (_, (), fewest) =
+            tokio::join!(biased; writers.write_for(20.0), outage, fewest_serving(&cluster, 20));
+        assert_eq!(fewest, 5);
+    });
+}
+
+async fn offer_to_leave(cluster: &Cluster, name: &str) {
+    let offer = |node: Node| async move {
+        node.offer_to_leave();
+        Ok(())
+    };
+    cluster.call(name, offer).await.unwrap();
+}
+
+#[test]
+fn ingest_nodes_that_drain_keep_their_partitions_until_another_can_take_them() {
+    for ingest in [1, 2] {
+        story(|world| async move {
+            let mut writers = Writers::start(&world, [ingest, 1, 1]).await;
+            for name in writers.cluster.named(|role| role == Role::Ingest) {
+                offer_to_leave(&writers.cluster, &name).await;
+            }
+            assert!(writers.write_for(15.0).await.wait < 3.0);
+            let successor = writers.cluster.add(Role::Ingest).await;
+            assert_eq!(writers.write_for(8.0).await.owners, [successor]);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_drains_follows_a_new_coordinator() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        offer_to_leave(&writers.cluster, "query-0").await;
+        writers.assert_calm(4.0).await;
+        writers.cluster.kill("ingest-0");
+        writers.assert_taken_from("ingest-0", 3.0).await;
+        assert!(!serving(&writers.cluster, "ingest-1").await.contains(&"query-0".into()));
+    });
+}
+
+#[test]
+fn a_lost_roster_is_written_again_and_stops_nobody() {
+    for is_coordinator_dead in [false, true] {
+        story(|world| async move {
+            let mut writers = Writers::start(&world, [3, 1, 1]).await;
+            if is_coordinator_dead {
+                writers.cluster.kill("ingest-0");
+            }
+            world.store.bucket.lock().delete("members/roster");
+            assert!(writers.write_for(10.0).await.wait < 3.0);
+            writers.assert_calm(10.0).await;
+            assert_intact(&writers.tree).await;
+        });
+    }
+}
+
+#[test]
 fn a_node_on_a_very_slow_network_loses_its_partitions() {
     for_each_victim(|world, mut writers, victim| async move {
         world.network.delays.lock().insert(victim.into(), Duration::from_millis(400));

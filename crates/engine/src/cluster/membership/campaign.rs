@@ -24,7 +24,10 @@ impl Membership {
                 self.read_roster().await?;
                 let (has_lost, turn) = {
                     let state = self.state.lock();
-                    let has_lost = state.coordinator.is_none() && state.has_lost_coordinator();
+                    // One that has left only watches for the successor.
+                    let has_lost = state.coordinator.is_none()
+                        && !state.has_left(self.me.id)
+                        && state.has_lost_coordinator();
                     (has_lost, election::turn(&state.stored, &self.me))
                 };
                 lost_since = has_lost.then(|| lost_since.unwrap_or_else(Instant::now));

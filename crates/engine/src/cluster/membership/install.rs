@@ -1,12 +1,14 @@
 //! Takes in each new version of the roster, from the store or from the coordinator.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::{Membership, State};
+use crate::base::Trace;
 use crate::cluster::Roster;
 use crate::cluster::coordinator::Coordinator;
 use crate::cluster::messages::Liveness;
@@ -18,22 +20,35 @@ use crate::format::roster::{MemberId, StoredRoster};
 /// A node that can be called has a seat well before this many.
 const UNSEATED_ROSTERS: u32 = 6;
 
+/// More than a node can have missed: one that is written again must be news to every member.
+const UNSEEN_ROSTERS: u64 = 1 << 32;
+
 /// A partition's former owners are known for so many changes.
 const KEPT_ROSTERS: usize = 16;
 
 impl Membership {
     pub(super) async fn read_roster(&self) -> Result<()> {
         let known = self.state.lock().stored.version;
-        self.install_from_store(known, self.store.load_roster().await?)
+        self.install_from_store(known, self.store.load_roster().await?).await
     }
 
     /// Writes `next` unless the roster that it was made from has been replaced.
     pub(super) async fn write_roster(&self, next: StoredRoster) -> Result<()> {
-        self.install_from_store(next.version, self.store.replace_roster(next).await?)
+        self.install_from_store(next.version, self.store.replace_roster(next).await?).await
     }
 
     /// `found` was read after the store had had version `known`.
-    fn install_from_store(&self, known: u64, found: StoredRoster) -> Result<()> {
+    async fn install_from_store(&self, known: u64, mut found: StoredRoster) -> Result<()> {
+        if found.version == 0 && known > 0 {
+            // If the store has gone back to before there was a roster, it has lost the witness too.
+            self.witness.confirm(Duration::ZERO, &Trace::default()).await?;
+            tracing::warn!("something has deleted the roster; writing it again");
+            let last = self.state.lock().stored.clone();
+            found = self
+                .store
+                .create_roster(StoredRoster { version: last.version + UNSEEN_ROSTERS, ..last })
+                .await?;
+        }
         if found.version < known {
             return Err(self.store.has_lost(&ROSTER.into()));
         }
@@ -57,7 +72,7 @@ impl Membership {
         state.has_had_seat |= stored.seat(self.me.id).is_some();
         state.rosters_without_seat =
             if stored.seat(self.me.id).is_some() { 0 } else { state.rosters_without_seat + 1 };
-        if state.rosters_without_seat == UNSEATED_ROSTERS && !state.is_leaving {
+        if state.rosters_without_seat == UNSEATED_ROSTERS && !state.has_left(self.me.id) {
             tracing::warn!(
                 url = self.me.url,
                 "this node gets no work, since the coordinator cannot call it; check --advertise"

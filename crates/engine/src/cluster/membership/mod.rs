@@ -22,7 +22,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::gate::Gate;
 use super::load::{Busy, Meter};
-use super::messages::{Liveness, Report};
+use super::messages::{Liveness, Plan, Report};
 use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK};
 use super::{Address, Messenger, Reply, Roster};
 use crate::base::id::mix;
@@ -40,6 +40,7 @@ pub struct Membership {
     pub me: Member,
     pub messenger: Messenger,
     gate: Arc<Gate>,
+    witness: Arc<Witness>,
     store: Store,
     roster: Arc<Mutex<Arc<Roster>>>,
     /// That one and the few before it, newest first.
@@ -67,7 +68,8 @@ impl Membership {
         let membership = Arc::new(Membership {
             messenger: Messenger::new(peers, runtime.clone(), me.clone(), Arc::clone(&roster)),
             me,
-            gate: Gate::new(witness, runtime.clone()),
+            gate: Gate::new(witness.clone(), runtime.clone()),
+            witness,
             store,
             roster,
             rosters: Mutex::default(),
@@ -149,9 +151,14 @@ impl Membership {
         self.meter.lock().add(partition, work);
     }
 
+    /// Hands this node's work over, if and when another can do it.
+    pub fn offer_to_leave(&self) {
+        self.state.lock().plan = Plan::Drain;
+    }
+
     /// Gives up this node's work, and returns once the others have heard of that.
     pub async fn leave(&self) {
-        self.state.lock().is_leaving = true;
+        self.state.lock().plan = Plan::Leave;
         let unseated = async {
             while self.state.lock().stored.seat(self.me.id).is_some() {
                 sleep(HEARTBEAT / 4).await;
@@ -192,7 +199,7 @@ impl Membership {
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
         }
-        let report = Report { store: state.store_checks.report(), is_leaving: state.is_leaving, busy, load };
+        let report = Report { store: state.store_checks.report(), plan: state.plan, busy, load };
         if report.store.wait > STORE_CHECK {
             state.troubled = Some(Instant::now());
         }
@@ -233,7 +240,6 @@ impl Membership {
     }
 
     fn should_campaign(&self, state: &State) -> bool {
-        let has_left = state.is_leaving && state.stored.seat(self.me.id).is_none();
-        state.coordinator.is_none() && !has_left && state.doubts_coordinator(LATE_AFTER)
+        state.coordinator.is_none() && state.doubts_coordinator(LATE_AFTER)
     }
 }

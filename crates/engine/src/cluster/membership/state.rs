@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::store_check::StoreChecks;
 use crate::cluster::coordinator::{Coordinator, suspend};
 use crate::cluster::health::LEAST_PROMPTNESS;
-use crate::cluster::messages::Report;
+use crate::cluster::messages::{Plan, Report};
 use crate::cluster::pulse::Pulse;
 use crate::cluster::timing::{PROMPT, SILENT_AFTER, SLOW_WINDOW, STORE_CHECK};
 use crate::format::roster::{MemberId, StoredRoster};
@@ -28,7 +28,7 @@ pub struct State {
     /// A task is writing the roster, or campaigning.
     pub is_at_store: bool,
     pub has_had_seat: bool,
-    pub is_leaving: bool,
+    pub plan: Plan,
     pub store_checks: StoreChecks,
     /// When this node last stood still, or did not reach the store.
     pub troubled: Option<Instant>,
@@ -48,7 +48,7 @@ impl State {
             report: None,
             is_at_store: false,
             has_had_seat: false,
-            is_leaving: false,
+            plan: Plan::Stay,
             store_checks: StoreChecks::default(),
             troubled: None,
             last_client: None,
@@ -67,6 +67,10 @@ impl State {
     /// Whether this node is fit to call another slow.
     pub fn is_sound(&self) -> bool {
         self.troubled.is_none_or(|troubled| troubled.elapsed() > SLOW_WINDOW)
+    }
+
+    pub fn has_left(&self, me: MemberId) -> bool {
+        self.plan != Plan::Stay && self.stored.seat(me).is_none()
     }
 
     pub fn has_clients(&self) -> bool {
