@@ -37,6 +37,8 @@ const MEMORY_IN_SLOTS: usize = 256;
 /// Entries are made once there is this much work. One after another they take far less CPU than each by itself,
 /// since they find the compressor in its caches.
 const WORK_AT_ONCE: usize = 512 << 10;
+/// Appends are refused while a full slot has waited this long: they would outlast their clients' patience.
+const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 
 /// What is committed whole or not at all.
 #[derive(Default)]
@@ -112,6 +114,7 @@ impl State {
 struct Group {
     entries: Entries,
     bytes: usize,
+    began: Instant,
     /// When an entry last came that was not the first.
     last_joined: Option<Instant>,
     succeeded: oneshot::Sender<()>,
@@ -153,6 +156,11 @@ impl Log {
         self.state.lock().failed
     }
 
+    pub fn is_congested(&self) -> bool {
+        let is_overdue = |group: &Group| self.is_full(group) && group.began.elapsed() > LONGEST_QUEUE;
+        self.state.lock().waiting.front().is_some_and(is_overdue)
+    }
+
     /// Queues an entry behind all earlier ones. If one of those fails, so does this.
     pub fn push(self: &Arc<Self>, entry: Entry) -> Commit {
         self.push_unmade(0, 0, || entry)
@@ -173,6 +181,7 @@ impl Log {
             state.waiting.push_back(Group {
                 entries: Entries::default(),
                 bytes: 0,
+                began: Instant::now(),
                 last_joined: None,
                 succeeded,
                 commit: Commit(outcome.shared()),

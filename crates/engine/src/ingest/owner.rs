@@ -324,6 +324,11 @@ impl Owner {
     }
 
     async fn check_backlog(&self) -> Result<()> {
+        if self.log.is_congested() {
+            return Err(Error::overloaded(
+                "appends come faster than this node's link to the store carries them",
+            ));
+        }
         let (view, storage) = (self.partition.view(&Trace::default()).await?, &self.tree.storage);
         let settings = &storage.settings;
         if view.tail.len() < settings.backlog_slots

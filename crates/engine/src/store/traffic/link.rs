@@ -4,6 +4,9 @@
 //! here: a class starts a transfer only while it and the classes before it have less than the link's **width**
 //! in flight. The width follows what the link is seen to carry. It falls while transfers queue, and rises
 //! while they do not.
+//!
+//! Commits wait for no other class, and not for a store that is merely slow. They have a width of their own, which
+//! falls only when they take seconds, so that those which are begun can finish.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -19,6 +22,11 @@ const LEAST_FOR_MERGES: usize = 24 << 20;
 /// A transfer that takes this much longer than its bytes explain has queued.
 const QUEUED: Duration = Duration::from_millis(400);
 
+/// A commit that takes this long had too many others beside it.
+const SLOW_COMMIT: Duration = Duration::from_secs(4);
+/// A smaller commit never waits, and its time says little of the link.
+const LARGE_COMMIT_BYTES: usize = 64 << 10;
+
 pub struct Link {
     state: Mutex<State>,
     /// Only the first in each class's queue looks at the state.
@@ -28,6 +36,9 @@ pub struct Link {
 
 struct State {
     width: usize,
+    commit_width: usize,
+    /// What each byte of the last large commit took, if that was slow.
+    commit_seconds_a_byte: f64,
     in_flight: [usize; CLASSES],
 }
 
@@ -40,14 +51,23 @@ pub struct Transfer<'a> {
 
 impl Default for Link {
     fn default() -> Self {
-        let state = State { width: *WIDTHS.end(), in_flight: [0; CLASSES] };
+        let state = State {
+            width: *WIDTHS.end(),
+            commit_width: *WIDTHS.end(),
+            commit_seconds_a_byte: 0.0,
+            in_flight: [0; CLASSES],
+        };
         Link { state: Mutex::new(state), turns: Default::default(), freed: Notify::new() }
     }
 }
 
+pub fn is_large_commit(class: Class, bytes: usize) -> bool {
+    class == Class::Commit && bytes >= LARGE_COMMIT_BYTES
+}
+
 impl Link {
     pub async fn enter(&self, class: Class, bytes: usize) -> Transfer<'_> {
-        let _turn = match class.can_wait() && bytes > 0 {
+        let _turn = match (class.can_wait() && bytes > 0) || is_large_commit(class, bytes) {
             true => Some(self.wait_for_room(class).await),
             false => None,
         };
@@ -59,11 +79,18 @@ impl Link {
         self.state.lock().width < WIDTHS.end() / 2
     }
 
+    /// Zero unless commits are slow.
+    pub fn commit_time(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 * self.state.lock().commit_seconds_a_byte)
+    }
+
     async fn wait_for_room(&self, class: Class) -> tokio::sync::MutexGuard<'_, ()> {
         let turn = self.turns[class as usize].lock().await;
         let least = if class == Class::LogMerge { LEAST_FOR_MERGES } else { 0 };
-        let has_room =
-            |state: &State| state.in_flight[..=class as usize].iter().sum::<usize>() < state.width.max(least);
+        let has_room = |state: &State| match class {
+            Class::Commit => state.in_flight[class as usize] < state.commit_width,
+            _ => state.in_flight[..=class as usize].iter().sum::<usize>() < state.width.max(least),
+        };
         loop {
             let freed = self.freed.notified();
             if has_room(&self.state.lock()) {
@@ -77,11 +104,25 @@ impl Link {
 impl Transfer<'_> {
     /// The width settles where a fifth of the bytes queue.
     pub fn note_success(&self, took: Duration) {
+        self.note_end(took);
         let width = &mut self.link.state.lock().width;
         *width = match took > QUEUED + transfer_time(self.bytes) {
             true => width.saturating_sub(self.bytes).max(*WIDTHS.start()),
             false => (*width + self.bytes / 4).min(*WIDTHS.end()),
         };
+    }
+
+    /// Also for one that was given up.
+    pub fn note_end(&self, took: Duration) {
+        if is_large_commit(self.class, self.bytes) {
+            let mut state = self.link.state.lock();
+            let (width, seconds) = match took > SLOW_COMMIT {
+                true => (state.commit_width / 2, took.as_secs_f64()),
+                false => (state.commit_width + self.bytes, 0.0),
+            };
+            state.commit_width = width.clamp(*WIDTHS.start(), *WIDTHS.end());
+            state.commit_seconds_a_byte = seconds / self.bytes as f64;
+        }
     }
 }
 

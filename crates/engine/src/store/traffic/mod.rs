@@ -2,13 +2,14 @@
 //!
 //! A request has a [`Class`], and goes through four steps:
 //! 1. It takes a place in its class's `window`, which narrows while the store throttles.
-//! 2. If its class can wait, it waits for room on the node's `link`, which earlier classes get first.
+//! 2. If its class can wait, or it is a large commit, it waits for room on the node's `link`, which earlier classes get first.
 //! 3. It is sent. If it fails, it is sent again after a pause. Writes to one name keep their `pace`.
 //! 4. If it is slow, it is raced against one of a few `copies`. Those wait longer under throttling, and on a
 //!    full link.
 //!
 //! A request that someone waits for is given up after the store's deadline. A job's request has sixteen times
-//! as long, since its failure would waste thousands that succeeded.
+//! as long, since its failure would waste thousands that succeeded. A large commit that has met no failure goes
+//! on while the store answers other requests: its bytes are probably moving, and would only be sent again.
 
 mod copies;
 mod link;
@@ -23,10 +24,11 @@ pub use copies::is_copy_of_slow_request;
 use copies::{Copies, DELAYS, IS_COPY};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use link::Link;
+use link::{Link, is_large_commit};
 use object_store::path::Path;
 use pace::Pacer;
 pub use pace::REWRITE_INTERVAL;
+use parking_lot::Mutex;
 use rootline_protocol::{Error, Result, Role};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use window::Window;
@@ -46,6 +48,10 @@ const STALL: Duration = Duration::from_millis(500);
 const DROPPED_BYTES: usize = 1 << 20;
 /// From this commit interval on, a batch seldom waits for two writes, and fewer of them are worth a copy.
 const LONG_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A large commit's share of the link is taken to be at least this, for less than the HTTP client's own limit.
+const LEAST_BYTES_A_SECOND: f64 = 4e3;
+const LONGEST_COMMIT: Duration = Duration::from_secs(280);
 
 /// In the order in which they get the link. Each has places of its own, so no backlog holds up another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,6 +117,7 @@ pub struct Traffic {
     /// Both of these are for reads, then for writes.
     lanes: [[Lane; 2]; CLASSES],
     links: [Link; 2],
+    last_success: Mutex<Instant>,
 }
 
 /// At the slowest speed that is not yet suspicious: half of what one connection to S3 moves.
@@ -137,7 +144,14 @@ impl Traffic {
             lane(256.min(reads), 0.02, patient),
         ];
         let (pacer, deadline) = (Pacer::new(settings.one_write_a_second), settings.store_deadline);
-        Traffic { runtime, pacer, deadline, lanes, links: Default::default() }
+        Traffic {
+            runtime,
+            pacer,
+            deadline,
+            lanes,
+            links: Default::default(),
+            last_success: Instant::now().into(),
+        }
     }
 
     /// Waits until no read of the class is queueing.
@@ -170,20 +184,29 @@ impl Traffic {
         let (allowed, transfer) = (class.deadlines() * self.deadline, transfer_time(bytes));
         let crowded = |_| Error::overloaded("too many requests are waiting for the object store");
         let enter = || async { (window.enter().await, link.enter(class, bytes).await) };
-        let mut place = timeout(allowed, enter()).await.map_err(crowded)?;
+        let is_large_commit = is_large_commit(class, bytes);
+        // It waits only for other commits, each of which ends.
+        let mut place = match is_large_commit {
+            true => enter().await,
+            false => timeout(allowed, enter()).await.map_err(crowded)?,
+        };
 
         // While the store or the link is short, only a request that seems lost is repeated.
-        let least_patience = || {
+        let least_patience = |age_at_last_copy: Duration| {
             let is_short = window.is_throttled() || link.is_full();
             let spacing = written.map_or(Duration::ZERO, |_| self.pacer.interval());
-            spacing.max((DELAYS.end + 4 * transfer) * is_short.into())
+            // Each copy slows the others down, so these get rarer.
+            let moving = (2 * link.commit_time(bytes)).max(4 * age_at_last_copy) * is_large_commit.into();
+            spacing.max((DELAYS.end + 4 * transfer) * is_short.into()).max(moving)
         };
         let start = |is_copy| {
             written.inspect(|path| self.pacer.note_write(path));
             IS_COPY.scope(is_copy, attempt()).map(move |result| (result, is_copy))
         };
         let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start(false)]), Instant::now());
-        let (deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
+        let (mut deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
+        let at_least_speed = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND);
+        let mut moves_until = is_large_commit.then(|| sent + LONGEST_COMMIT.min(allowed + at_least_speed));
         let (mut patience, mut backoff) = (copies.delay() + transfer, BACKOFFS.start);
         let (mut next_attempt, mut copied) = (sent + patience, sent);
         let (mut cause, mut is_noted, mut needs_retry) = ("no reply".into(), false, false);
@@ -192,6 +215,7 @@ impl Traffic {
                 biased;
                 Some((result, is_copy)) = attempts.next() => match result {
                     Ok(value) => {
+                        *self.last_success.lock() = Instant::now();
                         window.note_success(copied.elapsed());
                         place.1.note_success(sent.elapsed());
                         if !is_noted {
@@ -209,6 +233,7 @@ impl Traffic {
                             let longest = if class <= Class::Record { THROTTLED_BACKOFF } else { BACKOFFS.end };
                             backoff = backoff.clamp(THROTTLED_BACKOFF, longest);
                         }
+                        moves_until = None;
                         // A copy that is still open may never be sent.
                         (cause, is_noted, needs_retry) = (error, true, needs_retry || !is_copy);
                         next_attempt = Instant::now() + self.runtime.jitter(backoff);
@@ -216,7 +241,11 @@ impl Traffic {
                     }
                 },
                 () = sleep_until(next_attempt.min(deadline)) => {
+                    if let Some(latest) = moves_until {
+                        deadline = deadline.max(latest.min(*self.last_success.lock() + self.deadline));
+                    }
                     if Instant::now() >= deadline {
+                        place.1.note_end(sent.elapsed());
                         metrics.store_timeouts.inc();
                         return Err(Error::unavailable(format!("the object store does not answer: {cause}")));
                     }
@@ -224,6 +253,7 @@ impl Traffic {
                         copies.note_request(bytes, true);
                     }
                     metrics.store_stalls.inc_by((Instant::now() >= stalled).into());
+                    let copy_due = copied + least_patience(copied.saturating_duration_since(sent));
                     if std::mem::take(&mut needs_retry) {
                         drop(place);
                         place = timeout_at(deadline, enter()).await.map_err(crowded)?;
@@ -232,8 +262,9 @@ impl Traffic {
                         }
                         sent = Instant::now();
                         attempts.push(start(false));
-                    } else if copied.elapsed() < least_patience() {
-                        next_attempt = copied + least_patience();
+                    } else if Instant::now() < copy_due {
+                        // Meanwhile its stalls have the node test the store.
+                        next_attempt = if is_large_commit { copy_due.min(Instant::now() + DELAYS.end) } else { copy_due };
                         continue;
                     } else if copies.try_spend(bytes) {
                         metrics.store_hedges.inc();

@@ -212,3 +212,34 @@ async fn a_failed_read_is_sent_again_although_its_copy_is_withheld() {
     let outcome = node.run(READ, attempt).await;
     assert_eq!(outcome, Ok(()), "after {:?}, {} sent", began.elapsed(), sent.lock());
 }
+
+/// Each partition's writer has a full slot whenever its last has landed, and the node tests the store meanwhile.
+#[tokio::test(start_paused = true)]
+async fn commits_that_offer_more_than_the_link_carries_all_finish_and_waste_little() {
+    for (rate, partitions) in [(8e6, 8), (45e6, 64), (1e6, 8), (3e5, 4)] {
+        let (node, wire, saved) = (traffic(false), Wire::new(rate), Mutex::new(0_u64));
+        let commit = async |_| loop {
+            wire.upload(&node, Class::Commit, 8 << 20).await.unwrap();
+            *saved.lock() += 8 << 20;
+        };
+        let test_store = async {
+            loop {
+                wire.upload(&node, Class::Liveness, 100).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let all = async { tokio::join!(join_all((0..partitions).map(commit)), test_store) };
+        let seconds = 4e9 / rate.max(4e6);
+        assert!(timeout(Duration::from_secs_f64(seconds), all).await.is_err());
+        let share = *saved.lock() as f64 / seconds / rate;
+        assert!(share > 0.75, "{share} of {rate} bytes a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_commit_is_given_up_in_time_if_the_store_answers_nothing() {
+    let (node, began, path) = (traffic(false), Instant::now(), Path::from("a"));
+    let commit = Request { class: Class::Commit, bytes: 8 << 20, written: Some(&path) };
+    assert!(node.run(commit, std::future::pending::<Attempt<()>>).await.is_err());
+    assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
+}
