@@ -205,7 +205,12 @@ impl Cluster {
     }
 
     pub async fn restore(&self, tree: &'static str) -> Result<Copied> {
-        self.command("restore", |environment| {
+        self.restore_as("restore", tree).await
+    }
+
+    /// Runs `rootline restore` as a process of this name.
+    pub async fn restore_as(&self, process: &str, tree: &'static str) -> Result<Copied> {
+        self.command(process, |environment| {
             rootline_engine::restore(environment.clone(), environment.store, tree)
         })
         .await

@@ -11,7 +11,9 @@ pub enum Object {
     Witness,
     Descriptor,
     StreamName,
+    RestoreClaim,
     Manifest,
+    Watermark,
     Slot,
     /// A file of a run.
     Data,
@@ -29,6 +31,7 @@ impl Object {
             ["witnesses", _] => Some(Object::Witness),
             ["catalog", _] => Some(Object::Descriptor),
             ["trees", _, "streams", _] => Some(Object::StreamName),
+            ["trees", _, "restored"] => Some(Object::RestoreClaim),
             ["trees", _, "levels", "manifest"] => Some(Object::LevelsManifest),
             ["trees", _, "levels", "data", _, name] => {
                 Some(if u64::from_str_radix(name, 16).ok()? & 1 << 19 == 0 {
@@ -38,6 +41,7 @@ impl Object {
                 })
             }
             ["trees", _, _, "manifest"] => Some(Object::Manifest),
+            ["trees", _, _, "watermark"] => Some(Object::Watermark),
             ["trees", _, _, "log", _] => Some(Object::Slot),
             ["trees", _, _, "data", ..] => Some(Object::Data),
             _ => None,

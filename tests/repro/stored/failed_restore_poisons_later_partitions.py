@@ -8,7 +8,6 @@ Expected: the grown tree answers and is sound.
 --control leaves out the restore that fails.
 """
 
-# Open: After a failed restore and a good one, the tree turns `corrupt` when it grows.
 
 from rig_store import *
 

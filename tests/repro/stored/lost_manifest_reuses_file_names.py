@@ -12,7 +12,6 @@ is higher (lsm/continuity.rs, continues).
 Expected: the path, `corrupt`, a retryable error, or a node that stops. Never `unknown_node`.
 --control leaves the manifest alone."""
 
-# Open: A manifest that is lost early is begun again, and a node calls a later append unknown.
 
 from rig_store import *
 

@@ -9,7 +9,6 @@ Expected: the later file is kept, so that the newest manifest brings its nodes b
 --control appends nothing in between.
 """
 
-# Open: After a manifest goes back, counts are short and the next merge overwrites a later file.
 
 from rig_store import *
 

@@ -7,7 +7,6 @@ collector deletes every file of that number without asking whether the manifest 
 Expected: the run's files stay, and the nodes, all of which were in the copy, can be read.
 """
 
-# Open: A live run is collected as the garbage of a lost job with the same number.
 
 from rig_store import *
 

@@ -10,7 +10,6 @@ Expected: the late restore fails, and the live tree keeps every acknowledged app
 --control kills the first restore before the second begins.
 """
 
-# Open: A slow restore overwrites the log of a tree that another restore brought back and writers have extended.
 
 from rig_store import *
 

@@ -100,9 +100,31 @@ pub async fn archived(
     Ok((listed.collect(), end))
 }
 
+/// Where copies go.
+pub enum Side {
+    /// A copy there that differs is damaged, or was left by a backup that failed.
+    Backup(Arc<Storage>),
+    /// Writers may be at work there, so nothing is replaced.
+    Tree(Arc<Storage>),
+}
+
+impl Side {
+    fn storage(&self) -> &Storage {
+        let (Side::Backup(storage) | Side::Tree(storage)) = self;
+        storage
+    }
+
+    async fn write(&self, path: &Path, bytes: Bytes) -> Result<()> {
+        match self {
+            Side::Backup(backup) => backup.store.overwrite(path, bytes).await,
+            Side::Tree(storage) => storage.store.upload(path, bytes).await,
+        }
+    }
+}
+
 pub struct Copier {
     from: Arc<Storage>,
-    to: Arc<Storage>,
+    to: Side,
     /// The incarnation in whose folder the copies go.
     to_tree: u64,
     /// What the other side is known to have, archived runs aside, by its keys there.
@@ -111,7 +133,7 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub fn new(from: Arc<Storage>, (to, to_tree): (Arc<Storage>, u64), there: Vec<Listed>) -> Arc<Self> {
+    pub fn new(from: Arc<Storage>, (to, to_tree): (Side, u64), there: Vec<Listed>) -> Arc<Self> {
         let there = there.into_iter().map(|listed| (listed.file, listed.print)).collect::<FxHashMap<_, _>>();
         Arc::new(Copier { from, to, to_tree, there: there.into(), copied: Mutex::default() })
     }
@@ -159,7 +181,7 @@ impl Copier {
 
     /// Copies those below the floor, which say whether a token or a backup from before is of this history.
     pub async fn copy_fences(self: &Arc<Self>, part: &PartitionImage) -> Result<()> {
-        let there = self.to.store.list(&part.under(self.to_tree).key.log()).await?;
+        let there = self.to.storage().store.list(&part.under(self.to_tree).key.log()).await?;
         let there: FxHashSet<_> = there.into_iter().map(|object| object.location).collect();
         let copy = async |object: ObjectMeta| {
             if let Some(file @ FileKey { name: FileName::Slot(number), .. }) =
@@ -203,7 +225,7 @@ impl Copier {
         if lacks_nonce(&bytes, nonce) {
             return Err(Fault::Missing(file.path().into()));
         }
-        self.to.store.upload(&self.copy_of(file).path(), bytes.clone()).await?;
+        self.to.write(&self.copy_of(file).path(), bytes.clone()).await?;
         let mut copied = self.copied.lock();
         (copied.files, copied.bytes) = (copied.files + 1, copied.bytes + bytes.len() as u64);
         Ok(())
@@ -216,7 +238,7 @@ impl Copier {
             storage.store.read(&file.path(), Extent::first(START_BYTES), &Trace::default(), keep).await
         };
 
-        match start(&self.to, self.copy_of(file)).await {
+        match start(self.to.storage(), self.copy_of(file)).await {
             Err(Fault::Missing(_)) => Ok(false),
             Ok((_, start)) if lacks_nonce(&start, nonce) => Ok(false),
             there => Ok(there? == start(&self.from, file).await?),
@@ -266,14 +288,14 @@ async fn for_each_object<F: Future<Output = Result<()>>>(
 /// Copies the names of a tree's streams that `is_wanted` accepts.
 pub async fn copy_names<F: Future<Output = Result<bool>>>(
     (from, from_tree): (&Storage, u64),
-    (to, to_tree): (&Storage, u64),
+    (to, to_tree): (&Side, u64),
     is_wanted: impl Fn(StreamName) -> F,
 ) -> Result<()> {
     let copy = async |ObjectMeta { location, .. }| {
         let name: StreamName = from.store.load(&location, &Trace::default()).await?;
         let (bytes, path) =
             (name.encode(), names::stream_name(to_tree, location.filename().unwrap_or_default()));
-        if is_wanted(name).await? { to.store.upload(&path, bytes).await } else { Ok(()) }
+        if is_wanted(name).await? { to.write(&path, bytes).await } else { Ok(()) }
     };
     for_each_object(from, &names::stream_names(from_tree), copy).await
 }

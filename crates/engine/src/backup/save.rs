@@ -7,7 +7,7 @@ use itertools::Itertools;
 use object_store::ObjectStore;
 use rootline_protocol::{Code, Error, Result};
 
-use super::files::{self, Copier, another_history};
+use super::files::{self, Copier, Side, another_history};
 use super::image::Image;
 use super::inventory::replaced_files;
 use super::{Copied, storages};
@@ -33,7 +33,7 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
         there = unless_damaged(files::recent(&backup, &previous.partitions).await)?.unwrap_or_default();
         archived_to = previous.partitions.iter().map(|part| part.manifest.archive.end).collect();
     }
-    let copier = Copier::new(source.clone(), (backup.clone(), tree.salt), there);
+    let copier = Copier::new(source.clone(), (Side::Backup(backup.clone()), tree.salt), there);
     let (image, replaced) = match copy_all(&tree, &backup, &copier, archived_to).await? {
         Some(whole) => whole,
         None => {
@@ -46,7 +46,8 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
         }
     };
     // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
-    files::copy_names((&source, tree.id), (&backup, tree.salt), |_| ready(Ok(true))).await?;
+    files::copy_names((&source, tree.id), (&Side::Backup(backup.clone()), tree.salt), |_| ready(Ok(true)))
+        .await?;
 
     let (record, committed) = (image.record(version), image.record(version + 1));
     let commit = |stored: &mut BackupRecord| {

@@ -74,15 +74,22 @@ impl Root for Manifest {
         &mut self.searched_to
     }
 
+    fn names(&self, file: FileName) -> bool {
+        match file {
+            FileName::Slot(number) => number >= self.floor,
+            FileName::Data(name) => self.named_files().contains(&name),
+        }
+    }
+
     async fn needs(&self, files: &Files, file: FileName, bytes: u64) -> Outcome<bool> {
         let name = match file {
-            FileName::Slot(number) if number >= self.floor => return Ok(true),
+            _ if self.names(file) => return Ok(true),
             FileName::Slot(number) => {
                 return Ok(collect::is_fence(&files.storage, files.folder.slot(number), bytes).await?);
             }
             FileName::Data(name) => name,
         };
-        if self.named_files().contains(&name) || is_archived(&self.archive, files, name).await? {
+        if is_archived(&self.archive, files, name).await? {
             return Ok(true);
         }
         let Some(label) = files.label(name).await? else { return Ok(false) };

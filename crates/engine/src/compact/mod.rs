@@ -332,7 +332,7 @@ impl Compactor {
         lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
         for old in store.load::<Descriptor>(&path, &Trace::default()).await?.retired {
             let partitions = (0..old.partitions).map(|number| PartitionKey { tree: old.id, number });
-            try_join_all(partitions.map(|key| collect::collect_dropped(&self.storage, key))).await?;
+            try_join_all(partitions.map(|key| collect::collect_dropped(&self.storage, name, key))).await?;
             collect::collect_derived(&self.storage, old.id).await?;
             let forget = |descriptor: &mut Descriptor| {
                 descriptor.retired.retain(|retired| *retired != old);

@@ -231,7 +231,7 @@ impl Visit<'_> {
                 (self.log_merges, self.log_merge) =
                     (self.log_merges + 1, Some((manifest.floor, Instant::now())));
             }
-            partition.install_manifest(manifest);
+            partition.adopt_manifest(manifest, view, &Trace::default()).await?;
         }
         if duty != Duty::Helper {
             let holders = self.worker.long_holders(&partition.known().manifest);

@@ -35,3 +35,22 @@ impl Versioned for BackupRecord {
         &mut self.version
     }
 }
+
+/// Gives an incarnation to the restores of one snapshot, which all write the same bytes there.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RestoreClaim {
+    pub version: u64,
+    /// A hash of the backup's record. Set once.
+    pub snapshot: Option<u64>,
+}
+
+impl Record for RestoreClaim {
+    const MAGIC: [u8; 4] = *b"RLRC";
+    const VERSION: u16 = 5;
+}
+
+impl Versioned for RestoreClaim {
+    fn version(&mut self) -> &mut u64 {
+        &mut self.version
+    }
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rootline_protocol::{Code, Result};
 
-use super::backup::BackupRecord;
+use super::backup::{BackupRecord, RestoreClaim};
 use super::block::Block;
 use super::descriptor::Descriptor;
 use super::excerpt::Excerpt;
@@ -15,6 +15,7 @@ use super::record::{Beat, Count, Record};
 use super::roster::StoredRoster;
 use super::rows::decode_page;
 use super::stream_name::StreamName;
+use super::watermark::Watermark;
 
 /// Describes any object that Rootline stores, and checks its checksums on the way.
 pub fn inspect(object: Bytes) -> Result<String> {
@@ -30,9 +31,11 @@ pub fn inspect(object: Bytes) -> Result<String> {
                 )
             })
         })
+        .or_else(|| RestoreClaim::decode(&object).map(|claim| format!("{claim:?}\n")))
         .or_else(|| Run::decode(&object).map(|run| format!("{run:#?}\n")))
         .or_else(|| StoredRoster::decode(&object).map(|roster| format!("{roster:#?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
+        .or_else(|| Watermark::decode(&object).map(|mark| format!("{mark:?}\n")))
         .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))
         .or_else(|| LevelsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| {

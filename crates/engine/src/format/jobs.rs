@@ -14,7 +14,7 @@ const MOST_UNPUBLISHED: usize = 256;
 /// `W` describes a job's work.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Jobs<W> {
-    /// Numbers are never used twice, since files are named after them.
+    /// Files are named after their jobs, so no number may come back. See [`Self::catch_up`].
     pub next: u64,
     pub claims: Vec<Claim<W>>,
     /// Oldest first.
@@ -36,6 +36,13 @@ pub struct Claim<W> {
     /// The member that runs the job.
     pub holder: u64,
     pub work: W,
+}
+
+/// Tells a claim from one of the same number in another history of its root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClaimId {
+    pub job: u64,
+    pub token: u64,
 }
 
 /// Files that no later root can name.
@@ -67,7 +74,19 @@ impl<W> Default for Jobs<W> {
     }
 }
 
+impl<W> Claim<W> {
+    pub fn id(&self) -> ClaimId {
+        ClaimId { job: self.job, token: self.token }
+    }
+}
+
 impl<W> Jobs<W> {
+    /// A count goes back with its root, and the store's clock does not. So no job is numbered below the time of its
+    /// claim, which runs faster than jobs are counted.
+    pub fn catch_up(&mut self, unix_ms: u64) {
+        self.next = self.next.max(unix_ms);
+    }
+
     pub fn claim(&mut self, token: u64, holder: u64, work: W) {
         self.claims.push(Claim { job: self.next, token, holder, work });
         self.next += 1;
@@ -76,6 +95,15 @@ impl<W> Jobs<W> {
     /// Removes the job's claim so that its files can be published, and says whether it was there.
     pub fn release(&mut self, job: u64) -> bool {
         self.claims.extract_if(.., |claim| claim.job == job).count() > 0
+    }
+
+    /// Makes garbage of a job that will never publish, unless another claim has its number.
+    pub fn abandon(&mut self, id: ClaimId) {
+        self.claims.retain(|claim| claim.id() != id);
+        if self.claims.iter().all(|claim| claim.job != id.job) {
+            self.next = self.next.max(id.job + 1);
+            self.discard(Garbage::Job(id.job));
+        }
     }
 
     pub fn revoke(&mut self, mut is_lost: impl FnMut(&Claim<W>) -> bool) {
@@ -108,15 +136,19 @@ impl<W> Jobs<W> {
 
     /// Whether the file is waiting to be deleted, or is a job's that is claimed or not numbered yet.
     pub fn accounts_for(&self, file: FileName) -> bool {
-        let is_in = |garbage: &Garbage| match (garbage, file) {
+        let is_open = |job| job >= self.next || self.claims.iter().any(|claim| claim.job == job);
+        matches!(file, FileName::Data(name) if is_open(job_of(name))) || self.has_discarded(file)
+    }
+
+    /// Whether the garbage names the file itself, and not only its job.
+    pub fn has_discarded(&self, file: FileName) -> bool {
+        self.garbage.iter().any(|garbage| match (garbage, file) {
             (&Garbage::Files { first, count }, FileName::Data(number))
             | (&Garbage::Slots { first, count }, FileName::Slot(number)) => {
                 (first..first + u64::from(count)).contains(&number)
             }
             _ => false,
-        };
-        let is_open = |job| job >= self.next || self.claims.iter().any(|claim| claim.job == job);
-        matches!(file, FileName::Data(name) if is_open(job_of(name))) || self.garbage.iter().any(is_in)
+        })
     }
 
     /// Where the entries of `garbage` stand among all that there have been.

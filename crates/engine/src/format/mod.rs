@@ -26,6 +26,7 @@ pub mod stream_name;
 pub mod table;
 pub mod tally;
 pub mod upgrade;
+pub mod watermark;
 
 /// The format that this program writes.
 pub const LATEST: u16 = 4;

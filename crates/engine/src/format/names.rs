@@ -48,6 +48,11 @@ pub fn stream_names(tree: u64) -> Path {
     tree_folder(tree).join("streams")
 }
 
+/// A dropped tree's is collected with its streams' names.
+pub fn restore_claim(tree: u64) -> Path {
+    tree_folder(tree).join("restored")
+}
+
 /// It holds the backup's record, and the tree's files under their own keys.
 pub fn backup_folder(tree: &str) -> Path {
     Path::from_iter(["backups", tree])
@@ -115,6 +120,10 @@ impl PartitionKey {
 
     pub fn manifest(self) -> Path {
         self.folder().manifest()
+    }
+
+    pub fn watermark(self) -> Path {
+        self.folder().path().join("watermark")
     }
 
     pub fn log(self) -> Path {

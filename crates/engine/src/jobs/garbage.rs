@@ -12,21 +12,31 @@ use itertools::Itertools;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
-use super::collect;
+use super::Root;
+use super::gate::Gate;
+use super::orphans::unneeded;
 use crate::base::fault::Fault;
 use crate::base::{Stage, Trace};
 use crate::format::file::Extent;
-use crate::format::jobs::{Garbage, Jobs};
+use crate::format::jobs::Garbage;
 use crate::format::names::{self, FILES_IN_FLIGHT, FileKey, Folder};
 use crate::lsm::Storage;
+use crate::lsm::table::Files;
+use crate::store::Fetched;
 
 pub struct Collector {
     storage: Arc<Storage>,
     folder: Folder,
-    /// When the record was first seen to reach each position.
-    seen: VecDeque<(Instant, u64)>,
+    seen: VecDeque<Sighting>,
     deleting: Option<RemoteHandle<Result<u64>>>,
     deleted: u64,
+}
+
+/// When the garbage was first seen to reach a position, and in which version of the root.
+struct Sighting {
+    at: Instant,
+    end: u64,
+    version: u64,
 }
 
 impl Collector {
@@ -47,21 +57,24 @@ impl Collector {
     }
 
     /// Starts on what is due.
-    pub fn collect<W>(&mut self, jobs: &Jobs<W>) {
+    pub fn collect<T: Root>(&mut self, root: &T) {
+        let (jobs, start) = (root.jobs(), self.deleted());
         let positions = jobs.garbage_positions();
-        let start = positions.start.max(self.deleted());
-        self.seen.retain(|(_, end)| *end > start);
-        if self.seen.back().map_or(start, |(_, end)| *end) < positions.end {
-            self.seen.push_back((Instant::now(), positions.end));
+        let start = positions.start.max(start);
+        self.seen.retain(|seen| seen.end > start);
+        if self.seen.back().map_or(start, |seen| seen.end) < positions.end {
+            let version = *root.clone().version();
+            self.seen.push_back(Sighting { at: Instant::now(), end: positions.end, version });
         }
         let grace = self.storage.settings.collection_grace;
-        let due = self.seen.iter().take_while(|(since, _)| since.elapsed() >= grace).last();
+        let due = self.seen.iter().take_while(|seen| seen.at.elapsed() >= grace).last();
         if self.deleting.is_none()
-            && let Some(&(_, end)) = due
+            && let Some(&Sighting { end, version, .. }) = due
             && let Some(due) =
                 jobs.garbage.get((start - positions.start) as usize..(end - positions.start) as usize)
         {
-            let deleting = delete(self.storage.clone(), self.folder, due.to_vec());
+            let files = Files { storage: self.storage.clone(), folder: self.folder, is_lossy: false };
+            let deleting = delete::<T>(files, version, due.to_vec());
             let deleting = self.storage.runtime.in_stage(Stage::Collection, deleting);
             self.deleting =
                 Some(self.storage.runtime.spawn_child(deleting.map(move |done| done.map(|()| end))));
@@ -69,51 +82,54 @@ impl Collector {
     }
 }
 
-async fn delete(storage: Arc<Storage>, folder: Folder, garbage: Vec<Garbage>) -> Result<()> {
-    let mut files = Vec::new();
+async fn delete<T: Root>(files: Files, version: u64, garbage: Vec<Garbage>) -> Result<()> {
+    let (gate, folder) = (Gate::<T>::new(files.storage.clone(), files.folder, version), files.folder);
+    let mut named = Vec::new();
     for garbage in garbage {
         match garbage {
             Garbage::Files { first, count } => {
-                files.extend((first..).take(count as usize).map(|name| folder.data(name)))
+                named.extend((first..).take(count as usize).map(|name| folder.data(name)))
             }
             Garbage::Slots { first, count } => {
-                files.extend((first..).take(count as usize).map(|slot| folder.slot(slot)))
+                named.extend((first..).take(count as usize).map(|slot| folder.slot(slot)))
             }
             Garbage::Job(job) => {
-                delete_job(&storage, folder, job, 0).await?;
+                delete_job(&files, &gate, job, 0).await?;
                 if matches!(folder, Folder::Levels(_)) {
-                    delete_job(&storage, folder, job, names::FIRST_VALUE_FILE).await?;
+                    delete_job(&files, &gate, job, names::FIRST_VALUE_FILE).await?;
                 }
             }
         }
     }
-    collect::delete(&storage, files.iter().map(|file| file.path())).await
+    gate.delete_files(named, |root, file| root.jobs().has_discarded(file)).await
 }
 
 /// A job numbers its files from `start`, and has only so many in flight. So a longer gap is its end.
-async fn delete_job(storage: &Storage, folder: Folder, job: u64, start: usize) -> Result<()> {
-    let exists = async |file: FileKey| match storage
-        .store
-        .read(&file.path(), Extent::first(1), &Trace::default(), |_| Some(()))
-        .await
-    {
-        Err(Fault::Missing(_)) => Ok(None),
-        Err(Fault::Other(error)) => Err(error),
-        _ => Ok(Some(file)),
+async fn delete_job<T: Root>(files: &Files, gate: &Gate<T>, job: u64, start: usize) -> Result<()> {
+    let Files { storage, folder, .. } = files;
+    let with_size = async |file: FileKey| {
+        let size = |read: Fetched| Some(read.meta.size);
+        match storage.store.read(&file.path(), Extent::first(1), &Trace::default(), size).await {
+            Err(Fault::Missing(_)) => Ok(None),
+            size => Result::<_>::Ok(Some((file, size?))),
+        }
     };
     let mut windows = Vec::new();
     for first in (start..).step_by(FILES_IN_FLIGHT + 1) {
-        let files =
+        let window =
             (first..=first + FILES_IN_FLIGHT).map(|number| folder.data(names::data_file(job, number)));
-        let found = try_join_all(files.map(exists).collect_vec()).await?.into_iter().flatten().collect_vec();
+        let found =
+            try_join_all(window.map(with_size).collect_vec()).await?.into_iter().flatten().collect_vec();
         if found.is_empty() {
             break;
         }
         windows.push(found);
     }
     // From the end, so that an interruption leaves no gap.
-    while let Some(files) = windows.pop() {
-        collect::delete(storage, files.iter().map(|file| file.path())).await?;
+    while let Some(window) = windows.pop() {
+        // A job of the same number, in another history of the root, may have published them.
+        let dead = unneeded(files, window, &*gate.look().await?).await?;
+        gate.delete_files(dead, |root, file| !root.names(file)).await?;
     }
     Ok(())
 }

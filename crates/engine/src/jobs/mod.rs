@@ -1,9 +1,11 @@
 //! Background work of any kind: hearing of it (`nudger`), keeping at it (`chores`), claiming and
-//! publishing it (`worker`) as far as its `load` allows, and deleting what it leaves behind (`garbage`, `collect`, `orphans`).
+//! publishing it (`worker`) as far as its `load` allows, and deleting what it leaves behind (`garbage`, `collect`, `orphans`)
+//! through one `gate`.
 
 mod chores;
 pub mod collect;
 mod garbage;
+mod gate;
 mod load;
 mod nudger;
 mod orphans;

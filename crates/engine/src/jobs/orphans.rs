@@ -6,7 +6,8 @@
 //! before it writes, and job numbers are not reused.
 //!
 //! Doubt deletes nothing. A file stays if what would show it live cannot be read, and if the root has not yet
-//! numbered its job, which a root that was lost or has gone back would not have.
+//! numbered its job. A manifest that has gone back so far that it needs a later job's file is `corrupt`, and is
+//! not searched.
 
 use std::sync::Arc;
 
@@ -18,7 +19,8 @@ use object_store::path::Path;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep};
 
-use super::{Root, collect, worker};
+use super::gate::Gate;
+use super::{Root, worker};
 use crate::base::Trace;
 use crate::format::names::{self, FileKey, Folder};
 use crate::lsm::Storage;
@@ -83,7 +85,10 @@ async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
         let orphans = orphans_among(&files, &listed, &root).await?;
         if !orphans.is_empty() {
             sleep(storage.settings.collection_grace).await;
-            collect::delete(storage, orphans.iter().map(|file| file.path())).await?;
+            let gate = Gate::<T>::new(storage.clone(), *folder, *root.version());
+            let listed = sized(*folder, &listed).filter(|(file, _)| orphans.contains(file)).collect();
+            let still = unneeded(&files, listed, &*gate.look().await?).await?;
+            gate.delete_files(still, |root, file| !root.names(file)).await?;
         }
         if searched_to == after {
             return Ok(());
@@ -98,8 +103,19 @@ async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
 
 /// The `listed` files that `root`, which was read after the listing, shows to be of no use.
 pub async fn orphans_among<T: Root>(files: &Files, listed: &[ObjectMeta], root: &T) -> Result<Vec<FileKey>> {
-    let listed =
-        listed.iter().filter_map(|object| Some((files.folder.file_at(&object.location)?, object.size)));
+    unneeded(files, sized(files.folder, listed).collect(), root).await
+}
+
+fn sized(folder: Folder, listed: &[ObjectMeta]) -> impl Iterator<Item = (FileKey, u64)> {
+    listed.iter().filter_map(move |object| Some((folder.file_at(&object.location)?, object.size)))
+}
+
+/// The same for files, with their sizes, that were `found` in any way.
+pub(super) async fn unneeded<T: Root>(
+    files: &Files,
+    found: Vec<(FileKey, u64)>,
+    root: &T,
+) -> Result<Vec<FileKey>> {
     let check = async |(file, bytes): (FileKey, u64)| {
         match root.needs(files, file.name, bytes).await {
             // A file that was replaced meanwhile is such damage too. Then another search follows.
@@ -107,7 +123,8 @@ pub async fn orphans_among<T: Root>(files: &Files, listed: &[ObjectMeta], root: 
             is_needed => Result::<_>::Ok((!is_needed?).then_some(file)),
         }
     };
-    let checks = listed.filter(|(file, _)| !root.jobs().accounts_for(file.name)).map(check).collect_vec();
+    let checks =
+        found.into_iter().filter(|(file, _)| !root.jobs().accounts_for(file.name)).map(check).collect_vec();
     let orphans: Vec<_> = stream::iter(checks).buffer_unordered(CHECKS_IN_FLIGHT).try_collect().await?;
     Ok(orphans.into_iter().flatten().collect())
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -111,8 +113,12 @@ impl Root for Numbers {
         unreachable!("collection alone must leave no file behind")
     }
 
-    async fn needs(&self, _: &Files, _: FileName, _: u64) -> Outcome<bool> {
-        unreachable!("collection alone must leave no file behind")
+    fn names(&self, file: FileName) -> bool {
+        self.table.segments().any(|segment| FileName::Data(segment.name) == file)
+    }
+
+    async fn needs(&self, _: &Files, file: FileName, _: u64) -> Outcome<bool> {
+        Ok(self.names(file))
     }
 }
 
@@ -151,9 +157,9 @@ async fn run_job(files: Files, table: Table<Number>, claim: Claim<Work>) -> Resu
     Ok(output)
 }
 
-/// Says whether it saw a merge between two of its jobs.
-async fn work(files: Files, holder: u64) -> bool {
-    let mut has_split = false;
+/// Says whether it saw a merge between two of its jobs, and how many it started.
+async fn work(files: Files, holder: u64) -> (bool, u64) {
+    let (mut has_split, started) = (false, AtomicU64::new(0));
     let (storage, settings) = (&files.storage, &files.storage.settings.table);
     let mut worker = Worker::<Numbers>::new(storage.clone(), FOLDER, holder);
     loop {
@@ -162,11 +168,14 @@ async fn work(files: Files, holder: u64) -> bool {
         has_split |= !root.table.merging.is_empty();
         let is_clean = worker.collect(&root);
         let is_slow = |_: &Claim<Work>, seen| seen > Duration::from_millis(80);
-        let start = |root: &Numbers, claim| run_job(files.clone(), root.table.clone(), claim);
+        let start = |root: &Numbers, claim| {
+            started.fetch_add(1, Relaxed);
+            run_job(files.clone(), root.table.clone(), claim)
+        };
         let changed =
             worker.update(&root, is_slow, |root| root.next_work(holder, settings), start).await.unwrap();
         if changed.is_none() && is_clean && worker.is_idle() && root.jobs.claims.is_empty() {
-            return has_split;
+            return (has_split, started.into_inner());
         }
         worker.wait(Duration::from_millis(20)).await;
     }
@@ -182,8 +191,9 @@ async fn workers_that_revoke_each_other_keep_every_row_and_leave_no_other_file()
         storage: Storage::new(&testing::environment(bucket.clone(), seed), settings.clone(), Role::Compact),
         folder: FOLDER,
     };
-    let splits = try_join_all((0..3).map(|holder| tokio::spawn(work(node(holder), holder)))).await.unwrap();
-    assert!(splits.contains(&true));
+    let ends = try_join_all((0..3).map(|holder| tokio::spawn(work(node(holder), holder)))).await.unwrap();
+    assert!(ends.iter().any(|&(has_split, _)| has_split));
+    assert!(ends.iter().map(|&(_, started)| started).sum::<u64>() > 2 * BATCHES);
     tokio::spawn(check(node(9))).await.unwrap();
 }
 
@@ -192,7 +202,7 @@ async fn check(files: Files) {
     let Numbers { table, jobs, .. } = files.storage.store.load(&FOLDER.manifest(), &trace).await.unwrap();
     assert!(table.merging.is_empty() && table.runs.len() < 12 && table.runs.iter().all(|run| run.len() <= 4));
     assert!(table.segments().any(|top| top.files > 8 * 8), "no list names lists");
-    assert!(jobs.next > 2 * BATCHES && jobs.overflowed == 0);
+    assert_eq!(jobs.overflowed, 0);
 
     let keys: BTreeSet<u64> = (0..BATCHES).flat_map(batch).collect();
     let sought = keys.iter().rev().flat_map(|&key| [(key, Some(key)), (key + 1, None)]).collect_vec();

@@ -7,6 +7,7 @@
 //!    changes nothing.
 //! 3. A revoked job goes on uploading after its files were collected. Its worker records them as garbage
 //!    again, unless a swap of its own may have published them.
+//! 4. The root goes back to before a claim. Later jobs have later numbers, and a worker knows its own by their tokens.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,13 +15,14 @@ use std::time::Duration;
 
 use futures::future::{RemoteHandle, select_all};
 use futures::{FutureExt, TryFutureExt};
-use rootline_protocol::{Error, Result};
+use rootline_protocol::Result;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::garbage::Collector;
+use super::gate::gone_back;
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage};
-use crate::format::jobs::{Claim, Garbage, Jobs};
+use crate::format::jobs::{Claim, ClaimId, Jobs};
 use crate::format::names::{FileName, Folder};
 use crate::format::record::Versioned;
 use crate::lsm::Storage;
@@ -42,6 +44,8 @@ pub trait Root: Versioned + Send + Sync + 'static {
 
     /// The key in the folder after which the search for orphans goes on.
     fn searched_to(&mut self) -> &mut String;
+    /// Whether the record itself shows the file to be live.
+    fn names(&self, file: FileName) -> bool;
     /// Whether a file of so many `bytes`, which its jobs do not account for, must stay.
     fn needs(&self, files: &Files, file: FileName, bytes: u64) -> impl Future<Output = Outcome<bool>> + Send;
 }
@@ -56,7 +60,7 @@ pub(super) async fn swap<T: Root>(
     let path = folder.manifest();
     let change = |root: &mut T| {
         if *root.version() < seen {
-            return Err(Error::unavailable(format!("{path} has been lost, or has gone back")));
+            return Err(gone_back(&path));
         }
         change(root);
         Ok(())
@@ -69,10 +73,9 @@ pub struct Worker<T: Root> {
     storage: Arc<Storage>,
     folder: Folder,
     holder: u64,
-    /// By job number.
-    jobs: BTreeMap<u64, Job<T>>,
+    jobs: BTreeMap<ClaimId, Job<T>>,
     /// When each claim was first seen.
-    seen: BTreeMap<u64, Instant>,
+    seen: BTreeMap<ClaimId, Instant>,
     collector: Collector,
 }
 
@@ -99,7 +102,7 @@ impl<T: Root> Worker<T> {
     /// Deletes in the background the garbage that is due. A later [`Self::update`] strikes it from the root.
     /// One member is enough for a root, and more do no harm. Says whether there is none.
     pub fn collect(&mut self, known: &T) -> bool {
-        self.collector.collect(known.jobs());
+        self.collector.collect(known);
         known.jobs().garbage.is_empty()
     }
 
@@ -128,28 +131,27 @@ impl<T: Root> Worker<T> {
             if !is_rehearsal || deleted >= root.jobs().garbage_positions().end {
                 root.jobs_mut().forget_garbage_before(deleted);
             }
-            for (&number, job) in mine.iter_mut() {
-                let claim = root.jobs().claims.iter().find(|claim| claim.job == number).cloned();
+            for (&id, job) in mine.iter_mut() {
+                let claim = root.jobs().claims.iter().find(|claim| claim.id() == id).cloned();
                 match (job, claim) {
                     (Job::Finished { output, may_be_published }, Some(claim)) => {
                         *may_be_published |= !is_rehearsal;
-                        root.jobs_mut().release(number);
+                        root.jobs_mut().release(id.job);
                         root.publish(&claim.work, output, &storage.settings);
                     }
                     (Job::Finished { may_be_published: false, .. } | Job::Abandoned, _) => {
-                        let jobs = root.jobs_mut();
-                        jobs.release(number);
-                        jobs.discard(Garbage::Job(number));
+                        root.jobs_mut().abandon(id)
                     }
                     _ => {}
                 }
             }
             root.jobs_mut().revoke(|claim| match claim.holder == holder {
-                true => !mine.contains_key(&claim.job) && !tokens.contains(&claim.token),
-                false => is_lost(claim, seen.get(&claim.job).map_or(Duration::ZERO, Instant::elapsed)),
+                true => !mine.contains_key(&claim.id()) && !tokens.contains(&claim.token),
+                false => is_lost(claim, seen.get(&claim.id()).map_or(Duration::ZERO, Instant::elapsed)),
             });
             while let Some(work) = next(root) {
                 tokens.push(storage.runtime.random());
+                root.jobs_mut().catch_up(storage.runtime.unix_ms());
                 root.jobs_mut().claim(tokens[tokens.len() - 1], holder, work);
             }
         };
@@ -170,7 +172,7 @@ impl<T: Root> Worker<T> {
             let job = job
                 .inspect(move |_| tracing::debug!(%folder, ?stage, took = ?began.elapsed(), "ended a job"));
             let job = storage.runtime.spawn_child(storage.runtime.in_stage(stage, job));
-            self.jobs.insert(claim.job, Job::Running(job));
+            self.jobs.insert(claim.id(), Job::Running(job));
         }
         Ok(Some(root))
     }
@@ -178,14 +180,14 @@ impl<T: Root> Worker<T> {
     /// The other members whose claims have stood for long. A swap that its writer had given up may have made one.
     pub fn long_holders(&self, root: &T) -> Vec<u64> {
         let is_old = |since: &Instant| since.elapsed() > self.storage.settings.store_deadline;
-        let old = root.jobs().claims.iter().filter(|claim| self.seen.get(&claim.job).is_some_and(is_old));
+        let old = root.jobs().claims.iter().filter(|claim| self.seen.get(&claim.id()).is_some_and(is_old));
         old.map(|claim| claim.holder).filter(|&holder| holder != self.holder).collect()
     }
 
     /// Waits until a job ends, or for `longest`.
     pub async fn wait(&mut self, longest: Duration) {
-        let running = self.jobs.iter_mut().filter_map(|(&number, job)| match job {
-            Job::Running(handle) => Some(handle.map(move |result| (number, result))),
+        let running = self.jobs.iter_mut().filter_map(|(&id, job)| match job {
+            Job::Running(handle) => Some(handle.map(move |result| (id, result))),
             _ => None,
         });
         let running: Vec<_> = running.collect();
@@ -193,23 +195,23 @@ impl<T: Root> Worker<T> {
             return sleep(longest).await;
         }
         let ended = timeout(longest, select_all(running)).await.map(|(ended, ..)| ended);
-        if let Ok((number, result)) = ended {
-            self.end(number, result);
+        if let Ok((id, result)) = ended {
+            self.end(id, result);
         }
     }
 
     /// Takes the results that are ready, so that one swap publishes them all.
     fn note_ended(&mut self) {
-        let ended = self.jobs.iter_mut().filter_map(|(&number, job)| match job {
-            Job::Running(handle) => Some((number, handle.now_or_never()?)),
+        let ended = self.jobs.iter_mut().filter_map(|(&id, job)| match job {
+            Job::Running(handle) => Some((id, handle.now_or_never()?)),
             _ => None,
         });
-        for (number, result) in ended.collect::<Vec<_>>() {
-            self.end(number, result);
+        for (id, result) in ended.collect::<Vec<_>>() {
+            self.end(id, result);
         }
     }
 
-    fn end(&mut self, number: u64, result: Result<T::Output>) {
+    fn end(&mut self, id: ClaimId, result: Result<T::Output>) {
         let job = match result {
             Ok(output) => Job::Finished { output, may_be_published: false },
             Err(error) => {
@@ -218,16 +220,16 @@ impl<T: Root> Worker<T> {
                 Job::Abandoned
             }
         };
-        self.jobs.insert(number, job);
+        self.jobs.insert(id, job);
     }
 
     /// Notes when claims appear, and stops the running jobs whose claims are gone.
     fn note_claims(&mut self, root: &T) {
         let jobs = root.jobs();
-        let since = |job| self.seen.get(&job).copied().unwrap_or_else(Instant::now);
-        self.seen = jobs.claims.iter().map(|claim| (claim.job, since(claim.job))).collect();
-        for (number, job) in self.jobs.range_mut(..jobs.next) {
-            if matches!(job, Job::Running(_)) && !self.seen.contains_key(number) {
+        let since = |id| self.seen.get(&id).copied().unwrap_or_else(Instant::now);
+        self.seen = jobs.claims.iter().map(|claim| (claim.id(), since(claim.id()))).collect();
+        for (id, job) in self.jobs.iter_mut().filter(|(id, _)| id.job < jobs.next) {
+            if matches!(job, Job::Running(_)) && !self.seen.contains_key(id) {
                 *job = Job::Abandoned;
             }
         }

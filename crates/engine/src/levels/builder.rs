@@ -335,6 +335,14 @@ impl Root for LevelsManifest {
         &mut self.searched_to
     }
 
+    fn names(&self, file: FileName) -> bool {
+        let names_it = |level: &Level| {
+            level.table.segments().any(|segment| FileName::Data(segment.name) == file)
+                || level.waiting.iter().any(|list| FileName::Data(list.file) == file)
+        };
+        self.levels.iter().any(names_it)
+    }
+
     async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
         let FileName::Data(name) = file else { return Ok(true) };
         if names::job_of(name) < self.first_job {
@@ -342,11 +350,7 @@ impl Root for LevelsManifest {
         } else if names::is_value_file(name) {
             return Ok(!self.jobs.unpublished.contains(&names::job_of(name)));
         }
-        let names_it = |level: &Level| {
-            level.table.segments().any(|segment| segment.name == name)
-                || level.waiting.iter().any(|list| list.file == name)
-        };
-        if self.levels.iter().any(names_it) {
+        if self.names(file) {
             return Ok(true);
         }
         let Some(label) = files.label(name).await? else { return Ok(false) };

@@ -25,8 +25,8 @@ const READS_IN_FLIGHT: usize = 64;
 /// One block's head or body, with the wanted nodes that it holds. Each comes with the caller's own note.
 pub struct Visit<'a, N> {
     pub entry: BlockEntry,
-    /// How many jobs its partition has begun since the one that wrote its file.
-    pub jobs_ago: u64,
+    /// From the claim of the job that wrote its file to that of its partition's newest job.
+    pub age_ms: u64,
     pub frame: &'a [u8],
     pub wanted: &'a [(NodeId, N)],
 }
@@ -83,7 +83,7 @@ impl Partition {
             let visit = move || {
                 let visits = frames.iter().map(|((at, positions), frame)| Visit {
                     entry: at.entry,
-                    jobs_ago: match at.file.name {
+                    age_ms: match at.file.name {
                         FileName::Data(name) => jobs.saturating_sub(job_of(name)),
                         FileName::Slot(_) => 0,
                     },

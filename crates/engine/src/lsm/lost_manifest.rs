@@ -1,13 +1,16 @@
-//! Tells a manifest that was lost from one that was never written.
+//! Tells a manifest that was lost, or has gone back, from one that still has all its files.
 //!
-//! A job is claimed in the manifest before it writes, and a manifest is never deleted. So a data file, and *then*
-//! no manifest, means that something else has deleted it. The partition is `corrupt` until it is put back.
+//! Nothing is deleted until the partition's [`Watermark`] shows the version of the manifest that can do without it.
+//! So a watermark, and *then* an earlier manifest or none, makes the partition `corrupt` until the newest is put back.
+//! Any later version is whole, and what it does not name is of no use.
 //!
-//! Unless the log still holds every node: a store that has gone back to before the first merge may get a file that
-//! was on its way.
+//! Format 4 kept no watermark. But a job is claimed in the manifest before it writes, so there a data file and
+//! *then* no manifest says the same. Unless the log still holds every node: a store that has gone back to before the
+//! first merge may get a file that was on its way.
 
+use futures::future::try_join;
 use parking_lot::Mutex;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
 
 use super::{Partition, Storage};
@@ -16,6 +19,31 @@ use crate::base::fault::{Fault, Outcome};
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::PartitionKey;
+use crate::format::watermark::Watermark;
+
+/// The manifest as of now.
+pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
+    let (storage, key) = (&partition.storage, partition.key);
+    let (path, watermark) = (key.manifest(), key.watermark());
+    // A watermark lags the manifest by the grace period, so it is not above a version that was seen since.
+    if partition.manifest_age() < storage.settings.collection_grace / 2 {
+        return Ok(storage.store.load(&path, trace).await?);
+    }
+    let [one, other] = [trace.fork(), trace.fork()];
+    let (mut manifest, Watermark { least, .. }): (Manifest, _) =
+        try_join(storage.store.load(&path, &one), storage.store.load(&watermark, &other)).await?;
+    if manifest.version < least {
+        manifest = storage.store.load(&path, trace).await?;
+    }
+    match manifest.version {
+        version if version >= least || manifest.closed => Ok(manifest),
+        0 => Err(Fault::Missing(path.into())),
+        version => Err(Fault::Other(Code::Corrupt.error(format!(
+            "the stored object {path} has gone back to version {version}, and files that it needs were collected \
+             under version {least}; put its newest version back"
+        )))),
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Unwritten {
@@ -44,17 +72,18 @@ impl Unwritten {
     }
 }
 
-/// Puts a closed manifest in the place of a lost one, so that its tree can be dropped.
+/// Puts a closed manifest in the place of one that was lost or has gone back, so that its tree can be dropped.
 pub async fn close_if_lost(storage: &Storage, key: PartitionKey) -> Result<()> {
     let has_data_files = has_data_files(storage, key, &Trace::default()).await?;
+    let Watermark { least, .. } = storage.store.load(&key.watermark(), &Trace::default()).await?;
     let close = |manifest: &mut Manifest| {
-        manifest.closed |= has_data_files && manifest.version == 0;
+        manifest.closed |= has_data_files && manifest.version == 0 || manifest.version < least;
         Ok(())
     };
     storage.store.swap(&key.manifest(), close).await.map(drop)
 }
 
-/// Whether the log has its first commit still, or has never begun: its first slot is a fence, which stays.
+/// Whether the log has its first commit still.
 async fn is_uncollected(partition: &Partition, trace: &Trace) -> Outcome<bool> {
     let mut number = 0;
     while let Some(read) = partition.read_slot(number, trace).await? {
@@ -63,7 +92,7 @@ async fn is_uncollected(partition: &Partition, trace: &Trace) -> Outcome<bool> {
         }
         number += 1;
     }
-    Ok(number == 0)
+    Ok(false)
 }
 
 async fn has_data_files(storage: &Storage, key: PartitionKey, trace: &Trace) -> Result<bool> {

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::continuity::Continuity;
 use super::holes::{HoleSearch, Holes};
-use super::lost_manifest::Unwritten;
+use super::lost_manifest::{self, Unwritten};
 use super::slots::{Prefixes, StoredSlot};
 use super::tail::Follower;
 use super::{Slot, View};
@@ -186,7 +186,7 @@ impl Partition {
         self.manifest_reads.any(&self.storage.runtime, trace, |trace| self.clone().read_manifest(trace)).await
     }
 
-    pub fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
+    fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
         let mut state = self.state.lock();
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
@@ -245,12 +245,22 @@ impl Partition {
     }
 
     async fn read_manifest(self: Arc<Self>, trace: Trace) -> Outcome<()> {
-        let (seen, path) = (self.known(), self.key.manifest());
-        let mut manifest: Manifest = self.storage.store.load(&path, &trace).await?;
-        if !self.continues(&manifest, &seen, &trace).await? {
-            return Err(self.storage.store.has_lost(&path).into());
+        let seen = self.known();
+        let manifest = lost_manifest::load(&self, &trace).await?;
+        self.adopt_manifest(manifest, &seen, &trace).await
+    }
+
+    /// Takes a manifest that was read or written after the view was `seen`, unless it is of another history.
+    pub async fn adopt_manifest(
+        self: &Arc<Self>,
+        mut manifest: Manifest,
+        seen: &View,
+        trace: &Trace,
+    ) -> Outcome<()> {
+        if !self.continues(&manifest, seen, trace).await? {
+            return Err(self.storage.store.has_lost(&self.key.manifest()).into());
         } else if manifest.version == 0 {
-            manifest = self.unwritten.confirm(&self, &trace).await?;
+            manifest = self.unwritten.confirm(self, trace).await?;
         }
         self.install_manifest(manifest);
         Ok(())

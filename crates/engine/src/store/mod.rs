@@ -25,7 +25,7 @@ use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 pub use replies::Throttling;
 use replies::found;
-use rootline_protocol::{Error, Result, Role};
+use rootline_protocol::{Code, Error, Result, Role};
 use traffic::{Attempt, Class, Request, Traffic};
 pub use traffic::{REWRITE_INTERVAL, is_copy_of_slow_request};
 pub use witness::{WITNESSED_AFTER, Witness};
@@ -160,8 +160,29 @@ impl Store {
         cause
     }
 
-    /// Writes an object whose name nobody else uses.
+    /// Creates an object that never changes. The same bytes may be there already, but no others are replaced.
     pub async fn upload(&self, path: &Path, bytes: Bytes) -> Result<()> {
+        let attempt = || {
+            let (store, path, bytes) = (self.clone(), path.clone(), bytes.clone());
+            async move {
+                if store.clone().put(path.clone(), bytes.clone(), PutMode::Create).await? {
+                    return Ok(true);
+                }
+                // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
+                let found = store.get(path, None, Trace::default()).await?;
+                Ok(found.ok_or("the write clashed with another")?.bytes == bytes)
+            }
+        };
+        for _ in 0..READS_BEFORE_DAMAGED {
+            if self.write(Class::Bulk.outside_jobs(), path, bytes.len(), attempt).await? {
+                return Ok(());
+            }
+        }
+        Err(Code::Conflict.error(format!("{path} is there already with other content, and is left as it is")))
+    }
+
+    /// Writes an object whatever is there. Only for a backup's copies, which may be damaged.
+    pub async fn overwrite(&self, path: &Path, bytes: Bytes) -> Result<()> {
         let attempt = || {
             let write = self.clone().put(path.clone(), bytes.clone(), PutMode::Overwrite);
             async { if write.await? { Ok(()) } else { Err("the write clashed with another".into()) } }
@@ -209,28 +230,37 @@ impl Store {
 
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.
     pub async fn delete(&self, paths: &[Path]) -> Result<()> {
-        self.delete_if_still(paths, || ready(Ok(()))).await
+        self.delete_if(paths, |_| ready(Ok(true))).await.map(drop)
     }
 
-    /// The same, but a request that fails is repeated only once `is_due` succeeds.
-    pub async fn delete_if_still<F>(&self, paths: &[Path], is_due: impl Fn() -> F) -> Result<()>
+    /// The same, but each request, repeated or not, is sent only if `is_due` has just said so. Counts those that were.
+    pub async fn delete_if<F>(&self, paths: &[Path], is_due: impl Fn(&Path) -> F) -> Result<u64>
     where
-        F: Future<Output = Result<()>> + Send + 'static,
+        F: Future<Output = Result<bool>> + Send + 'static,
     {
         let is_due = &is_due;
         let delete = |path: Path| async move {
             self.runtime().unless_stopped()?;
+            let request = Arc::new(());
             let attempt = || {
-                self.metrics().count_request(Verb::Delete);
-                let (objects, path) = (self.0.objects.clone(), path.clone());
-                async move { Ok(found(objects.delete(&path).await).map(drop)?) }
+                let (store, is_due, path) = (self.clone(), is_due(&path), path.clone());
+                let request = Arc::downgrade(&request);
+                async move {
+                    let is_due = is_due.await;
+                    // The check may have outlasted the race.
+                    if is_due == Ok(true) && request.strong_count() > 0 {
+                        store.metrics().count_request(Verb::Delete);
+                        found(store.0.objects.delete(&path).await)?;
+                    }
+                    Ok(is_due)
+                }
             };
-            self.write(Class::Bulk, &path, 0, checking_repeats(is_due, attempt)).await
+            self.write(Class::Bulk, &path, 0, attempt).await?
         };
         futures::stream::iter(paths.to_vec())
             .map(delete)
             .buffer_unordered(DELETES_IN_FLIGHT)
-            .try_collect()
+            .try_fold(0, |count, was_due| ready(Ok(count + u64::from(was_due))))
             .await
     }
 

@@ -117,8 +117,10 @@ fn a_corrupt_read_is_neither_served_nor_cached() {
 #[test]
 fn a_query_storm_is_capped_and_does_not_starve_commits() {
     story(|world| async move {
-        let (cluster, tree) =
-            scene_with(&world, [1, 1, 1], Settings { store_reads_in_flight: 4, ..Settings::tiny() }).await;
+        let mut settings = Settings { store_reads_in_flight: 4, ..Settings::tiny() };
+        // The first path then caches all pointers, or the storm would wait for their two pages alone.
+        settings.table.whole_file_bytes = 512;
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let leaf = cold_trunk(&tree).await;
         cluster.restart("ingest-0").await;
         let mut pen = Pen::start(&tree, 5).await;

@@ -18,10 +18,10 @@ use crate::kit::*;
 use crate::merging::{busy_logs, keep_writing};
 
 /// The store at one moment, and what clients had saved by then.
-struct Backup(Bucket, Model);
+pub struct Backup(Bucket, Model);
 
 impl Backup {
-    fn of(tree: &Tree) -> Backup {
+    pub fn of(tree: &Tree) -> Backup {
         Backup(tree.world().store.bucket.lock().clone(), tree.model.lock().clone())
     }
 
@@ -32,7 +32,7 @@ impl Backup {
     }
 
     /// Leaves the witnesses and the roster as they are, as a copy of one tree's objects would, or a copy made a moment ago.
-    fn restore_unwitnessed(&self, tree: &Tree) {
+    pub fn restore_unwitnessed(&self, tree: &Tree) {
         let (world, now) = (tree.world(), Backup::of(tree).0);
         let witnesses = [Object::Witness, Object::Roster].map(|object| world.stored(object)).concat();
         self.restore(tree);

@@ -24,8 +24,8 @@ const LONG_SPANS: u32 = 2;
 /// A row links to its top and to the anchors that this one's block names.
 const LINKED_ANCHORS: usize = 3;
 
-/// A block whose file is older than this many jobs of its partition may have rows deep in the tables.
-const OLD_JOBS: u64 = 512;
+/// A block whose file is older than this may have rows deep in the tables.
+const OLD_MS: u64 = 300_000;
 
 /// What a node's block says of it.
 #[derive(Clone, Default)]
@@ -230,7 +230,7 @@ impl Above {
                 compressed: each(visit.entry.body.len as usize),
             },
             written_ms: stamps.last().map_or(0, |(_, stamp)| stamp.ms),
-            is_old: visit.jobs_ago > OLD_JOBS,
+            is_old: visit.age_ms > OLD_MS,
         }
     }
 

@@ -1,0 +1,254 @@
+//! The store, or one manifest, goes back under the jobs and the collector. What they have in hand harms no copy.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rootline_engine::Settings;
+use rootline_protocol::{Code, Role};
+use rootline_sim::Tree;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
+use rootline_sim::world::{Mishap, Request, Trap, Verb, World};
+
+use crate::kit::*;
+use crate::restores::Backup;
+
+/// Garbage waits as long as it does in production.
+async fn with_grace(world: &Arc<World>) -> (Arc<Tree>, Pen) {
+    let settings = Settings { collection_grace: Duration::from_secs(12), ..Settings::tiny() };
+    let (_, tree) = scene_with(world, [1, 1, 1], settings).await;
+    let pen = Pen::start(&tree, 5).await;
+    (tree, pen)
+}
+
+fn bytes_at(world: &World, key: &str) -> Bytes {
+    world.store.bucket.lock().get(key).unwrap().1
+}
+
+fn put(world: &World, key: &str, bytes: Bytes) {
+    world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap();
+}
+
+/// Holds the compact node's writes of this object, after so many.
+fn hold_write(world: &World, object: Object, earlier: usize) -> Trap {
+    let writes = AtomicUsize::new(0);
+    hold(world, "compact-0", move |request| request.writes(object) && writes.fetch_add(1, Relaxed) >= earlier)
+}
+
+/// The compact node gets no warning from its witness, and is left alone with the copy until its deletes are due.
+async fn assert_spares(tree: &Tree, copy: Backup) {
+    ["ingest-0", "query-0"].iter().for_each(|name| tree.cluster.kill(name));
+    copy.restore_unwitnessed(tree);
+    wait(20.0).await;
+    assert_intact(tree).await;
+}
+
+#[test]
+fn no_garbage_is_deleted_from_a_copy_that_needs_it() {
+    story(|world| async move {
+        let (tree, _) = with_grace(&world).await;
+        let copy = Backup::of(&tree);
+        wait(11.0).await;
+        assert!(!world.stored(Object::Data).is_empty() && !world.commits().is_empty());
+        assert_spares(&tree, copy).await;
+    });
+}
+
+#[test]
+fn no_orphan_is_deleted_from_a_copy_that_needs_it() {
+    story(|world| async move {
+        let (tree, _) = with_grace(&world).await;
+        let (copy, slot) = (Backup::of(&tree), world.commits().pop().unwrap());
+        let late_write = bytes_at(&world, &slot);
+        wait(60.0).await;
+        assert!(!exists(&world, &slot));
+        put(&world, &slot, late_write);
+        let search = hold(&world, "compact-0", |request| {
+            request.verb == Verb::List && request.key.filename() == Some("0")
+        });
+        tree.cluster.restart("compact-0").await;
+        search.sprung().await;
+        search.release();
+        wait(11.8).await;
+        assert!(exists(&world, &slot));
+        assert_spares(&tree, copy).await;
+    });
+}
+
+#[test]
+fn a_copy_from_before_a_drop_is_not_emptied() {
+    story(|world| async move {
+        let (tree, _) = with_grace(&world).await;
+        wait(60.0).await;
+        let copy = Backup::of(&tree);
+        drop_unchecked(&tree).await;
+        wait(11.0).await;
+        assert!(world.inspect(&world.stored(Object::Manifest)[0]).contains("closed: true"));
+        assert_spares(&tree, copy).await;
+    });
+}
+
+#[test]
+fn a_copy_from_before_a_drop_is_not_closed_by_a_write_that_was_on_its_way() {
+    for earlier in 0..2 {
+        story(|world| async move {
+            let (tree, _) = with_grace(&world).await;
+            wait(60.0).await;
+            let (copy, write) = (Backup::of(&tree), hold_write(&world, Object::Manifest, earlier));
+            drop_unchecked(&tree).await;
+            write.sprung().await;
+            write.release();
+            assert_spares(&tree, copy).await;
+        });
+    }
+}
+
+/// The model is to go on holding the tree.
+async fn drop_unchecked(tree: &Tree) {
+    tree.cluster.call("ingest-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
+}
+
+#[test]
+fn a_watermark_that_was_on_its_way_does_not_make_a_copy_corrupt() {
+    for earlier in 0..2 {
+        story(|world| async move {
+            let (tree, _) = with_grace(&world).await;
+            let (copy, write) = (Backup::of(&tree), hold_write(&world, Object::Watermark, earlier));
+            write.sprung().await;
+            write.release();
+            assert_spares(&tree, copy).await;
+        });
+    }
+}
+
+/// The compact node sleeps in its first merge while the store loses the claim, and the others go on with a new one.
+async fn outlive_a_job(world: &Arc<World>, upload: Mishap) -> Arc<Tree> {
+    let (cluster, tree) = scene(world, [1, 1, 1]).await;
+    let claim = hold_write(world, Object::Manifest, 0);
+    let mut pen = Pen::start(&tree, 5).await;
+    claim.sprung().await;
+    let copy = Backup::of(&tree);
+    let is_upload = |request: &Request| request.is_from("compact-0") && request.writes(Object::Data);
+    let upload = world.store.trap_all(upload, is_upload);
+    claim.release();
+    upload.sprung().await;
+    cluster.pause("compact-0");
+    copy.restore_unwitnessed(&tree);
+    for name in ["ingest-0", "query-0"] {
+        cluster.restart(name).await;
+    }
+    pen.write(5).await;
+    cluster.add(Role::Compact).await;
+    wait(30.0).await;
+    assert!(world.commits().is_empty());
+    upload.release();
+    tree
+}
+
+#[test]
+fn an_upload_of_a_lost_job_replaces_no_file() {
+    story(|world| async move {
+        let tree = outlive_a_job(&world, Mishap::SlowRequest).await;
+        wait(1.0).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn the_garbage_of_a_lost_job_holds_no_live_file() {
+    story(|world| async move {
+        let tree = outlive_a_job(&world, Mishap::Error).await;
+        let files = world.stored(Object::Data);
+        tree.cluster.resume("compact-0");
+        wait(30.0).await;
+        files.iter().for_each(|file| assert!(exists(&world, file), "{file} was deleted"));
+        assert_intact(&tree).await;
+    });
+}
+
+/// Returns the manifest's key and its newest version.
+async fn put_back_an_older_manifest(world: &Arc<World>) -> (Arc<Tree>, Pen, String, Bytes) {
+    let (cluster, tree) = scene(world, [1, 1, 1]).await;
+    let mut pen = Pen::start(&tree, 5).await;
+    fall_silent(&cluster).await;
+    let key = world.stored(Object::Manifest).remove(0);
+    let older = bytes_at(world, &key);
+    pen.write(5).await;
+    fall_silent(&cluster).await;
+    let newest = bytes_at(world, &key);
+    *cluster.excuses_corrupt.lock() = true;
+    put(world, &key, older);
+    cluster.restart_all().await;
+    (tree, pen, key, newest)
+}
+
+#[test]
+fn a_manifest_that_has_gone_back_gives_corrupt_and_takes_no_append() {
+    story(|world| async move {
+        let (tree, mut pen, key, newest) = put_back_an_older_manifest(&world).await;
+        let (leaf, batch) = (pen.leaf(), pen.number(5));
+        let refusals = [
+            tree.describe("query-0").await.unwrap_err(),
+            tree.path("query-0", leaf).await.unwrap_err(),
+            tree.append("ingest-0", batch.clone()).await.unwrap_err(),
+        ];
+        for error in refusals {
+            assert!(error.code == Code::Corrupt && error.message.contains(&key), "{error:?}");
+        }
+        assert!(tree.cluster.verify(tree.name).await.unwrap().problems[0].contains(&key));
+        wait(30.0).await;
+        put(&world, &key, newest);
+        pen.send(batch).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_tree_whose_manifest_has_gone_back_can_be_dropped() {
+    story(|world| async move {
+        let (tree, ..) = put_back_an_older_manifest(&world).await;
+        tree.drop_tree().await;
+        fall_silent(&tree.cluster).await;
+        assert_no_garbage(&tree.cluster, &[]).await;
+        assert_eq!(world.stored(Object::Watermark), [""; 0]);
+    });
+}
+
+#[test]
+fn a_manifest_that_is_begun_again_gives_no_files_name_again() {
+    story(|world| async move {
+        let (tree, mut pen) = with_grace(&world).await;
+        wait(3.0).await;
+        let (cluster, file) = (&tree.cluster, world.stored(Object::Data).remove(0));
+        let bytes = bytes_at(&world, &file);
+        ["ingest-0", "compact-0"].iter().for_each(|name| cluster.kill(name));
+        let manifest = world.stored(Object::Manifest).remove(0);
+        world.store.bucket.lock().delete(&manifest);
+        cluster.restart("ingest-0").await;
+        cluster.restart("query-0").await;
+        pen.write(5).await;
+        cluster.restart("compact-0").await;
+        wait(8.0).await;
+        assert_eq!(bytes_at(&world, &file), bytes);
+        assert!(world.stored(Object::Data).len() > 1, "the log was not merged again");
+        read_back(&tree).await;
+    });
+}
+
+/// Format 4 has left no watermark, and a backup of format 3 no old fence.
+#[test]
+fn a_lost_manifest_gives_corrupt_although_only_its_files_are_left() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.excuses_stops.store(true, Relaxed);
+        let lost = [Object::Manifest, Object::Watermark, Object::Slot].map(|object| world.stored(object));
+        lost.concat().iter().for_each(|key| world.store.bucket.lock().delete(key));
+        cluster.restart_all().await;
+        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+    });
+}
