@@ -6,13 +6,14 @@
 //! | the keeper | all that is left. It also collects garbage | until the partition has settled |
 //! | a helper | a large job that the keeper has offered, being busier | until that is published |
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rootline_protocol::{Result, Role};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::stamina::Stamina;
 use super::{Chore, Compactor, jobs, policy};
@@ -122,7 +123,11 @@ impl Visit<'_> {
             }
             partition.view(trace).await?
         } else if follows_log && self.has_news {
-            let view = partition.prove(trace).await?;
+            let view = tokio::select! {
+                biased;
+                view = partition.prove(trace) => view?,
+                never = self.keep_offering(duty) => match never {},
+            };
             // A log that has grown may go on growing, whether or not its owner's nudges get here.
             self.has_news = view.end() != self.end.0;
             view
@@ -175,6 +180,16 @@ impl Visit<'_> {
         };
         let until_due = interval.saturating_sub(self.last_merged().elapsed());
         Ok((!is_over).then_some(if until_due.is_zero() { longest } else { until_due.min(longest) }))
+    }
+
+    /// For a keeper that is slow even to read the log. It may never get to see that a merge is due.
+    async fn keep_offering(&self, duty: Duty) -> Infallible {
+        loop {
+            sleep(self.tree.storage.settings.store_deadline / 2).await;
+            if duty == Duty::Keeper {
+                self.compactor.outbox.offer(self.tree, Some(self.partition.key.number), usize::MAX);
+            }
+        }
     }
 
     /// Publishes, revokes and claims.

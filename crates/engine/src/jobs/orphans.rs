@@ -78,6 +78,9 @@ async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
     loop {
         let after = root.searched_to().clone();
         let (listed, searched_to) = list_page::<T>(storage, *folder, &after).await?;
+        if searched_to == after && sized(*folder, &listed).next().is_none() {
+            return Ok(());
+        }
         root = storage.store.load(&folder.manifest(), &Trace::default()).await?;
         if *root.version() == 0 {
             return Ok(());

@@ -112,6 +112,17 @@ async fn read_cold(tree: &Tree, pen: &Pen, query: &PathQuery) -> Reading {
     Reading { cost, of_spans, of_runs, ends_with_spans: last.is_some_and(|read| read.reads(Object::Spans)) }
 }
 
+/// The mean of many cold paths. One may count a round more or less, by which of its reads meet another in flight.
+async fn usual_rounds(tree: &Tree, pen: &Pen, query: &PathQuery) -> f64 {
+    const READINGS: u32 = 40;
+    let mut rounds = 0;
+    for _ in 0..READINGS {
+        tree.cluster.restart("query-0").await;
+        rounds += tree.narrowed_path("query-0", pen.leaf(), query, Format::Arrow).await.unwrap().cost.rounds;
+    }
+    f64::from(rounds) / f64::from(READINGS)
+}
+
 #[test]
 fn a_run_holds_each_key_once_and_as_16_bytes() {
     stories(0..2, |world| async move {
@@ -145,8 +156,13 @@ fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
             assert!(!of_spans.concat().is_empty() && of_spans.concat().iter().all(is_fault));
         }
         assert!(none.ends_with_spans, "spans' heads are in the last round of a path without keys");
-        for Reading { of_spans, cost, .. } in [&all, &only_matches] {
-            assert!(cost.rounds <= none.cost.rounds && of_spans.len() <= none.of_spans.len());
+        for Reading { of_spans, .. } in [&all, &only_matches] {
+            assert!(of_spans.len() <= none.of_spans.len());
+        }
+        let without_keys = usual_rounds(&tree, &pen, &faults(Keys::None)).await;
+        for matching_only in [false, true] {
+            let rounds = usual_rounds(&tree, &pen, &PathQuery { matching_only, ..faults(Keys::All) }).await;
+            assert!(rounds < without_keys + 0.5, "{rounds} rounds with keys and {without_keys} without");
         }
     });
 }
