@@ -5,6 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::ArgMatches;
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
 use rootline_client::{Client, Options};
 
 use crate::output::note;
@@ -42,6 +45,22 @@ pub struct Leading {
     url: Option<String>,
     #[arg(long, hide = true)]
     token: Option<String>,
+}
+
+impl Leading {
+    /// Either may be the one that is meant, and the command may drop a tree.
+    pub fn refuse_repeats(matches: &ArgMatches) -> Result<(), clap::Error> {
+        let is_given = |matches: &ArgMatches, name: &str| {
+            matches.ids().any(|id| id == name) && matches.value_source(name) == Some(ValueSource::CommandLine)
+        };
+        let is_repeated = |name: &&str| {
+            is_given(matches, name) && matches.subcommand().is_some_and(|(_, own)| is_given(own, name))
+        };
+        ["url", "token"].into_iter().find(is_repeated).map_or(Ok(()), |name| {
+            let message = format!("--{name} is given both before and after the command");
+            Err(clap::Error::raw(ErrorKind::ArgumentConflict, message))
+        })
+    }
 }
 
 impl<A: clap::Args> Connected<A> {

@@ -11,7 +11,7 @@ mod output;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use commands::{compare, copy, counts, demo, export, find, inspect, outcomes, path, status, trees, up};
 use connection::{Connected, Leading};
@@ -125,7 +125,9 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    let Cli { leading, command } = Cli::parse();
+    let matches = Cli::command().get_matches();
+    let parsed = Leading::refuse_repeats(&matches).and_then(|()| Cli::from_arg_matches(&matches));
+    let Cli { leading, command } = parsed.unwrap_or_else(|error| error.format(&mut Cli::command()).exit());
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Command::Serve(args) = &command {
         args.prepare_process(&mut runtime);

@@ -10,8 +10,6 @@ Expected: the command is refused, or the later option holds.
 --control: production is named by ROOTLINE_URL instead.
 """
 
-# Open: A `--url` before the command beats one after it.
-
 from rig import *
 
 production, staging = (Cluster(*SMALL, *INSTANT, "--memory", "1GiB").url("query0") for _ in range(2))

@@ -10,8 +10,6 @@ Expected: each file is refused, or its body is stored as written.
 --control: a header without spaces, and sound UTF-16.
 """
 
-# Open: `import` trims quoted cells and replaces bad UTF-16.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

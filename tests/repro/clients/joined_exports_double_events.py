@@ -12,8 +12,6 @@ Expected: the trunk has its one fault, or the file is refused.
 --control: one `paths` command names both leaves.
 """
 
-# Open: `import` doubles the events of nodes that joined exports share.
-
 import rootline
 from rig import *
 

@@ -6,8 +6,6 @@ reach to the footer. Parts of different sizes are refused as damaged.
 Expected: 100 nodes, or a refusal.
 """
 
-# Open: Of two joined Parquet files, only the first is imported.
-
 import io
 
 import pyarrow as pa

@@ -5,8 +5,6 @@ Cause: `read_items` in import/source/json.rs parses each item strictly, before `
 Expected: the same two nodes from both.
 """
 
-# Open: NaN in a body becomes null or nothing, and is refused in a JSON array.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT)

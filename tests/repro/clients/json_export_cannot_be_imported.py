@@ -9,8 +9,6 @@ Expected: both files import.
 --control: the dumps are of the letter x.
 """
 
-# Open: `import` refuses our own JSON export, some nested Parquet types, and a footer without a count.
-
 import rootline
 from rig import *
 

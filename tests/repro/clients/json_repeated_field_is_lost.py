@@ -5,8 +5,6 @@ Cause: `Fields` in import/source/json.rs is a map, so the check for "two columns
 Expected: a refusal that names the line and the field, if the two values differ.
 """
 
-# Open: Of a JSON field that comes twice, the first value is dropped.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT)

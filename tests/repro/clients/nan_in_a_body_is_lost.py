@@ -6,8 +6,6 @@ In JSON Lines, `json::cell` empties a bare `NaN` before it asks whether the colu
 Expected: they stay distinct from null, as they do inside an object in JSON Lines, or the file is refused.
 """
 
-# Open: NaN in a body becomes null or nothing, and is refused in a JSON array.
-
 import duckdb
 from rig import *
 

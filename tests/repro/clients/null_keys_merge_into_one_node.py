@@ -8,8 +8,6 @@ Expected: "the key is empty", and no tree.
 --control: the two keys are empty cells.
 """
 
-# Open: `import --null` merges rows without a key.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

@@ -6,8 +6,6 @@ Do not try that name twice as root: once the log is unlinked, the code falls bac
 Expected: the path between the earlier and the later line, as with `-o -`, or a refusal.
 """
 
-# Open: `-o /dev/fd/1` replaces the file behind standard output.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT)

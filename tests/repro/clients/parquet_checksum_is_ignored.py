@@ -5,8 +5,6 @@ Cause: crates/cli/Cargo.toml builds the `parquet` crate without its `crc` featur
 Expected: "it is damaged or cut short", as for a gzip file with a wrong checksum.
 """
 
-# Open: A Parquet page that fails its checksum is imported.
-
 import io
 
 import pyarrow as pa

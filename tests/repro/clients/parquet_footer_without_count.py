@@ -5,8 +5,6 @@ Cause: the reader cuts its batch size down to the footer's total, and so reads n
 Expected: 50 nodes.
 """
 
-# Open: `import` refuses our own JSON export, some nested Parquet types, and a footer without a count.
-
 import io
 
 import pyarrow as pa

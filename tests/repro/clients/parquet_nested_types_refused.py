@@ -6,8 +6,6 @@ column gets hyphens. The refusal advises `--roots unlisted`, which then hangs th
 Expected: the body `{"1":"leader"}`, and the child under its parent.
 """
 
-# Open: `import` refuses our own JSON export, some nested Parquet types, and a footer without a count.
-
 import duckdb
 from rig import *
 

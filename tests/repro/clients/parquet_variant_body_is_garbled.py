@@ -5,8 +5,6 @@ Cause: import/source/parquet/text.rs takes the group for an ordinary struct of `
 Expected: the bodies `disk full` and `{"term":3}`, as with the type JSON, or a refusal that advises a cast to JSON.
 """
 
-# Open: A VARIANT body is saved as its encoding.
-
 import duckdb
 from rig import *
 

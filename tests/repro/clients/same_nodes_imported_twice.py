@@ -9,8 +9,6 @@ Expected: the second import adds nothing.
 --control: the siblings were appended in the order of their keys.
 """
 
-# Open: The same nodes in two formats are saved twice.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

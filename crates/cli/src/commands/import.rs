@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use rootline_client::Client;
 use rootline_protocol::validate_tree_name;
+use tokio::runtime::Handle;
+use tokio::task::block_in_place;
 
 use crate::exit::is_retryable;
-use crate::import::{Memory, Options, Plan, Progress, upload};
+use crate::import::{Memory, Options, Plan, Progress, has_begun, upload};
 use crate::output::{count, note, print};
 
 #[derive(clap::Args)]
@@ -26,7 +28,8 @@ pub async fn run(client: Client, Args { tree, file, options }: Args) -> Result<(
     // A large file takes a while to prepare; a wrong URL should not wait for that.
     client.healthy().await?;
     let (progress, name) = (Progress::new(), file.display());
-    let plan = tokio::task::block_in_place(|| Plan::new(&file, &options, Memory::of_machine(), &progress))
+    let has_begun = |digest| Handle::current().block_on(has_begun(&client, &tree, digest));
+    let plan = block_in_place(|| Plan::new(&file, &options, Memory::of_machine(), &progress, has_begun))
         .with_context(|| format!("nothing was imported from {name}"))?;
     let uploaded = upload(&client, &tree, &plan, &progress).await.map_err(|error| {
         let stopped = "the import stopped; the same command continues it";

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Payloads, limits};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::gathered::{Gathered, NODE_BYTES};
 use super::options::Roots;
 use super::order::{Fault, NONE};
 use super::source::Row;
@@ -11,8 +12,6 @@ use super::spelling::{is_null_word, whole_float};
 use super::spill::{DAMAGED, Records, Sorter, Spool};
 use super::{Memory, Options, Progress};
 
-/// A node must fit a batch, in which each event also takes a time and offsets.
-const NODE_BYTES: usize = limits::BATCH_BYTES - (2 << 20);
 /// The buffers have room for a node up to this size. A larger one is copied this often on its way.
 const SMALL_NODE_BYTES: usize = 4 << 20;
 const NODE_COPIES: u64 = 6;
@@ -24,6 +23,8 @@ pub struct Nodes {
     pub count: u32,
     /// The bytes of the largest payload.
     pub largest: usize,
+    /// Their numbers follow their keys, as in an edge list in which each has a row.
+    pub are_ranked: bool,
     /// From name to payload.
     payloads: Records,
     /// The same for the roots that have no row, which are numbered last.
@@ -34,7 +35,7 @@ pub struct Nodes {
 impl Nodes {
     /// Nodes that need no names, since their parents are known by number.
     pub fn numbered(count: u32, largest: usize, payloads: Records) -> Nodes {
-        Nodes { count, largest, payloads, unlisted: None, place: "node" }
+        Nodes { count, largest, are_ranked: false, payloads, unlisted: None, place: "node" }
     }
 
     /// Also gives the children: from parent's name and child number to the child's place in the file.
@@ -47,23 +48,27 @@ impl Nodes {
     ) -> Result<(Nodes, Sorter)> {
         let (mut rows, mut payloads, mut children) = (rows.finish()?.read()?, Spool::new()?, Sorter::new());
         let (mut count, mut current) = (0u32, None::<Gathered>);
-        let (mut largest, mut checked_bytes) = (0, SMALL_NODE_BYTES);
+        let (mut largest, mut checked_bytes, mut are_ranked) = (0, SMALL_NODE_BYTES, true);
         loop {
-            let next = rows.take()?.map(|(key, row)| (unnumbered(key).0, row));
-            if let Some(node) = current.take_if(|node| next.is_none_or(|(key, _)| key != node.sort_key)) {
+            let next = rows.take()?.map(|(key, row)| (unnumbered(key), row));
+            if let Some(node) =
+                current.take_if(|node| next.is_none_or(|((key, _), _)| key[2..] != *node.name.as_bytes()))
+            {
                 ensure!(u64::from(count) < limits::STREAM_IDS, "it has over {} nodes", limits::STREAM_IDS);
-                let payload = node.payload()?;
+                let payload = node.payload().with_context(|| format!("{place} {}", node.place))?;
+                are_ranked &= node.other_key.is_none();
                 largest = largest.max(payload.bytes_of(0..1).len());
-                payloads.push(&node.sort_key, payload.bytes_of(0..1))?;
+                payloads.push(unnumbered(&numbered(&node.name, 0)).0, payload.bytes_of(0..1))?;
                 if !node.parent.is_empty() {
                     children.push(&numbered(&node.parent, count.into()), &node.place.to_be_bytes())?;
                 }
                 count += 1;
             }
-            let Some((key, encoded)) = next else { break };
+            let Some(((_, number), encoded)) = next else { break };
             let row: Row<'_> = postcard::from_bytes(encoded)?;
-            let node = current.get_or_insert_with(|| Gathered::new(key, &row));
-            node.add(&row, encoded, place, options).with_context(|| format!("{place} {}", row.place))?;
+            let node = current.get_or_insert_with(|| Gathered::new(&row));
+            node.add(&row, number, encoded, place, options)
+                .with_context(|| format!("{place} {}", row.place))?;
             if node.event_bytes > checked_bytes {
                 checked_bytes = 2 * node.event_bytes.min(NODE_BYTES / 2);
                 let fits = memory.check(NODE_COPIES * checked_bytes as u64, "a node of this size");
@@ -71,7 +76,10 @@ impl Nodes {
             }
             progress.step();
         }
-        Ok((Nodes { count, largest, payloads: payloads.finish()?, unlisted: None, place }, children))
+        Ok((
+            Nodes { count, largest, are_ranked, payloads: payloads.finish()?, unlisted: None, place },
+            children,
+        ))
     }
 
     /// Each node's parent. A name is taken as written if a node has it, so `1.0` and `NA` may be keys.
@@ -108,6 +116,7 @@ impl Nodes {
                 advice_on_missing(parent)
             ),
         })?;
+        self.are_ranked &= count == self.count;
         (self.count, self.unlisted) = (count, Some(unlisted.finish()?));
         parents.resize(count as usize, NONE);
         if options.roots == Some(Roots::OwnParent) {
@@ -144,23 +153,35 @@ impl Nodes {
         Ok(())
     }
 
-    /// From position and parent's position to payload, and a hash of all that.
-    pub fn place(&self, parents: &[u32], positions: &[u32], progress: &Progress) -> Result<(Records, u128)> {
-        let (mut links, mut placed, mut digest) = (parents.iter().zip(positions), Sorter::new(), 0u128);
+    /// Gives `visit` each payload, in the order of the nodes' numbers.
+    pub fn for_each(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         for records in [&self.payloads].into_iter().chain(&self.unlisted) {
             let mut nodes = records.read()?;
             while let Some((_, payload)) = nodes.take()? {
-                let (&parent, &position) = links.next().context(DAMAGED)?;
-                let parent = if parent == NONE { NONE } else { positions[parent as usize] };
-                let link = u64::from(position) << 32 | u64::from(parent);
-                placed.push(&link.to_be_bytes(), payload)?;
-                // A sum, so that the nodes' names play no part. Earlier imports are found by it: it must never change.
-                let hashed = [xxh3_128(payload).to_be_bytes(), u128::from(link).to_be_bytes()];
-                digest = digest.wrapping_add(xxh3_128(hashed.as_flattened()));
-                progress.step();
+                visit(payload)?;
             }
         }
-        Ok((placed.finish()?, digest))
+        Ok(())
+    }
+
+    /// Gives `visit` each node's position with its parent's, and its payload. Returns a hash of all that.
+    pub fn place(
+        &self,
+        parents: &[u32],
+        positions: &[u32],
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<u128> {
+        let (mut links, mut digest) = (parents.iter().zip(positions), 0u128);
+        self.for_each(|payload| {
+            let (&parent, &position) = links.next().context(DAMAGED)?;
+            let parent = if parent == NONE { NONE } else { positions[parent as usize] };
+            let link = u64::from(position) << 32 | u64::from(parent);
+            // A sum, so that the nodes' names play no part. Earlier imports are found by it: it must never change.
+            let hashed = [xxh3_128(payload).to_be_bytes(), u128::from(link).to_be_bytes()];
+            digest = digest.wrapping_add(xxh3_128(hashed.as_flattened()));
+            visit(&link.to_be_bytes(), payload)
+        })?;
+        Ok(digest)
     }
 
     pub fn explain(&self, fault: Fault) -> Result<String> {
@@ -212,66 +233,6 @@ fn advice_on_missing(parent: &str) -> String {
     format!(
         "add one, or --roots parent={parent:?} if that means no parent, or --roots unlisted if it is a root"
     )
-}
-
-/// One node, while its rows come in.
-struct Gathered {
-    sort_key: Vec<u8>,
-    /// Only where it is not the name, as in an export.
-    other_key: Option<Option<String>>,
-    parent: String,
-    /// Of its first row.
-    place: u64,
-    /// The encoded rows that have an event.
-    rows: Vec<Vec<u8>>,
-    event_bytes: usize,
-}
-
-impl Gathered {
-    fn new(sort_key: &[u8], row: &Row<'_>) -> Self {
-        let parent = row.parent.into();
-        let other_key = (row.key() != Some(row.name)).then(|| row.key().map(String::from));
-        Gathered {
-            sort_key: sort_key.into(),
-            other_key,
-            parent,
-            place: row.place,
-            rows: Vec::new(),
-            event_bytes: 0,
-        }
-    }
-
-    fn add(&mut self, row: &Row<'_>, encoded: &[u8], place: &str, options: &Options) -> Result<()> {
-        let key = row.name;
-        if row.parent != self.parent && !options.first_parent {
-            let name = |parent: &str| if parent.is_empty() { "none".into() } else { format!("{parent:?}") };
-            let (first, second) = (name(&self.parent), name(row.parent));
-            bail!(
-                "the key {key:?} has two parents: {first} on {place} {}, and {second} here; to keep the first, add --first-parent",
-                self.place
-            );
-        }
-        let Some(event) = row.event() else { return Ok(()) };
-        self.rows.push(encoded.into());
-        self.event_bytes += event.kind.len() + event.body.len();
-        let limit = limits::NODE_EVENTS;
-        ensure!(self.rows.len() <= limit, "the node {key:?} has over {limit} events, which is the limit");
-        ensure!(
-            self.event_bytes <= NODE_BYTES,
-            "the events of {key:?} have over {NODE_BYTES} bytes, which is the limit"
-        );
-        Ok(())
-    }
-
-    fn payload(&self) -> Result<Payloads> {
-        let rows =
-            self.rows.iter().map(|row| postcard::from_bytes(row)).collect::<Result<Vec<Row<'_>>, _>>()?;
-        let mut payloads =
-            Payloads::with_capacity(1, self.sort_key.len() + self.event_bytes + 16 * rows.len());
-        let key = self.other_key.as_ref().map_or(Some(name_text(&self.sort_key)?), Option::as_deref);
-        payloads.push(key, rows.iter().filter_map(Row::event));
-        Ok(payloads)
-    }
 }
 
 /// A sort key: `key`, then `number`. The length in front keeps the records of one key together.

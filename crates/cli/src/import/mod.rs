@@ -3,11 +3,13 @@
 
 mod copy;
 mod forest;
+mod gathered;
 mod memory;
 mod options;
 mod order;
 mod plan;
 mod progress;
+mod ranking;
 mod source;
 mod spelling;
 mod spill;
@@ -18,4 +20,4 @@ pub use memory::Memory;
 pub use options::Options;
 pub use plan::Plan;
 pub use progress::Progress;
-pub use upload::upload;
+pub use upload::{has_begun, upload};

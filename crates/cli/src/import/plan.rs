@@ -13,7 +13,7 @@ use super::forest::{Nodes, numbered};
 use super::order::{self, NONE};
 use super::source::{self, Row, Rows};
 use super::spill::{Cursor, DAMAGED, Records, Sorter, Spool};
-use super::{Memory, Options, Progress};
+use super::{Memory, Options, Progress, ranking};
 use crate::output::count;
 
 const BATCH_NODES: usize = 16_384;
@@ -36,7 +36,14 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(file: &Path, options: &Options, memory: Memory, progress: &Progress) -> Result<Plan> {
+    /// `has_begun` tells whether the tree has nodes of the plan with a digest.
+    pub fn new(
+        file: &Path,
+        options: &Options,
+        memory: Memory,
+        progress: &Progress,
+        has_begun: impl FnOnce(u128) -> Result<bool>,
+    ) -> Result<Plan> {
         memory.check(0, "an import")?;
         progress.begin("Reading", 0);
         let (mut rows, mut row_count, mut events, mut encoded) = (Sorter::new(), 0u64, 0, Vec::new());
@@ -59,14 +66,19 @@ impl Plan {
         };
         check_memory(nodes.count)?;
         progress.begin("Linking", nodes.count.into());
-        let (listed, parents) = (nodes.count, nodes.link(children, options, progress)?);
+        let (listed, mut parents) = (nodes.count, nodes.link(children, options, progress)?);
         if nodes.count > listed {
             check_memory(nodes.count)?;
         }
-        let positions = match order::positions(&parents, limits::PATH_NODES) {
+        let mut positions = match order::positions(&parents, limits::PATH_NODES) {
             Ok(positions) => positions,
             Err(fault) => bail!(nodes.explain(fault)?),
         };
+        // Until 0.4.0 ties went by the file's names. Trees hold such imports, which a second run must find.
+        if !nodes.are_ranked && !has_begun(nodes.place(&parents, &positions, |_, _| Ok(()))?)? {
+            drop(positions);
+            (parents, positions) = ranking::positions(&nodes, parents)?;
+        }
         Ok(Plan { events, ..Plan::of_nodes(&nodes, &parents, &positions, progress)? })
     }
 
@@ -78,13 +90,17 @@ impl Plan {
         progress: &Progress,
     ) -> Result<Plan> {
         progress.begin("Ordering", nodes.count.into());
-        let (placed, digest) = nodes.place(parents, positions, progress)?;
+        let mut placed = Sorter::new();
+        let digest = nodes.place(parents, positions, |link, payload| {
+            progress.step();
+            placed.push(link, payload)
+        })?;
         Ok(Plan {
             nodes: nodes.count,
             events: 0,
             largest_node: nodes.largest,
             digest,
-            placed,
+            placed: placed.finish()?,
             saved_parents: Vec::new(),
         })
     }
@@ -172,16 +188,27 @@ impl Batches<'_> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
+
+    fn plan_with(text: &str, has_begun: bool) -> Plan {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        Plan::new(file.path(), &Options::default(), Memory::of_machine(), &Progress::new(), |_| Ok(has_begun))
+            .unwrap()
+    }
+
+    pub fn plan_of(text: &str) -> Plan {
+        plan_with(text, false)
+    }
 
     /// Stores hold streams that are named after it, so another digest would import a file a second time.
     #[test]
     fn the_digest_never_changes() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, "key,parent_key,kind,time,body\na,,log,-1,x\nb,a\nc,a,log,,y\nd,c\ne,a\nf,\n")
-            .unwrap();
-        let plan = Plan::new(file.path(), &Options::default(), Memory::of_machine(), &Progress::new());
-        assert_eq!(format!("{:032x}", plan.unwrap().digest), "3b8c3453fca0bb38462cfc32df2cba8c");
+        let plan = plan_of("key,parent_key,kind,time,body\na,,log,-1,x\nb,a\nc,a,log,,y\nd,c\ne,a\nf,\n");
+        assert_eq!(format!("{:032x}", plan.digest), "3b8c3453fca0bb38462cfc32df2cba8c");
+        let export = "depth,id,parent,key\n0,1,,r\n1,2,1,b\n1,3,1,a\n1,4,1,\n1,5,1,\n2,6,5,a\n";
+        let digests = [true, false].map(|has_begun| format!("{:032x}", plan_with(export, has_begun).digest));
+        assert_eq!(digests, ["4c54a8f78da7791c07102f5e1318c80e", "2a73e1d15364b31e12a0e075632dc8ca"]);
     }
 }

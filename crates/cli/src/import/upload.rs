@@ -50,6 +50,10 @@ pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progres
     Ok(Uploaded { saved_before: saved, shares_keys: !others.is_empty() })
 }
 
+pub async fn has_begun(client: &Client, tree: &str, digest: u128) -> Result<bool> {
+    exists(client, tree, stream_of(client, tree, digest).await?).await
+}
+
 /// The first id of the stream that is named after a plan. Creates the tree if need be.
 async fn stream_of(client: &Client, tree: &str, digest: u128) -> Result<NodeId> {
     client.create_tree(tree, None).await?;

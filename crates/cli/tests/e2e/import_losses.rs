@@ -56,3 +56,80 @@ async fn keys_that_were_rounded_are_refused() {
     let tiny = r#"[{"key": 1.5e-20}, {"key": 2.5e-20}, {"key": "z", "parent_key": 2.5e-20}]"#;
     assert_eq!(imported(&world, tiny, &[]).await[0][0], "2.5e-20");
 }
+
+#[tokio::test]
+async fn the_word_for_an_empty_cell_is_no_key() {
+    let file = format!("{CSV}NULL,,pass,1\nNULL,,crash,2\n");
+    assert_refused(&World::start().await, file, &["--null", "NULL"], &["line 2", "key is empty"]).await;
+}
+
+#[tokio::test]
+async fn text_is_neither_trimmed_nor_mended() {
+    let world = World::start().await;
+    let padded = "key, parent_key, kind, body\n";
+    let rows = format!("{padded}z, , log,\"  at main() \"\nz, , log, plain\n");
+    let events = json!([["log", null, "  at main() "], ["log", null, "plain"]]);
+    assert_eq!(imported(&world, rows, &[]).await, json!([["z", events]]));
+    assert_refused(&world, format!("{padded}z, , log,   at main()\n"), &[], &["line 2", "spaces"]).await;
+
+    let body = "😀".repeat(50_000);
+    let whole =
+        Vec::from_iter(format!("\u{feff}{CSV}z,,log,{body}").encode_utf16().flat_map(u16::to_be_bytes));
+    assert_eq!(imported(&world, &whole, &[]).await[0][1][0][2], body);
+    for cut in [1, 2] {
+        assert_refused(&world, &whole[..whole.len() - cut], &[], &["UTF-16"]).await;
+    }
+}
+
+#[tokio::test]
+async fn json_keeps_nan_and_drops_no_field() {
+    let world = World::start().await;
+    let file =
+        r#"[{"key": "}\"", "parent_key": NaN}, {"key": "z", "parent_key": "}\"", "kind": "k", "body": NaN}]"#;
+    assert_eq!(imported(&world, file, &[]).await, json!([["}\"", []], ["z", [["k", null, "NaN"]]]]));
+    assert_eq!(imported(&world, r#"{"key": "z", "key": "z"}"#, &[]).await, json!([["z", []]]));
+    for file in [r#"{"key": "a", "key": "z"}"#, r#"{"key": "z", "events": [{"kind": "a", "kind": "b"}]}"#] {
+        assert_refused(&world, file, &[], &["line 1", "two \"k"]).await;
+    }
+}
+
+#[tokio::test]
+async fn an_object_may_be_a_whole_node_with_every_byte_escaped() {
+    let event = json!({"kind": "dump", "body": "\0".repeat(3 << 20)});
+    let (world, node) = (World::start().await, json!({"key": "z", "events": [event, event]}));
+    for file in [node.to_string(), format!("[{node}]")] {
+        assert_eq!(imported(&world, file, &[]).await[0][1].as_array().unwrap().len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_joined_exports_share_is_saved_once() {
+    const HEADER: &str = "depth,id,key,kind,body,parent\n";
+    let world = World::start().await;
+    let (root, a, z) = ("0,1,r,k,x,\n0,1,r,k,x,\n", "1,2,a,,,1\n", "1,3,z,,,1\n");
+    let path = json!([["r", [["k", null, "x"], ["k", null, "x"]]], ["z", []]]);
+    assert_eq!(imported(&world, [HEADER, root, a, HEADER, root, z].concat(), &[]).await, path);
+    assert_refused(&world, [HEADER, root, a, root, z].concat(), &[], &["two places"]).await;
+    for other in ["0,1,r,k,x,\n", "0,1,r,,,\n", "0,1,r,k,x,\n0,1,r,k,y,\n", &root.replace('r', "s")] {
+        assert_refused(&world, [HEADER, root, HEADER, other].concat(), &[], &["comes again"]).await;
+    }
+    let line =
+        r#"{"depth": 0, "id": "1", "parent": null, "key": "z", "events": [{"kind": "k", "body": "x"}]}"#;
+    assert_eq!(imported(&world, format!("{line}\n{line}\n"), &[]).await, json!([["z", [["k", null, "x"]]]]));
+}
+
+#[tokio::test]
+async fn the_same_nodes_are_saved_once_whatever_a_file_calls_them() {
+    let world = World::start().await;
+    let files = [
+        "depth,id,parent,key\n0,1,,r\n1,2,1,b\n1,3,1,a\n0,4,,s\n",
+        "depth,id,parent,key\n0,9,,r\n1,8,9,b\n1,7,9,a\n0,6,,s\n",
+        "key,parent_key\nr,\na,r\nb,r\ns,\n",
+        "key,parent_key\na,r\nb,r\ns,\n",
+    ];
+    for file in files {
+        world.write("file", file);
+        world.program().ok(&["import", "t", "file", "--roots", "unlisted"]).await;
+        assert_eq!(world.http().get("t").await["nodes"], 4, "{file}");
+    }
+}

@@ -96,3 +96,24 @@ async fn a_uuid_is_text_and_an_int96_time_never_wraps_around() {
     let key = "abababab-abab-abab-abab-abababababab";
     assert_eq!(program.content("t", key).await, json!([[key, [["k", 5 - 86_400_000_000_000i64, ""]]]]));
 }
+
+#[tokio::test]
+async fn nested_bodies_keep_what_json_has_no_word_for() {
+    let world = World::start().await;
+    let mut map =
+        builder::MapBuilder::new(None, builder::Int32Builder::new(), builder::Float32Builder::new());
+    map.keys().append_slice(&[1, 2, 3, 4]);
+    map.values().extend([Some(f32::NAN), Some(f32::NEG_INFINITY), Some(0.1), None]);
+    map.append(true).unwrap();
+    world.write("file", file(("body", Arc::new(map.finish()))));
+    world.program().ok(&["import", "t", "file"]).await;
+    let body = r#"{"1":NaN,"2":-Infinity,"3":0.1,"4":null}"#;
+    assert_eq!(world.program().content("t", "7").await, json!([["7", [["k", 1, body]]]]));
+}
+
+#[tokio::test]
+async fn files_that_were_joined_are_refused() {
+    let world = World::start().await;
+    world.write("file", ["7", "8"].map(|key| file(("key", Arc::new(StringArray::from(vec![key]))))).concat());
+    world.program().fails(&["import", "t", "file"], 1, &["several Parquet files"]).await;
+}

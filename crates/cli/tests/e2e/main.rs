@@ -14,6 +14,7 @@ mod import_losses;
 mod import_parquet;
 mod import_spellings;
 mod limits;
+mod outputs;
 mod processes;
 mod reads;
 mod real_trees;

@@ -6,13 +6,13 @@ mod header;
 mod json;
 mod parquet;
 mod rows;
+mod utf16;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::ProgressBar;
 
 pub use header::Naming;
@@ -52,8 +52,7 @@ fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Res
     if head.starts_with(b"PK\x03\x04") {
         bail!("it is a ZIP archive or a workbook; unpack it, or save the sheet as CSV");
     }
-    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    let (head, text) = peek(Box::new(text))?;
+    let (head, text) = peek(utf16::as_utf8(&head, input)?)?;
     let text: Box<dyn BufRead> = Box::new(BufReader::with_capacity(1 << 18, text));
     let mut marks = head.iter().filter(|byte| !byte.is_ascii_whitespace());
     match (marks.next(), marks.next()) {

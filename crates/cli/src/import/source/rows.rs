@@ -15,6 +15,8 @@ pub struct Cells<'a> {
     cells: [&'a [u8]; Column::ALL.len()],
     /// The format tells an empty key from a null, and this is not a null.
     pub has_key: bool,
+    /// Differs between the exports that a file may have been joined from.
+    pub part: u64,
 }
 
 impl<'a> Cells<'a> {
@@ -46,6 +48,8 @@ pub struct Row<'a> {
     pub name: &'a str,
     /// The parent's name; empty for a root.
     pub parent: &'a str,
+    /// For an export's row, its [`Cells::part`]. Each part that has a node has all of it.
+    pub export: Option<u64>,
     #[serde(borrow)]
     key: RowKey<'a>,
     kind: &'a str,
@@ -151,7 +155,8 @@ impl<'a> Rows<'a> {
         let limit = limits::KIND_BYTES;
         ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
         ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
-        (self.sink)(Row { place, name, parent, key, kind, time, body })
+        let export = (links != Links::Keys).then_some(cells.part);
+        (self.sink)(Row { place, name, parent, export, key, kind, time, body })
     }
 }
 

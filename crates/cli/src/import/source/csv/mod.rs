@@ -30,9 +30,10 @@ pub struct Table {
     dialect: Dialect,
     names: Vec<String>,
     header: Header,
-    /// The header has spaces after its delimiters, so those around the cells are layout too.
+    /// The header has spaces after its delimiters, so one before a cell is layout too.
     padded: bool,
     null_words: NullWords,
+    headers_seen: u64,
 }
 
 pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
@@ -81,6 +82,7 @@ impl Table {
                             header,
                             padded,
                             null_words: NullWords::default(),
+                            headers_seen: 0,
                         });
                     }
                     Err(error) => refusals.push(((Header::known(&names, options), names.len()), error)),
@@ -107,6 +109,7 @@ impl Table {
             cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell) == name.as_bytes()
         };
         let is_header = record.len() == self.names.len() && record.iter().zip(&self.names).all(is_name);
+        self.headers_seen += u64::from(is_header);
         if is_header || record.as_slice().trim_ascii().is_empty() {
             return Ok(());
         }
@@ -121,19 +124,20 @@ impl Table {
             ensure!(!is_header, "this header differs from the first; give all parts the same columns");
         }
         let (mut cells, links) = (Cells::default(), self.header.links);
+        cells.part = self.headers_seen;
         for (column, cell) in self.header.columns.iter().zip(&*record) {
             let Some(column) = *column else { continue };
-            let mut cell = utf8(if self.padded { cell.trim_ascii() } else { cell })?;
-            if links != Links::Keys {
+            let mut cell = utf8(cell)?;
+            if rows.options.null.as_deref() == Some(cell) {
+                cell = "";
+            } else if links != Links::Keys {
                 cell = from_spreadsheet_text(cell);
             } else if column == Column::Key {
                 // Rounding may have given several nodes this key.
                 if cell.contains(['.', '+']) {
                     whole_float(&cell.trim().replace(',', "."))?;
                 }
-            } else if let Some(null) = &rows.options.null {
-                cell = if cell == null { "" } else { cell };
-            } else {
+            } else if rows.options.null.is_none() {
                 self.null_words.note(column, cell, line)?;
             }
             cells.set(column, cell.as_bytes());

@@ -31,14 +31,16 @@ impl Dialect {
     /// Finishes what the parser made of the row that was `written`.
     pub fn unquote(self, record: &mut ByteRecord, written: &[u8], is_padded: bool) -> Result<()> {
         let has = |byte| memchr(byte, written).is_some();
-        match self.quoting {
-            Some(Quoting::Postgres) if has(b'\\') => {
-                *record = record.iter().map(unescape).collect::<Result<_>>()?
-            }
-            Some(Quoting::Double | Quoting::Spark) | None if has(b'"') => {
-                self.check_quotes(record, written, is_padded)?
-            }
-            _ => {}
+        let mut quoted = Vec::new();
+        if matches!(self.quoting, Some(Quoting::Double | Quoting::Spark) | None) && has(b'"') {
+            quoted = self.check_quotes(record, written, is_padded)?;
+        }
+        if is_padded {
+            let unpad = |(index, cell)| if quoted.contains(&index) { Ok(cell) } else { unpad(index, cell) };
+            *record = record.iter().enumerate().map(unpad).collect::<Result<_>>()?;
+        }
+        if self.quoting == Some(Quoting::Postgres) && has(b'\\') {
+            *record = record.iter().map(unescape).collect::<Result<_>>()?;
         }
         let is_escape = |pair: &[u8]| pair[0] == b'\\' && b"\\nrt".contains(&pair[1]);
         ensure!(
@@ -54,9 +56,12 @@ impl Dialect {
         self.delimiter == b'\t' && self.quoting.is_none() && !self.quotes_header
     }
 
-    fn check_quotes(self, record: &ByteRecord, mut written: &[u8], is_padded: bool) -> Result<()> {
-        for cell in record {
+    /// Returns which cells are quoted.
+    fn check_quotes(self, record: &ByteRecord, mut written: &[u8], is_padded: bool) -> Result<Vec<usize>> {
+        let mut quoted = Vec::new();
+        for (index, cell) in record.iter().enumerate() {
             let length = if written.starts_with(b"\"") {
+                quoted.push(index);
                 let has = |bytes: &[u8]| cell.iter().any(|byte| bytes.contains(byte));
                 ensure!(
                     !self.may_lack_quoting()
@@ -76,7 +81,7 @@ impl Dialect {
             };
             written = written.get(length + 1..).unwrap_or_default();
         }
-        Ok(())
+        Ok(quoted)
     }
 
     /// The length of `cell` at the start of `written`, if that is quoted from end to end.
@@ -93,6 +98,15 @@ impl Dialect {
         }
         (written.get(at) == Some(&b'"')).then_some(at + 1)
     }
+}
+
+fn unpad(index: usize, cell: &[u8]) -> Result<&[u8]> {
+    let text = cell.strip_prefix(b" ").filter(|_| index > 0).unwrap_or(cell);
+    ensure!(
+        text == text.trim_ascii(),
+        "the spaces around a cell may be layout, as the header's are, or text; put quotes around it, or remove them"
+    );
+    Ok(text)
 }
 
 /// Undoes the escapes that `COPY TO` writes.

@@ -1,5 +1,7 @@
 //! Parquet. Every column is turned into [`text`], so that it means what it would in CSV.
 
+mod footer;
+mod nested;
 mod text;
 
 use std::fs::File;
@@ -31,7 +33,7 @@ const BYTES_AT_ONCE: u64 = 4 << 20;
 const PAGE_VALUES: u64 = 1024;
 
 pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<()> {
-    let builder = ParquetRecordBatchReaderBuilder::try_new(file.try_clone()?).context(DAMAGED)?;
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer::read(&file)?);
     let (schema, options) = (builder.parquet_schema(), rows.options);
     let header = Header::of_table(&names(builder.schema().fields()), options)?;
     let mut uuids = Vec::new();
@@ -44,8 +46,10 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         }
     }
     let known = (0..header.columns.len()).filter(|&index| header.columns[index].is_some());
+    known.clone().try_for_each(|index| footer::refuse_variants(&schema.root_schema().get_fields()[index]))?;
     let projection = ProjectionMask::roots(schema, known);
-    progress.set_length(builder.metadata().file_metadata().num_rows().unsigned_abs());
+    let all_rows = builder.metadata().file_metadata().num_rows().unsigned_abs();
+    progress.set_length(all_rows);
     let (row_bytes, page_bytes) = sizes(builder.metadata(), &projection);
     rows.memory.check(page_bytes.saturating_mul(3), "reading its pages")?;
     let rows_at_once = (BYTES_AT_ONCE / row_bytes.max(1)).clamp(1, ROWS_AT_ONCE) as usize;
@@ -62,7 +66,8 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         for index in 0..batch.num_rows() {
             row += 1;
             let mut emit = || {
-                let node = with(Cells::default(), &own, index)?;
+                let mut node = with(Cells::default(), &own, index)?;
+                node.part = if events.is_some() { row } else { 0 };
                 let Some(Events { list, fields }) = events.as_ref().filter(|events| events.has_any(index))
                 else {
                     return rows.emit(&node, header.links, row);
@@ -79,6 +84,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         }
         progress.set_position(row);
     }
+    ensure!(row == all_rows, "{DAMAGED}: it has {row} rows, and says that it has {all_rows}");
     Ok(())
 }
 

@@ -1,17 +1,15 @@
 //! Arrow's types as the text of cells.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow_array::builder::LargeBinaryBuilder;
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, LargeBinaryArray};
 use arrow_cast::{CastOptions, cast_with_options};
-use arrow_json::writer::{EncoderOptions, make_encoder};
 use arrow_schema::DataType::{self, *};
-use arrow_schema::{Field, TimeUnit};
+use arrow_schema::TimeUnit;
 use uuid::Uuid;
 
+use super::nested::json_text;
 use crate::import::Options;
 use crate::import::source::header::Column;
 use crate::import::source::json;
@@ -43,7 +41,7 @@ impl Texts {
 
     fn convert(column: Column, array: &ArrayRef, is_uuid: bool, options: &Options) -> Result<Texts> {
         let plain = |cells| Texts { column, cells, fault: None };
-        let as_json = |cell: &[u8]| Ok(json::cell(column, utf8(cell)?, options)?.into_owned());
+        let as_json = |cell: &[u8]| anyhow::Ok(json::cell(column, utf8(cell)?, options)?.into_owned());
         let (is_body, is_seconds) =
             (column == Column::Body, column == Column::Time && options.time_unit.is_some());
         Ok(match array.data_type() {
@@ -87,6 +85,11 @@ impl Texts {
                 as_json(cell)
             }),
             Float64 if !is_body => plain(text(array)?).map(as_json),
+            // A list of parents, whose JSON has them without hyphens.
+            nested if nested.is_nested() && is_uuid && !is_body => plain(json_text(array)?).map(|list| {
+                let first = as_json(list)?;
+                Ok(if first.is_empty() { first } else { Uuid::parse_str(&first)?.to_string() })
+            }),
             nested if nested.is_nested() => plain(json_text(array)?).map(as_json),
             _ => plain(text(array)?),
         })
@@ -109,18 +112,4 @@ fn text(array: &ArrayRef) -> Result<LargeBinaryArray> {
     let is_bytes = array.data_type().is_binary() || array.data_type().is_string();
     let array = if is_bytes { array } else { &cast(array, &LargeUtf8)? };
     Ok(cast(array, &LargeBinary)?.as_binary().clone())
-}
-
-fn json_text(array: &ArrayRef) -> Result<LargeBinaryArray> {
-    let field = Arc::new(Field::new("", array.data_type().clone(), true));
-    let options = EncoderOptions::default().with_explicit_nulls(true);
-    let mut encoder = make_encoder(&field, array, &options)?;
-    let encode = |index| {
-        array.is_valid(index).then(|| {
-            let mut json = Vec::new();
-            encoder.encode(index, &mut json);
-            json
-        })
-    };
-    Ok((0..array.len()).map(encode).collect())
 }

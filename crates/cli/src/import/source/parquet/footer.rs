@@ -1,0 +1,71 @@
+//! A file's footer, and the checks that it describes all of the file in types that can be read.
+
+use std::fs::File;
+use std::io::{BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::basic::LogicalType;
+use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader};
+use parquet::schema::types::Type;
+
+use super::DAMAGED;
+use crate::import::source::PARQUET;
+
+pub fn read(file: &File) -> Result<ArrowReaderMetadata> {
+    let footer = ParquetMetaDataReader::new().parse_and_finish(file).context(DAMAGED)?;
+    check_is_one_file(file, &footer)?;
+    // The reader believes the footer's total, which some writers leave at 0.
+    let (own, groups) = (footer.file_metadata(), footer.row_groups());
+    let counted = FileMetaData::new(
+        own.version(),
+        groups.iter().fold(0, |rows, group| group.num_rows().saturating_add(rows)),
+        own.created_by().map(String::from),
+        own.key_value_metadata().cloned(),
+        own.schema_descr_ptr(),
+        own.column_orders().cloned(),
+    );
+    let footer = Arc::new(ParquetMetaData::new(counted, groups.into()));
+    ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new()).context(DAMAGED)
+}
+
+/// Of joined files, the last one's footer describes the first one's bytes. The first one's end then lies in what follows them.
+fn check_is_one_file(mut file: &File, footer: &ParquetMetaData) -> Result<()> {
+    let columns = footer.row_groups().iter().flat_map(|group| group.columns());
+    let pieces = columns.flat_map(|column| {
+        [
+            (column.dictionary_page_offset().or(Some(column.data_page_offset())), column.compressed_size()),
+            (column.column_index_offset(), column.column_index_length().unwrap_or(0).into()),
+            (column.offset_index_offset(), column.offset_index_length().unwrap_or(0).into()),
+            (column.bloom_filter_offset(), column.bloom_filter_length().unwrap_or(0).into()),
+        ]
+    });
+    let ends = pieces.filter_map(|(start, length)| Some(start?.saturating_add(length)));
+    let described = ends.fold(PARQUET.len() as i64, i64::max).unsigned_abs();
+    let (tail, mut footer_bytes) = (file.metadata()?.len() - 8, [0; 4]);
+    file.read_exact_at(&mut footer_bytes, tail)?;
+    let rest = (tail - u64::from(u32::from_le_bytes(footer_bytes))).saturating_sub(described);
+    file.seek(SeekFrom::Start(described)).context(DAMAGED)?;
+    let mut last = [0; 4];
+    for byte in BufReader::new(file.take(rest)).bytes() {
+        last = [last[1], last[2], last[3], byte?];
+        ensure!(
+            last != PARQUET,
+            "it is several Parquet files in a row; merge them with a program that reads Parquet"
+        );
+    }
+    Ok(())
+}
+
+/// Arrow would read one as a struct of its encoded parts.
+pub fn refuse_variants(field: &Type) -> Result<()> {
+    ensure!(
+        !matches!(field.get_basic_info().logical_type_ref(), Some(LogicalType::Variant { .. })),
+        "the {} column has the type VARIANT; cast it to JSON",
+        field.name()
+    );
+    let children = if field.is_group() { field.get_fields() } else { &[] };
+    children.iter().try_for_each(|child| refuse_variants(child))
+}
