@@ -1,5 +1,6 @@
 """Fixtures and helpers for the tests of the web page, which run in Chromium against a real query node."""
 
+import re
 import shutil
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -77,6 +78,18 @@ def row(within: Page | Locator, depth: int) -> Locator:
 def depths(page: Page) -> list[int]:
     expect(page.locator('.node-list[aria-busy="false"]')).to_be_visible()
     return list(page.locator(".scroller .node").evaluate_all("rows => rows.map(row => +row.dataset.depth)"))
+
+
+def depths_in_view(page: Page) -> list[int]:
+    return [int(n.replace(",", "")) for n in re.findall(r"\d[\d,]*", page.locator(".position").inner_text())][
+        :2
+    ]
+
+
+def wait_for_strip(page: Page) -> None:
+    """Until it is whole, the list and its scrollbar change their height."""
+    expect(page.locator("[data-kind]").first).to_be_attached()
+    expect(page.locator(".outcome-lane")).to_be_attached()
 
 
 def marked(page: Page, depth: int) -> Locator:

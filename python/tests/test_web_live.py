@@ -88,15 +88,15 @@ def test_following_counts_new_crashes_until_it_is_switched_off(visit: Visit, tre
     expect(page).not_to_have_url(re.compile("follow"))
 
 
-def test_a_follower_that_skips_a_flood_says_so(visit: Visit, tree: rootline.Tree) -> None:
+def test_a_follower_lists_the_latest_of_a_flood(visit: Visit, tree: rootline.Tree) -> None:
     append(tree, ("log", "first"))
     page = visit(tree.name)
     expect(row(page, 0)).to_be_visible()
     with tree.writer() as w:
-        append_chain(w, None, 5000)
+        flood = append_chain(w, None, 5000)
     page.get_by_role("button", name="Follow").click()
-    expect(page.locator(".arrivals-head")).to_contain_text("some were skipped")
-    expect(page.locator(".arrivals-head")).not_to_contain_text("latest")
+    expect(page.locator(".arrivals .id")).to_have_text([str(node) for node in flood[:-301:-1]])
+    expect(page.locator(".arrivals-head")).to_contain_text("5,000 new nodes The latest 300 are listed.")
     append(tree, ("log", "after the flood"))
     expect(page.locator(".arrivals .node").first).to_contain_text("after the flood")
     expect(page.locator(".arrivals .node")).to_have_count(300)

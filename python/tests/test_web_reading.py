@@ -5,22 +5,30 @@ import json
 import re
 
 import pytest
-from browsing import DEPTH, TRACE, Campaign, Visit, clipboard, copied_link, depths, marked, row, saved
+from browsing import (
+    DEPTH,
+    TRACE,
+    Campaign,
+    Visit,
+    clipboard,
+    copied_link,
+    depths,
+    depths_in_view,
+    marked,
+    row,
+    saved,
+    wait_for_strip,
+)
 from cluster import append_chain
 from playwright.sync_api import Page, expect
 
 import rootline
 
 
-def depths_in_view(page: Page) -> list[int]:
-    return [int(n.replace(",", "")) for n in re.findall(r"\d[\d,]*", page.locator(".position").inner_text())][
-        :2
-    ]
-
-
 def test_page_up_after_the_scrollbar_goes_one_screen_towards_the_root(visit: Visit, deep: Campaign) -> None:
     page = visit(f"deep/path/{deep.crash}")
     expect(row(page, DEPTH)).to_be_in_viewport()
+    wait_for_strip(page)
     page.locator(".scrollbar").click()
     expect(page.locator(".position")).to_have_text(re.compile(r"Depths (19|20)\d,\d{3} to"))
     top, _ = depths_in_view(page)

@@ -26,6 +26,16 @@ export function describeTree(tree, signal) {
 /** What `describeTree` gave last, to draw with until it has answered again. */
 export const lastDescription = (tree) => descriptions.get(tree);
 
+/** What tells the tree from others that have had its name, or null if there is none. */
+export async function readIncarnation(tree, signal) {
+  try {
+    return (await get(`/${tree}/incarnation`, {}, signal)).incarnation;
+  } catch (error) {
+    if (error.code === "unknown_tree") return null;
+    throw error;
+  }
+}
+
 /** `paging` may have `limit`, `cursor` and `since`. */
 export async function searchEvents(tree, filter, paging, signal) {
   const page = await get(`/${tree}/events`, { ...filterValues(filter), digest: null, ...paging }, signal);
@@ -56,9 +66,9 @@ export function commonAncestor(tree, ids, signal) {
 }
 
 /** Part of a path, and the whole path's length. With a filter, only the nodes that match. */
-export async function readPath(tree, leaf, filter, narrowing, signal) {
+export async function readPath(tree, leaf, filter, narrowing, signal, mostBytes = Infinity) {
   const query = { ...filterValues(filter), nodes: isFiltered(filter) ? "matching" : null, ...narrowing };
-  const { body, headers } = await request(`/${tree}/nodes/${leaf}/path`, query, signal);
+  const { body, headers } = await request(`/${tree}/nodes/${leaf}/path`, query, signal, { mostBytes });
   return { nodes: body.nodes, length: Number(headers.get("Rootline-Nodes")) };
 }
 
@@ -67,15 +77,15 @@ export async function readNode(tree, id, signal) {
 }
 
 export async function readNodes(tree, ids, signal) {
-  return (await get(`/${tree}/paths`, { last: 1 }, signal, { ids })).nodes;
+  return (await get(`/${tree}/paths`, { last: 1 }, signal, { json: { ids } })).nodes;
 }
 
 const outlines = new Map();
 const KEPT_OUTLINES = 16;
 
 /** A path's events counted by kind and depth. A path never changes, so the latest few are kept. */
-export async function readOutline(tree, leaf, from_depth, { contains, regex }, signal) {
-  const query = { from_depth, ...filterValues({ contains, regex }) };
+export async function readOutline(tree, leaf, from_depth, filter, signal) {
+  const query = { from_depth, ...filterValues(filter) };
   const name = JSON.stringify([tree, leaf, query]);
   if (!outlines.has(name)) {
     outlines.set(name, await get(`/${tree}/nodes/${leaf}/outline`, query, signal));

@@ -96,10 +96,12 @@ export function byteSize(bytes) {
   return `${Number((bytes / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
+/** Controls, what is drawn as nothing, and what is drawn as a plain space. */
+const HIDDEN = /(?![\t\n \u3000])[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]/gu;
+
 /** Spells out the characters that are invisible or that reorder the text around them. CRLF is a line's end. */
 export function visibleLines(text) {
-  const hidden = /[\x00-\x08\x0b-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2066-\u2069\ufeff]/g;
-  return text.replaceAll("\r\n", "\n").replace(hidden, (character) => escapeCode(character.charCodeAt(0)));
+  return text.replaceAll("\r\n", "\n").replace(HIDDEN, (character) => escapeCode(character.codePointAt(0)));
 }
 
 /** The same on one line, for kinds, keys and messages. */
@@ -107,6 +109,7 @@ export const visible = (text) =>
   visibleLines(text.replace(/[\t\n]/g, (end) => escapeCode(end.charCodeAt(0))));
 
 export function escapeCode(code) {
+  if (code > 0xffff) return `\\u{${code.toString(16)}}`;
   return code > 0xff
     ? `\\u${code.toString(16).padStart(4, "0")}`
     : `\\x${code.toString(16).padStart(2, "0")}`;

@@ -25,6 +25,8 @@ export const hasSelection = (filter) => SELECTION.some((name) => filter[name]);
 
 /** The server takes patterns of up to 4,096 bytes. */
 const LONGEST_PATTERN = 4_000;
+/** A pattern's end is tried at every place in a body, so on one that repeats itself a long end takes minutes. */
+const LONGEST_END = 32;
 
 /** The filter for exactly this event's body. If no pattern has room for it, one for its ends comes with a digest. */
 export function bodyFilter(event) {
@@ -45,7 +47,7 @@ export function bodyFilter(event) {
   ]);
   const whole = fitting(first, LONGEST_PATTERN);
   if (whole.length === first.length) return { contains: "", regex: anchored(whole), digest: "" };
-  const [start, end] = [first, last.reverse()].map((letters) => fitting(letters, LONGEST_PATTERN / 2));
+  const [start, end] = [fitting(first, LONGEST_PATTERN / 2), fitting(last.reverse(), LONGEST_END)];
   return { contains: "", regex: anchored(start, "(?s:.*)", end.reverse()), digest: digestOf(event) };
 }
 
@@ -54,7 +56,7 @@ export const withDigest = (events, { digest }) =>
   digest ? events.filter((event) => digestOf(event) === digest) : events;
 
 /** Two 32-bit hashes. The browser's own digests need HTTPS. */
-function digestOf({ body, body_base64 }) {
+export function digestOf({ body, body_base64 }) {
   const text = body_base64 ?? body;
   const hash = (factor) => {
     let state = text.length;

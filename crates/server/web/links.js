@@ -18,7 +18,23 @@ let shown = null;
 let places = [];
 let noteTimer = null;
 
-/** The route for a view that is about to be built. */
+/** What the latest views of this tab's history have read, so that Back shows them as they were left. */
+const visits = new Map();
+const KEPT_VISITS = 8;
+
+function currentVisit() {
+  if (!history.state) history.replaceState({ visit: Math.random() }, "");
+  const { visit } = history.state;
+  const kept = visits.get(visit) ?? {};
+  visits.delete(visit);
+  visits.set(visit, kept);
+  if (visits.size > KEPT_VISITS) visits.delete(visits.keys().next().value);
+  return kept;
+}
+
+export const forgetVisits = () => visits.clear();
+
+/** The route for a view that is about to be built. The view may put into `kept` what it needs on the way back. */
 export function enterRoute() {
   [shown, places] = [location.hash, []];
   const [place, params] = splitAddress();
@@ -26,7 +42,8 @@ export function enterRoute() {
   const ids = captured.filter(Boolean);
   const ofTree = groups ?? ["search", "path", "diff"][ids.length];
   const view = tree ? ofTree : /^#?\/?$/.test(place) ? "trees" : "unknown";
-  return { view, tree, ids, params, filter: parseFilter(params, { selects: ids.length === 0 }) };
+  const filter = parseFilter(params, { selects: ids.length === 0 });
+  return { view, tree, ids, params, filter, kept: currentVisit() };
 }
 
 function link(place, values = {}) {
@@ -48,15 +65,16 @@ export function changedLink(values) {
 
 /** Shows an address. Asking for the one that is shown asks the server again. */
 export function go(address) {
-  if (new URL(address, location).href === location.href) dispatchEvent(new HashChangeEvent("hashchange"));
-  else location.hash = address;
+  if (new URL(address, location).href !== location.href) return void (location.hash = address);
+  visits.delete(history.state?.visit);
+  dispatchEvent(new HashChangeEvent("hashchange"));
 }
 
 /** Notes a change in the address without building the view again or adding to the history. */
 export function remember(values) {
   const address = new URL(changedLink(values), location);
   if (location.hash !== shown || address.hash === shown) return;
-  history.replaceState(null, "", address);
+  history.replaceState(history.state, "", address);
   shown = location.hash;
 }
 

@@ -1,9 +1,10 @@
 // Shows the view that the address names, and builds it anew whenever the address changes.
 
 import { copy, h, shortId } from "./dom.js";
-import { enterRoute, groupsLink } from "./links.js";
+import { enterRoute, forgetVisits, groupsLink } from "./links.js";
 import { showCompareTray } from "./parts/compare.js";
-import { emptyState, errorNotice } from "./parts/notices.js";
+import { emptyState, errorNotice, waiting } from "./parts/notices.js";
+import { identify, isIdentified, watchIdentity } from "./tree/identity.js";
 import { diffView } from "./views/diff.js";
 import { groupsView } from "./views/groups.js";
 import { pathView } from "./views/path.js";
@@ -19,28 +20,49 @@ async function show() {
   leaving = new AbortController();
   const { signal } = leaving;
   const route = enterRoute();
-  const focused = document.activeElement?.id;
   showPlace(route);
   showCompareTray(route.tree);
-  const root = h("div", { class: `view ${route.view}-view` });
-  main.replaceChildren(root);
-  main.scrollTop = 0;
-  if (!VIEWS[route.view]) {
-    root.append(
-      emptyState("No such page", "The link may be cut short. ", h("a", { href: "#/" }, "See all trees")),
-    );
-    return;
-  }
   try {
-    await VIEWS[route.view](root, route, signal);
-    // The control that was in use keeps the focus; otherwise the arrow keys scroll at once.
-    const next = document.getElementById(focused) ?? root.querySelector(".scroller") ?? main;
-    if (!signal.aborted && document.activeElement === document.body) next?.focus({ preventScroll: true });
+    if (route.tree && !isIdentified(route.tree)) {
+      main.replaceChildren(waiting("Opening the tree…"));
+      await identify(route.tree, signal);
+      signal.throwIfAborted();
+    }
+    await build(route, signal);
   } catch (error) {
     if (signal.aborted) return;
     leaving.abort();
-    root.replaceChildren(errorNotice(error, show));
+    leaving = new AbortController();
+    main.replaceChildren(h("div", { class: "view" }, errorNotice(error, show)));
+    if (isIdentified(route.tree)) watchIdentity(route.tree, showAnew, leaving.signal);
   }
+}
+
+function showAnew() {
+  forgetVisits();
+  show();
+}
+
+/** A view draws its controls before it first waits. So the one in use has the focus again before the next key. */
+async function build(route, signal) {
+  if (route.tree) watchIdentity(route.tree, showAnew, signal);
+  const { id, selectionStart, selectionEnd, selectionDirection } = document.activeElement;
+  const root = h("div", { class: `view ${route.view}-view` });
+  const built = (VIEWS[route.view] ?? unknownView)(root, route, signal);
+  main.replaceChildren(root);
+  main.scrollTop = 0;
+  const inUse = id === main.id ? null : document.getElementById(id);
+  inUse?.focus({ preventScroll: true });
+  if (selectionStart != null) inUse?.setSelectionRange(selectionStart, selectionEnd, selectionDirection);
+  await built;
+  // With no control in use, the arrow keys scroll at once.
+  const next = (id !== main.id && document.getElementById(id)) || (root.querySelector(".scroller") ?? main);
+  if (!signal.aborted && document.activeElement === document.body) next.focus({ preventScroll: true });
+}
+
+function unknownView(root) {
+  const trees = h("a", { href: "#/" }, "See all trees");
+  root.append(emptyState("No such page", "The link may be cut short. ", trees));
 }
 
 function showPlace({ view, tree, ids }) {

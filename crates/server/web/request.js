@@ -6,7 +6,7 @@ import { askForToken, currentToken } from "./token.js";
 const RETRY_FOR_MS = 4_000;
 /** The server gives up on a query after 120 s. */
 const GIVE_UP_MS = 130_000;
-const PROBE_AFTER_MS = 2_000;
+const PROBE_AFTER_MS = 1_000;
 const PROBE_FOR_MS = 3_000;
 
 export class ApiError extends Error {
@@ -18,16 +18,16 @@ export class ApiError extends Error {
 
 /**
  * Resolves to `{ body, headers }`. Retries for a few seconds what is retryable, and asks for a token.
- * With `json`, it is a POST.
+ * With `json`, it is a POST. A reply of over `mostBytes` is given up as `too_large`.
  */
-export async function request(path, query, signal, json = null) {
+export async function request(path, query, signal, { json = null, mostBytes = Infinity } = {}) {
   const given = Object.entries(query).filter(([, value]) => value != null);
   const url = `v1/trees${path}?${new URLSearchParams(given)}`;
   const deadline = performance.now() + RETRY_FOR_MS;
   for (let wait = 100; ; wait *= 2) {
     const token = currentToken();
     try {
-      return await watched(requestOnce(url, token, json, signal));
+      return await watched(requestOnce(url, token, json, mostBytes, signal));
     } catch (error) {
       signal?.throwIfAborted();
       if (error.code === "unauthorized" || error.code === "forbidden") {
@@ -41,7 +41,7 @@ export async function request(path, query, signal, json = null) {
   }
 }
 
-async function requestOnce(url, token, json, signal) {
+async function requestOnce(url, token, json, mostBytes, signal) {
   let response, body;
   try {
     response = await fetch(url, {
@@ -49,8 +49,9 @@ async function requestOnce(url, token, json, signal) {
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.any([AbortSignal.timeout(GIVE_UP_MS), signal].filter(Boolean)),
     });
-    body = parse(await response.text());
-  } catch {
+    body = parse(await readText(response, mostBytes));
+  } catch (error) {
+    if (error instanceof ApiError) throw error;
     const message = response
       ? `The reply (HTTP ${response.status}) was not whole.`
       : "The server does not answer.";
@@ -59,6 +60,20 @@ async function requestOnce(url, token, json, signal) {
   if (!response.ok)
     throw new ApiError(body.error?.code ? body.error : { message: `HTTP ${response.status}` });
   return { body, headers: response.headers };
+}
+
+async function readText(response, mostBytes) {
+  if (mostBytes === Infinity) return response.text();
+  const chunks = [];
+  let bytes = 0;
+  const write = (chunk) => {
+    bytes += chunk.length;
+    if (bytes > mostBytes) throw new ApiError({ code: "too_large", message: "The reply is too large." });
+    chunks.push(chunk);
+  };
+  await response.body.pipeTo(new WritableStream({ write }));
+  const decoder = new TextDecoder();
+  return chunks.map((chunk) => decoder.decode(chunk, { stream: true })).join("");
 }
 
 /** An event's time has 64 bits and a JavaScript number only 53, so a longer one is kept as its digits. */

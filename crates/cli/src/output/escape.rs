@@ -42,7 +42,8 @@ pub fn from_spreadsheet_text(cell: &str) -> &str {
 
 fn needs_apostrophe(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
-    let is_formula = text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@']);
+    let unpadded = text.trim_start_matches(|letter: char| letter.is_whitespace() || letter == '\u{feff}');
+    let is_formula = text.starts_with(['\t', '\r']) || unpadded.starts_with(['=', '+', '-', '@']);
     let is_number =
         || text.strip_prefix('-').is_some_and(|rest| rest.bytes().all(|b| b.is_ascii_digit() || b == b'.'));
     is_formula && !is_number()

@@ -27,8 +27,10 @@ pub struct Outline {
     bucket_depths: u32,
     /// For each kind that occurs, its events in each bucket.
     events_by_kind: BTreeMap<String, Vec<u64>>,
-    /// More than 64 kinds occur, and only the first 64 that do are counted.
+    /// More than 64 kinds occur, and only the first 64 that do are counted by kind.
     kinds_truncated: bool,
+    /// The events of the other kinds in each bucket. Empty unless `kinds_truncated`.
+    other_events: Vec<u64>,
 }
 
 /// Counts a path's events by kind and depth, in at most 1,000 buckets
@@ -55,7 +57,14 @@ pub async fn outline(call: Call) -> Reply<Json<Outline>> {
 impl Outline {
     fn new(nodes: u32, from_depth: u32) -> Self {
         let bucket_depths = nodes.saturating_sub(from_depth).div_ceil(MOST_BUCKETS).max(1);
-        Outline { nodes, from_depth, bucket_depths, events_by_kind: BTreeMap::new(), kinds_truncated: false }
+        Outline {
+            nodes,
+            from_depth,
+            bucket_depths,
+            events_by_kind: BTreeMap::new(),
+            kinds_truncated: false,
+            other_events: Vec::new(),
+        }
     }
 
     fn add(&mut self, rows: &Rows) {
@@ -70,6 +79,8 @@ impl Outline {
                     self.events_by_kind.insert(event.kind.to_owned(), counts);
                 } else {
                     self.kinds_truncated = true;
+                    self.other_events.resize(buckets, 0);
+                    self.other_events[bucket] += 1;
                 }
             }
         }
@@ -109,5 +120,6 @@ mod tests {
         outline.add(&rows((0..).zip(kinds.iter().map(String::as_str))));
         assert_eq!((outline.events_by_kind.len(), outline.kinds_truncated), (MOST_KINDS, true));
         assert_eq!(outline.events_by_kind["0"].iter().sum::<u64>(), 2);
+        assert_eq!(outline.other_events, [vec![0; MOST_KINDS], vec![1, 0]].concat());
     }
 }

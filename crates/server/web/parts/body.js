@@ -15,7 +15,7 @@ const expanders = new WeakMap();
 export function eventBody({ body, body_base64 }, { found = "", size = SHORT } = {}) {
   const isBinary = body_base64 != null;
   const text = isBinary
-    ? atob(body_base64).replace(/[^ -~]/g, (byte) => escapeCode(byte.charCodeAt(0)))
+    ? atob(body_base64).replace(/[^ -~\t\r\n]/g, (byte) => escapeCode(byte.charCodeAt(0)))
     : body;
   const [start, end] = excerpt(text, found, size);
   const isCut = end - start < text.length;

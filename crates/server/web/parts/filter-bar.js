@@ -5,9 +5,13 @@ import { compact, count, form, h, put, visible } from "../dom.js";
 import { filterValues, hasText, isFiltered, typedKinds } from "../filter.js";
 import { changedLink, go, notePlace } from "../links.js";
 import { byInterest, kindClass } from "./kinds.js";
+import { boxText, fromBox } from "./text-box.js";
 
 const CHIPS = 10;
 const SUGGESTIONS = 1000;
+
+/** The bar that was built last, and `draft(filter)`: what the user has typed into it since it asked for that. */
+let previous = null;
 
 /**
  * Returns the bar, and `showKinds(description, chosen)` to fill it with the tree's kinds.
@@ -15,23 +19,29 @@ const SUGGESTIONS = 1000;
  */
 export function filterBar({ tree, filter }, { extras = null, resets = {} } = {}) {
   let kinds = filter.kinds;
-  let isPattern = filter.regex !== "" && filter.contains === "";
+  const draft = previous?.tree === tree && previous.element.isConnected ? previous.draft(filter) : null;
+  const given = draft?.given ?? (filter.contains || filter.regex);
+  let isPattern = draft?.isPattern ?? (filter.regex !== "" && filter.contains === "");
+  let asked = filter;
   const change = (values) => {
+    asked = values;
     notePlace();
-    go(changedLink({ ...resets, ...values }));
+    // Kinds that the user has chosen are no longer those that a view chose by itself.
+    go(changedLink({ ...resets, ...("kinds" in values && { implied: null }), ...values }));
   };
   const apply = (values) => {
-    const [contains, regex] = isPattern ? ["", text.value] : [text.value, filter.contains && filter.regex];
+    const typed = fromBox(text.value, given);
+    const [contains, regex] = isPattern ? ["", typed] : [typed, filter.contains && filter.regex];
     change({ contains, regex, digest: regex === filter.regex ? filter.digest : null, ...values });
   };
   const placeholder = () => (isPattern ? "Regular expression" : "Exact text in the body");
   const text = h("input", {
     id: "filter-text",
     type: "search",
-    value: filter.contains || filter.regex,
+    value: draft?.text ?? boxText(given),
     placeholder: placeholder(),
     "aria-label": "Text in the body",
-    oninput: () => hasText(filter) && !text.value && apply(),
+    oninput: () => hasText(asked) && !text.value && apply(),
   });
   const togglePattern = ({ target }) => {
     isPattern = !isPattern;
@@ -53,32 +63,43 @@ export function filterBar({ tree, filter }, { extras = null, resets = {} } = {})
   );
   const other = h("input", {
     id: "filter-kind",
+    value: draft?.kind,
     list: "all-kinds",
     placeholder: "Kind…",
     "aria-label": "Add a kind",
   });
 
+  /** A chip lasts while its figure changes, so that following disturbs no press and no focus. */
+  const drawn = new Map();
   const chip = (kind, events) => {
-    const chosen = kinds.includes(kind);
-    return h(
-      "button",
-      {
-        type: "button",
-        id: `chip-${encodeURIComponent(kind)}`,
-        class: `chip ${kindClass(kind)}`,
-        "aria-pressed": String(chosen),
-        title: events == null ? kind : `${count(events, "event")} in the whole tree`,
-        onclick: () => apply({ kinds: chosen ? kinds.filter((name) => name !== kind) : [...kinds, kind] }),
-      },
-      h("span", {}, visible(kind)),
-      events != null && h("small", {}, compact(events)),
-    );
+    const onclick = () =>
+      apply({ kinds: kinds.includes(kind) ? kinds.filter((name) => name !== kind) : [...kinds, kind] });
+    const attributes = {
+      type: "button",
+      id: `chip-${encodeURIComponent(kind)}`,
+      class: `chip ${kindClass(kind)}`,
+    };
+    if (!drawn.has(kind))
+      drawn.set(kind, h("button", { ...attributes, onclick }, h("span", {}, visible(kind)), h("small")));
+    const button = drawn.get(kind);
+    button.ariaPressed = kinds.includes(kind);
+    button.title = events == null ? kind : `${count(events, "event")} in the whole tree`;
+    Object.assign(button.lastChild, {
+      hidden: events == null,
+      textContent: events == null ? "" : compact(events),
+    });
+    return button;
   };
   const chips = h("div", { class: "chips" });
   const suggestions = h("datalist", { id: "all-kinds" });
-  const clear = h("button", { type: "button", onclick: () => change(filterValues({})) }, "Clear");
+  const clearAll = () => {
+    text.value = other.value = "";
+    change(filterValues({}));
+  };
+  const clear = h("button", { type: "button", onclick: clearAll }, "Clear");
   const submit = () => {
     const added = typedKinds(other.value);
+    other.value = "";
     apply(added.length > 0 && { kinds: [...new Set([...kinds, ...added])] });
   };
   const element = h(
@@ -105,16 +126,28 @@ export function filterBar({ tree, filter }, { extras = null, resets = {} } = {})
     const known = new Map(byInterest(Object.entries(description?.events_by_kind ?? {})));
     const shown = new Set([...[...known.keys()].slice(0, CHIPS), ...kinds]);
     const focused = chips.contains(document.activeElement) && document.activeElement.id;
-    put(
-      chips,
-      [...shown].map((kind) => chip(kind, known.get(kind))),
-    );
-    put(
-      suggestions,
-      [...known.keys()].slice(0, SUGGESTIONS).map((value) => h("option", { value })),
-    );
+    const buttons = [...shown].map((kind) => chip(kind, known.get(kind)));
+    if (
+      buttons.length !== chips.childElementCount ||
+      buttons.some((button, at) => button !== chips.children[at])
+    )
+      put(chips, buttons);
+    const names = [...known.keys()].slice(0, SUGGESTIONS).sort();
+    if (String(names) !== String([...suggestions.options].map((option) => option.value)))
+      put(
+        suggestions,
+        names.map((value) => h("option", { value })),
+      );
     if (focused) document.getElementById(focused)?.focus();
   };
   showKinds(lastDescription(tree));
+  previous = {
+    tree,
+    element,
+    draft: (next) =>
+      ["contains", "regex"].every((name) => next[name] === (asked[name] ?? ""))
+        ? { given, isPattern, text: text.value, kind: other.value }
+        : null,
+  };
   return { element, showKinds };
 }

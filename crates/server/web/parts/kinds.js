@@ -6,18 +6,20 @@ import { splitKinds } from "../filter.js";
 const HUES = 7;
 const CRASH_WORDS = [
   "crash(ed|es)?|panic(ked|s)?|fatal|fail(ed|s|ures?)?|violat\\w+|assert(s|ions?)?|errors?|bugs?",
-  "abort(ed|s)?|exceptions?|oom(kill(ed)?)?|deadlock(ed|s)?|coredumps?|(a|m|t|ub)san",
-  "segfaults?|segv|sig(segv|abrt|bus|ill|fpe)",
+  "abort(ed|s)?|exceptions?|oom(kill(ed)?)?|deadlock(ed|s)?|coredump(ed|s)?",
+  "(a|hwa|ka|l|m|t|ub)san|saniti[sz]ers?|seg(mentation)?faults?|segv|sig(segv|abrt|bus|ill|fpe|kill|trap|sys)",
 ];
 const CRASH = new RegExp(`^(${CRASH_WORDS.join("|")})$`);
 const PASS = /^(pass(ed|es)?|ok|success|succeeded)$/;
-/** The server counts the outcomes of at most 64 kinds. */
-const MOST_OUTCOME_KINDS = 32;
 
-/** Whole words count, as in `node_crash`, `AssertionError` and `IOError`. So `failover` is no crash. */
+/**
+ * Whole words count, as in `node_crash`, `AssertionError` and `IOError`. So `failover` is no crash.
+ * A word may also be written as two, as in `ASan` and `core_dump`.
+ */
 function hasWord(kind, word) {
   const words = kind.replace(/(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})/g, " ").toLowerCase();
-  return words.split(/[^a-z]+/).some((each) => word.test(each));
+  const parts = words.split(/[^a-z]+/);
+  return parts.some((part, at) => word.test(part) || (at > 0 && word.test(parts[at - 1] + part)));
 }
 
 export const soundsLikePass = (kind) => hasWord(kind, PASS);
@@ -29,11 +31,7 @@ export function outcomeKinds({ events_by_kind }, params = new URLSearchParams())
   const chosen = (name, sounds) => (params.has(name) ? splitKinds(params.get(name)) : known.filter(sounds));
   const crash = chosen("crash", soundsLikeCrash);
   const pass = chosen("pass", soundsLikePass).filter((kind) => !crash.includes(kind));
-  return {
-    allCrash: crash,
-    crash: crash.slice(0, MOST_OUTCOME_KINDS),
-    pass: pass.slice(0, MOST_OUTCOME_KINDS),
-  };
+  return { crash, pass };
 }
 
 /** Common names get the colour of their meaning, and others one that the name picks. */

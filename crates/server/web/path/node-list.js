@@ -6,6 +6,7 @@
 
 import { h } from "../dom.js";
 import { errorNotice, waiting } from "../parts/notices.js";
+import { Scrollbar } from "./scrollbar.js";
 import { DEEPEST } from "./source.js";
 
 const LOAD_WITHIN_PX = 3_000;
@@ -32,8 +33,11 @@ export class NodeList {
   #hasFailed = false;
   /** The last jump's target, and where on the screen it was put. */
   #pin = null;
-  /** The browser's scrollbar would measure only the rows that exist, so a slider over all depths replaces it. */
-  #scrollbar = h("input", { type: "range", class: "scrollbar", "aria-label": "Depth", tabindex: -1 });
+  #jumps = 0;
+  #scrollbar = new Scrollbar(
+    (depth) => this.jumpTo(depth),
+    () => this.scroller.focus(),
+  );
 
   /** `view` has `row(node)`, `empty()`, and `moved()`, which is told whenever other rows come into view. */
   constructor(source, view) {
@@ -41,30 +45,19 @@ export class NodeList {
     this.#view = view;
     let report = null;
     const onscroll = () => {
-      if (this.#pin && Math.abs(this.#offsetOf(this.#pin.row) - this.#pin.offset) > 2)
-        this.#pin.isHeld = false;
+      if (this.#pin) this.#pin.isHeld = this.#isPinHeld;
       report ??= setTimeout(() => {
         report = null;
         this.#moved();
       }, REPORT_EVERY_MS);
       this.#load();
     };
-    const onkeydown = (event) => {
-      const depth = { Home: source.firstDepth, End: DEEPEST }[event.key];
-      if (depth === undefined) return;
-      event.preventDefault();
-      this.jumpTo(depth);
-    };
     this.scroller = h(
       "div",
-      { class: "scroller", tabindex: 0, role: "region", "aria-label": "Nodes", onscroll, onkeydown },
+      { class: "scroller", tabindex: 0, role: "region", "aria-label": "Nodes", onscroll },
       this.#rows,
     );
-    this.#scrollbar.addEventListener("input", () => this.jumpTo(this.#scrollbar.valueAsNumber));
-    // The keys must go on moving the rows: on the slider, Page Up would move a tenth of the path the wrong way.
-    for (const type of ["pointerup", "pointercancel"])
-      this.#scrollbar.addEventListener(type, () => this.scroller.focus());
-    this.element = h("div", { class: "node-list" }, this.scroller, this.#scrollbar, this.#notice);
+    this.element = h("div", { class: "node-list" }, this.scroller, this.#scrollbar.element, this.#notice);
 
     // The list shrinks when the strip arrives. Unless the user has moved on, what was jumped to stays in view.
     const resizes = new ResizeObserver(() => {
@@ -78,6 +71,7 @@ export class NodeList {
   /** Brings the first node at or after `depth` into view, `share` of the way down. */
   jumpTo(depth, share = 0) {
     this.#nextJump = { depth: Math.max(depth, this.#source.firstDepth), share };
+    this.#jumps++;
     this.#hasFailed = false;
     this.#load();
   }
@@ -96,6 +90,15 @@ export class NodeList {
 
   get isWhole() {
     return this.#from <= this.#source.firstDepth && this.#to >= this.#source.lastDepth;
+  }
+
+  /** Whether the list still is where its first jump put it. */
+  get isUnmoved() {
+    return this.#jumps === 1 && this.#isPinHeld;
+  }
+
+  get #isPinHeld() {
+    return this.#pin?.isHeld && Math.abs(this.#offsetOf(this.#pin.row) - this.#pin.offset) <= 2;
   }
 
   /** The depth that a jump is on its way to, or null. */
@@ -119,12 +122,7 @@ export class NodeList {
 
   #moved() {
     const position = this.position;
-    if (position) {
-      const { firstDepth: min, lastDepth: max } = this.#source;
-      const { top, atStart, atEnd } = position;
-      Object.assign(this.#scrollbar, { min, max, disabled: atStart && atEnd });
-      if (!this.#scrollbar.matches(":active")) this.#scrollbar.value = atStart ? min : atEnd ? max : top;
-    }
+    if (position) this.#scrollbar.show(position, this.#source);
     this.#view.moved();
   }
 

@@ -5,6 +5,7 @@ import { typedKinds } from "../filter.js";
 import { changedLink, go } from "../links.js";
 import { field, popoverButton } from "../parts/popover.js";
 import { lane } from "./lane.js";
+import { KINDS_PER_CALL } from "./outcomes.js";
 
 /** More steps than this would share pixels. */
 const COLUMNS = 2_000;
@@ -53,10 +54,10 @@ export function outcomeLane(outcomes, scale, pane) {
       title,
     });
   };
-  const none =
-    hasPasses &&
-    !turn &&
-    h("p", { class: "no-finding" }, "The runs show no place where crashes became likely.");
+  const reason = outcomes.seeksTurn
+    ? "The runs show no place where crashes became likely."
+    : `Where crashes became likely is sought among at most ${KINDS_PER_CALL} kinds. Name fewer at the lane's label.`;
+  const none = hasPasses && !turn && h("p", { class: "no-finding" }, reason);
   return { element, showDepth, finding: turnsHere ? finding(outcomes, turn, pane) : none };
 }
 
@@ -64,7 +65,7 @@ function describe(outcomes, step) {
   const share = percent(outcomes.share(step));
   return outcomes.hasPasses
     ? `${number(step.crash)} of ${count(step.crash + step.pass, "run")} crash (${share})`
-    : `${number(step.crash)} of all ${number(outcomes.steps[0].crash)} crashes (${share})`;
+    : `${number(step.crash)} of all ${number(outcomes.crashes)} crashes (${share})`;
 }
 
 function finding(outcomes, { step, toDepth, outside }, pane) {
@@ -75,7 +76,8 @@ function finding(outcomes, { step, toDepth, outside }, pane) {
     h("button", { class: "more", onclick: () => pane.mark(step.depth) }, `depth ${number(step.depth)}`),
     toDepth > step.depth && ` and ${number(toDepth)}`,
     `: ${percent(outcomes.share(step))} of the ${count(step.crash + step.pass, "run")} below crash,`,
-    ` and ${percent(outcomes.share(outside))} of the other ${number(outside.crash + outside.pass)}.`,
+    ` and ${percent(outcomes.share(outside))} of the other ${number(outside.crash + outside.pass)}`,
+    outcomes.hasOtherRoots ? " under this root." : ".",
   );
 }
 

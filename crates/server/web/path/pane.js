@@ -17,6 +17,12 @@ import { Strip } from "./strip.js";
 
 /** How far down the screen a node that was sought appears, so that what led to it shows too. */
 const MARK_SHARE = 0.35;
+const SCROLL_KEYS = ["ArrowUp", "ArrowDown", "PageUp", "PageDown"];
+/** What has a use of its own for keys. */
+const TAKES_KEYS = "input, dialog, .popover, .branches, .fork, .verdicts";
+
+/** The pane that the keys move: the one that was used last, or else the first. */
+let active = null;
 
 export class PathPane {
   #list;
@@ -55,12 +61,15 @@ export class PathPane {
     });
     const rows = h("div", { class: "pane-rows" }, columnHeads(), this.#list.element);
     this.element = h("section", { class: "pane card" }, this.#strip.element, rows, this.#footer.element);
-    this.#list.scroller.addEventListener("keydown", (event) => this.#press(event));
+    if (active?.source.signal !== signal) active = this;
+    for (const type of ["pointerdown", "focusin"]) this.element.addEventListener(type, () => (active = this));
+    addEventListener("keydown", (event) => active === this && this.#press(event), { signal });
     addEventListener("copy", () => this.#warnOfPartialCopy(), { signal });
 
     const [at, top] = [this.#params.at, this.#params.top].map((name) => parseDepth(params.get(name)));
     this.#marked = at;
-    if (top !== null) this.#list.jumpTo(top);
+    if (params.get(this.#params.top) === "leaf") this.#list.jumpTo(DEEPEST);
+    else if (top !== null) this.#list.jumpTo(top);
     else if (at !== null) this.#list.jumpTo(at, MARK_SHARE);
     else this.#list.jumpTo(this.#opensAtLeaf ? DEEPEST : firstDepth);
     keepPlace(() => this.#place(), signal);
@@ -109,7 +118,7 @@ export class PathPane {
     ]);
     const kinds = outcomeKinds(description, params);
     if (kinds.crash.length === 0 || depth < firstDepth) return null;
-    this.#outcomes = await loadOutcomes(tree, leaf, kinds, signal);
+    this.#outcomes = await loadOutcomes(tree, leaf, kinds, description.events_by_kind, signal);
     for (const row of this.#list.rows)
       row.querySelector(".forks").replaceWith(this.#forks(this.#nodes.get(row)));
     this.#showMark();
@@ -184,17 +193,25 @@ export class PathPane {
     notePlaceSoon();
   }
 
-  /** A mark in view is the place, whatever the window's size or the filter. So is the end that the pane opens at. */
+  /**
+   * A mark in view is the place, whatever the window's size or the filter. So is the leaf, and so is what the
+   * address asked for until the user moves, although a filter may have left no row there.
+   */
   #place() {
-    const { position, destination } = this.#list;
-    if (position === null) return {};
-    const isAsOpened = this.#opensAtLeaf ? position.showsLast : position.atStart;
-    const isImplied = this.#marked === null ? isAsOpened && destination === null : this.#isMarkInView;
-    return { [this.#params.top]: isImplied ? null : (destination ?? position.top) };
+    const { position, destination, isUnmoved } = this.#list;
+    if (position === null || isUnmoved) return {};
+    const isAtLeaf = destination === null ? position.showsLast : destination >= DEEPEST;
+    const isAsOpened = this.#opensAtLeaf ? isAtLeaf : destination === null && position.atStart;
+    const isImplied = this.#marked === null ? isAsOpened : this.#isMarkInView;
+    return { [this.#params.top]: isImplied ? null : isAtLeaf ? "leaf" : (destination ?? position.top) };
   }
 
   #press(event) {
-    if (event.ctrlKey || event.metaKey || event.altKey) return;
+    if (event.ctrlKey || event.metaKey || event.altKey || event.target.closest(TAKES_KEYS)) return;
+    if (event.key === "Escape" && document.querySelector(":popover-open")) return;
+    const { scroller } = this.#list;
+    // The browser scrolls what has the focus once the key is handled.
+    if (SCROLL_KEYS.includes(event.key) && !scroller.contains(event.target)) scroller.focus();
     const stepRow = (direction) => {
       const row = this.#list.reveal(this.stepFrom(direction), direction);
       if (row) this.#setMark(this.#nodes.get(row).depth);
@@ -209,11 +226,13 @@ export class PathPane {
       n: () => stepMatch(+1),
       N: () => stepMatch(-1),
       b: () => this.openBranches(this.#marked ?? "leaf"),
+      Home: () => this.#list.jumpTo(0),
+      End: () => this.#list.jumpTo(DEEPEST),
       Escape: () => this.#branches.close(),
     }[event.key];
     if (!action) return;
     event.preventDefault();
-    this.#list.scroller.focus();
+    scroller.focus();
     action();
     notePlace();
   }

@@ -55,9 +55,9 @@ export class Seeker {
     if (this.matches) await this.#sayRank(node.depth, index);
   }
 
-  /** Which of a row's events is the current match, if its node has several. The row may show other events too. */
+  /** Which of a row's events is the current match, if any. The row may show other events too. */
   currentIn({ depth, events }) {
-    if (this.#current?.node.depth !== depth || this.#current.node.events.length < 2) return -1;
+    if (this.#current?.node.depth !== depth) return -1;
     const { node, index } = this.#current;
     let next = 0;
     const isNext = (event) => JSON.stringify(event) === JSON.stringify(node.events[next]);

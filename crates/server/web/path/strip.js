@@ -12,11 +12,13 @@ export class Strip {
   #ofEvents = h("div", { class: "lane-group" });
   #ofOutcomes = h("div", { class: "lane-group" });
   #finding = h("div");
+  #note = h("div");
   element = h(
     "div",
     { class: "strip" },
     h("div", { class: "lanes" }, this.#ofOutcomes, this.#ofEvents),
     this.#finding,
+    this.#note,
   );
   #pane;
   #scale = null;
@@ -31,8 +33,14 @@ export class Strip {
     const { tree, leaf, firstDepth, signal } = this.#pane.source;
     const { filter } = this.#pane;
     loadInto(this.#ofEvents, "Counting the path's events…", async () => {
-      const outline = await readOutline(tree, leaf, firstDepth, filter, signal);
-      const { events_by_kind: counts, bucket_depths: bucketDepths } = outline;
+      const outline = await readOutline(tree, leaf, firstDepth, { ...filter, kinds: [] }, signal);
+      // The kinds that were chosen may be among those that an outline of all has no room for.
+      const ofChosen =
+        outline.kinds_truncated && filter.kinds.length > 0
+          ? await readOutline(tree, leaf, firstDepth, filter, signal)
+          : outline;
+      const counts = { ...outline.events_by_kind, ...ofChosen.events_by_kind };
+      const bucketDepths = outline.bucket_depths;
       const scale = (this.#scale = new Scale(firstDepth, outline.nodes));
       const isChosen = (kind) => filter.kinds.length === 0 || filter.kinds.includes(kind);
       const kinds = byInterest(Object.keys(counts).map((kind) => [kind, sum(counts[kind])]))
@@ -52,20 +60,22 @@ export class Strip {
         };
         return lane(attributes, kind, { name: visible(kind), label: kindBadge(kind), counts: counts[kind] });
       });
-      const chosen = kinds.filter(isChosen).map((kind) => counts[kind]);
+      const chosen = Object.keys(ofChosen.events_by_kind)
+        .filter(isChosen)
+        .map((kind) => counts[kind]);
+      if (ofChosen.kinds_truncated) chosen.push(ofChosen.other_events);
       if (hasText(filter) && chosen.length > 0) {
         const all = chosen[0].map((_, bucket) => sum(chosen.map((ofKind) => ofKind[bucket])));
-        this.#pane.seeker.matches = outline.kinds_truncated ? null : { counts: all, bucketDepths };
+        this.#pane.seeker.matches = { counts: all, bucketDepths };
         const label = h("span", { class: "lane-label" }, "matches");
         lanes.unshift(
           lane({ class: "lane match-lane hue-match" }, null, { name: "match", label, counts: all }),
         );
       }
       const none = hasText(filter) ? "No event holds the text." : "No events.";
-      const note = outline.kinds_truncated
-        ? `Only the first ${kinds.length} kinds are counted.`
-        : !kinds.length && none;
-      put(this.#ofEvents, lanes, note && h("p", { class: "muted" }, note));
+      put(this.#ofEvents, lanes, kinds.length === 0 && h("p", { class: "muted" }, none));
+      const note = `Only ${kinds.length} of the path's kinds have a lane. Choose another above to see its lane.`;
+      put(this.#note, outline.kinds_truncated && h("p", { class: "lane-note" }, note));
       this.showPosition();
     });
   }

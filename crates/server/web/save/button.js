@@ -11,11 +11,24 @@ const KEEP_FILE_MS = 60_000;
 export function saveButton({ name, what, description, pages }, leaving) {
   const status = h("p", { role: "status" });
   let saving = new AbortController();
+  let running = 0;
+  // A save goes on when its view is left, and tells of itself at the foot of the page.
+  leaving.addEventListener("abort", () => {
+    if (running === 0) return;
+    const close = () => {
+      saving.abort();
+      line.remove();
+    };
+    const dismiss = h("button", { "aria-label": `Close the save of ${name}`, onclick: close }, "×");
+    const line = document
+      .getElementById("saves")
+      .appendChild(h("div", {}, h("code", {}, name), status, dismiss));
+  });
 
   const save = async ({ extension, header, line }) => {
     saving.abort();
     saving = new AbortController();
-    const signal = AbortSignal.any([saving.signal, leaving]);
+    const { signal } = saving;
     const parts = [header];
     let [items, bytes] = [0, 0];
     const stop = () => {
@@ -24,9 +37,11 @@ export function saveButton({ name, what, description, pages }, leaving) {
     };
     const progress = h("span", {}, "Reading… ");
     put(status, progress, h("button", { class: "more", onclick: stop }, "Stop"));
+    running++;
     try {
       for await (const page of pages(signal)) {
-        parts.push(new Blob(page.map(line)));
+        parts.push(await stored(page.map(line)));
+        signal.throwIfAborted();
         [items, bytes] = [items + page.length, bytes + parts.at(-1).size];
         if (bytes > MOST_BYTES)
           throw new Error("It is over 1 GB. Narrow the filter, or use the command line.");
@@ -39,6 +54,8 @@ export function saveButton({ name, what, description, pages }, leaving) {
       if (signal.aborted) return;
       put(status, h("span", { class: "problem" }, `Nothing was saved. ${error.message}`));
       if (!status.checkVisibility()) button.click();
+    } finally {
+      running--;
     }
   };
   const choices = what.formats.map((format) => h("button", { onclick: () => save(format) }, format.name));
@@ -51,6 +68,9 @@ export function saveButton({ name, what, description, pages }, leaving) {
   );
   return [button, panel];
 }
+
+/** Chromium may silently spoil plain blobs past 500 MB in all. One from a stream is given room, or fails. */
+const stored = (lines) => new Response(new Blob(lines).stream()).blob();
 
 function download(blob, name) {
   const href = URL.createObjectURL(blob);

@@ -6,7 +6,7 @@ const jsonLine = (value) => `${JSON.stringify(value).replace(/"time":"(-?\d+)"/g
 /** Text that a spreadsheet would run as a formula gets a leading apostrophe, as does such text behind apostrophes. */
 function text(value) {
   const bare = (value ?? "").replace(/^'+/, "");
-  const isFormula = /^([\t\r]|\s*[=+\-@])/.test(bare) && !/^-[\d.]*$/.test(bare);
+  const isFormula = /^([\t\r]|[\s\x85]*[=+\-@])/.test(bare) && !/^-[\d.]*$/.test(bare);
   const cell = isFormula ? `'${value}` : (value ?? "");
   return /[",;\t\r\n]/.test(cell) ? `"${cell.replaceAll('"', '""')}"` : cell;
 }

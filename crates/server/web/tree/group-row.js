@@ -52,7 +52,6 @@ export class GroupRow {
     // A kind that the user groups by is how these runs end, whatever its name.
     const ending = soundsLikeCrash(group.kind) || soundsLikePass(group.kind) ? {} : { crash: group.kind };
     const added = group.count - countBefore;
-    this.element.dataset.id = group.shallowest;
     this.#amount.textContent = number(group.count);
     this.#added.textContent = added === 0 ? "" : countBefore === 0 ? "new" : `+${number(added)}`;
     Object.assign(this.#share, { value: group.count / total, title: percent(group.count / total) });

@@ -5,14 +5,17 @@ import { form, h, put, shortId } from "../dom.js";
 import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
 import { changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
+import { outcomeKinds } from "../parts/kinds.js";
+import { afterClick } from "../parts/pointer.js";
 import { keepPolling } from "../parts/polling.js";
 import { field, popoverButton } from "../parts/popover.js";
+import { boxText, fromBox } from "../parts/text-box.js";
 import { treeFacts } from "../parts/tree-facts.js";
 import { keepVerdictsFresh } from "../parts/verdicts.js";
 
 const DESCRIBE_EVERY_MS = 2_000;
 /** A new filter starts a new list. */
-const RESETS = { key: null, rows: null, top: null };
+const RESETS = { key: null, rows: null, top: null, last: null };
 
 export class TreeHead {
   /** The right end of the row of tabs, for the view's own controls. */
@@ -54,15 +57,19 @@ export class TreeHead {
    * Runs `poll` while the user follows. It also runs while the list `isEmpty()`, which promises to show what
    * comes, and what then comes switches following on.
    */
-  follow({ poll, isEmpty, describe = () => this.describe() }) {
+  follow({ poll, isEmpty, describe }) {
     const isWanted = () => this.#isFollowing || isEmpty();
+    let describedAt = performance.now();
     const pollAndStay = async () => {
       const wasEmpty = isEmpty();
+      if (performance.now() - describedAt >= DESCRIBE_EVERY_MS) {
+        await describe();
+        describedAt = performance.now();
+      }
       await poll();
       if (wasEmpty && !isEmpty()) this.#setFollowing(true);
     };
     keepPolling({ poll: pollAndStay, isWanted, notices: this.notices }, this.#signal);
-    keepPolling({ poll: describe, isWanted, everyMs: DESCRIBE_EVERY_MS }, this.#signal);
     keepVerdictsFresh(isWanted, this.#signal);
     this.tools.append(this.#follow);
   }
@@ -77,22 +84,32 @@ export class TreeHead {
     return this.#follow.ariaPressed === "true";
   }
 
-  /** Shows the tree's size and kinds afresh. `chosenKinds(description)` may stand in for the filter's. */
-  async describe(chosenKinds = () => this.#route.filter.kinds) {
+  /** Whether the view is of every kind of crash, also those that appear later, and not of kinds that were chosen. */
+  get isOfAllCrashes() {
+    const { view, filter, params } = this.#route;
+    if (view === "groups") return filter.kinds.length === 0;
+    return filter.kinds.length > 0 && String(filter.kinds) === params.get("implied");
+  }
+
+  /** Shows the tree's size and kinds afresh. Resolves to its description, and the kinds that the view is of. */
+  async describe() {
     const description = await describeTree(this.#route.tree, this.#signal);
-    const kinds = chosenKinds(description);
+    await afterClick(this.#signal);
+    const kinds = this.isOfAllCrashes
+      ? [...new Set([...this.#kinds, ...outcomeKinds(description).crash])]
+      : this.#kinds;
     put(this.#facts, treeFacts(description));
     this.#bar.showKinds(description, kinds);
     this.#kinds = kinds;
     this.#showTabs();
-    return description;
+    return { description, kinds };
   }
 
   #showTabs() {
     const { view, tree, filter, params } = this.#route;
     const values = { ...filterValues(filter), follow: this.#isFollowing ? 1 : null };
     // Nodes must name the kinds that By message chose by itself. `implied` has the way back leave them open again.
-    const isImplied = filter.kinds.length === 0 || String(filter.kinds) === params.get("implied");
+    const isImplied = filter.kinds.length === 0 || this.isOfAllCrashes;
     const tabs = [
       ["groups", "By message", groupsLink(tree, { ...values, kinds: isImplied ? null : filter.kinds })],
       [
@@ -113,14 +130,14 @@ function lookupForm(tree, key) {
   const name = "Node id or key";
   const input = h("input", {
     id: "lookup",
-    value: key,
+    value: boxText(key),
     placeholder: name,
     "aria-label": name,
     required: true,
   });
   return form(
     { class: "lookup" },
-    () => go(treeLink(tree, { key: input.value })),
+    () => go(treeLink(tree, { key: fromBox(input.value, key) })),
     input,
     h("button", {}, "Look up"),
   );
@@ -128,7 +145,7 @@ function lookupForm(tree, key) {
 
 /** Chooses events by what came before them on their paths. */
 function selectionButton(filter) {
-  const input = (name, attributes) => h("input", { name, value: filter[name], ...attributes });
+  const input = (name, attributes) => h("input", { name, value: boxText(filter[name]), ...attributes });
   const problem = h(
     "p",
     { class: "problem", role: "alert", hidden: true },
@@ -138,6 +155,7 @@ function selectionButton(filter) {
     {},
     () => {
       const values = Object.fromEntries(new FormData(fields));
+      for (const name in values) values[name] = fromBox(values[name], filter[name]);
       for (const name of ["preceded_by", "not_preceded_by"])
         values[name] = typedKinds(values[name]).join(",");
       const lacksKind =

@@ -2,15 +2,16 @@
 
 import { countEvents, searchEvents } from "../api.js";
 import { count, h, number, put } from "../dom.js";
-import { hasText } from "../filter.js";
+import { digestOf, hasText } from "../filter.js";
 import { remember, treeLink } from "../links.js";
-import { outcomeKinds, soundsLikeCrash } from "../parts/kinds.js";
+import { soundsLikeCrash } from "../parts/kinds.js";
 import { emptyState, loadInto, unknownKindNotices } from "../parts/notices.js";
+import { afterClick } from "../parts/pointer.js";
 import { saveButton } from "../save/button.js";
 import { GROUPS } from "../save/formats.js";
 import { GroupRow } from "../tree/group-row.js";
 import { TreeHead } from "../tree/head.js";
-import { ListPlace, PAGE_ROWS } from "../tree/place.js";
+import { ListPlace, MOST_ROWS, PAGE_ROWS } from "../tree/place.js";
 import { kindsSearched, nothingFound } from "../tree/results.js";
 
 /** Events of one commit share a time. The server takes the highest id among them as the newest. */
@@ -25,6 +26,7 @@ const ORDERS = new Map([
 const AGE_EVERY_MS = 30_000;
 
 const nameOf = ({ kind, body, body_base64 }) => JSON.stringify([kind, body, body_base64]);
+const idOf = (group) => digestOf({ body: nameOf(group) });
 
 export async function groupsView(root, route, signal) {
   const head = new TreeHead(root, route, signal);
@@ -43,17 +45,24 @@ class Groups {
   #warnings = h("div", { class: "notices" });
   #rows = new Map();
   #counts = null;
-  /** Each group's count in the first answer. */
-  #before = null;
+  /** Has `before`: each group's count in the first answer. */
+  #kept;
   /** The kinds that were counted, and a token from just before. */
   #counted = null;
   #hasEvents = false;
   #order;
   #wanted;
 
-  constructor(results, head, { tree, filter, params }, signal) {
-    Object.assign(this, { tree, filter, head, signal, place: new ListPlace(this.#list, params, signal) });
-    this.namedKinds = filter.kinds;
+  constructor(results, head, route, signal) {
+    const { tree, filter, params, kept } = route;
+    Object.assign(this, {
+      tree,
+      filter,
+      head,
+      signal,
+      place: new ListPlace(results, this.#list, route, signal),
+    });
+    this.#kept = kept;
     this.#order = ORDERS.has(params.get("order")) ? params.get("order") : "count";
     this.#wanted = this.place.rows;
     for (const [order, { label }] of ORDERS) {
@@ -74,14 +83,10 @@ class Groups {
     head.tools.append(...saveButton({ name: `${tree}-groups`, what: GROUPS, description, pages }, signal));
   }
 
-  /** With no kinds named, the view is of all those that sound like a crash, also ones that appear later. */
-  describe() {
-    return this.head.describe((description) => {
-      const kinds = this.namedKinds.length > 0 ? this.namedKinds : outcomeKinds(description).allCrash;
-      this.filter = { ...this.filter, kinds };
-      this.#hasEvents = Object.keys(description.events_by_kind).length > 0;
-      return kinds;
-    });
+  async describe() {
+    const { description, kinds } = await this.head.describe();
+    this.filter = { ...this.filter, kinds };
+    this.#hasEvents = Object.keys(description.events_by_kind).length > 0;
   }
 
   start() {
@@ -119,9 +124,15 @@ class Groups {
       ({ since } = await searchEvents(tree, filter, { since: "now" }, signal));
       counts = await countEvents(tree, filter, { group_by: "body" }, signal);
     }
+    await afterClick(signal);
+    const isFirst = this.#counts === null;
     this.#counted = { kinds: String(filter.kinds.toSorted()), since, hadEvents: this.#hasEvents };
     this.#counts = counts;
-    this.#before ??= new Map(counts.groups.map((group) => [nameOf(group), group.count]));
+    if (isFirst && this.place.top !== null) {
+      const top = this.#ordered().findIndex((group) => idOf(group) === this.place.top);
+      this.#wanted = Math.max(this.#wanted, Math.min(top + PAGE_ROWS / 4, MOST_ROWS));
+    }
+    this.#kept.before ??= new Map(counts.groups.map((group) => [nameOf(group), group.count]));
     put(this.#warnings, unknownKindNotices(counts.unknown_kinds, filter));
     this.#show();
     this.place.restore();
@@ -136,7 +147,9 @@ class Groups {
     const rows = new Map();
     for (const group of this.#ordered().slice(0, this.#wanted)) {
       const name = nameOf(group);
-      const row = this.#rows.get(name) ?? new GroupRow(this, group, this.#before.get(name) ?? 0, this.signal);
+      const before = this.#kept.before.get(name) ?? 0;
+      const row = this.#rows.get(name) ?? new GroupRow(this, group, before, this.signal);
+      row.element.dataset.id ??= idOf(group);
       row.update(group, total);
       const there = this.#list.children[rows.size] ?? null;
       if (there !== row.element) this.#list.insertBefore(row.element, there);
