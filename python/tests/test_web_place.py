@@ -66,6 +66,7 @@ def test_a_place_outlasts_the_nodes_that_come_before_it(
         crashes = [late.append(None, [("crash", f"late {n}")]) for n in range(400)]
         late.wait_durable()
         page = visit(f"{tree.name}?kinds=crash&rows=300")
+        expect(page.locator(".results footer")).to_contain_text("300 nodes so far")
         result(page, crashes[255]).evaluate("row => row.scrollIntoView()")
         link = copied_link(page)
         result(page, crashes[260]).locator(".body").click()
@@ -170,6 +171,7 @@ def test_a_press_on_a_chip_outlasts_a_redraw(visit: Visit, tree: rootline.Tree) 
 
 def test_tab_goes_on_from_the_row_that_was_opened(visit: Visit, deep: Campaign) -> None:
     page = visit("deep?kinds=fault&rows=300")
+    expect(page.locator(".results footer")).to_contain_text("300 nodes so far")
     row(page, 20_000).locator(".id").press("Enter")
     expect(page.locator("h1")).to_contain_text("Path to")
     page.go_back()
@@ -191,6 +193,7 @@ def test_the_keys_move_a_path_after_a_click_beside_it(visit: Visit, deep: Campai
             expect(marked(page, DEPTH)).to_be_visible()
         if "chip" in control:
             expect(page.locator(control)).to_have_attribute("aria-pressed", "false")
+            wait_for_strip(page)
         expect(page.locator('.node-list[aria-busy="false"] .node').last).to_be_in_viewport()
         page.keyboard.press(key)
         if key == "N":
