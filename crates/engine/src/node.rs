@@ -23,7 +23,7 @@ use crate::format::names::PartitionKey;
 use crate::format::record::Record;
 use crate::format::roster::Member;
 use crate::ingest::Routed;
-use crate::ingest::{Ingest, ancestries_at_hand};
+use crate::ingest::{Ingest, confirmed_ancestries};
 use crate::jobs::Outbox;
 use crate::lsm::Storage;
 use crate::query::PathReply;
@@ -336,10 +336,11 @@ impl Node {
                 };
                 self.0.catalog.with_tree(&tree, Freshness::Refusals, &Trace::default(), execute).await
             }
-            Request::Ancestries { tree, ids, salt } => {
-                let lifetime = self.0.storage.settings.descriptor_lifetime;
-                self.0.storage.witness.confirm(lifetime / 2, &Trace::default()).await?;
-                Ok(Reply::Ancestries(ancestries_at_hand(&self.0.storage, tree, salt, &ids)))
+            Request::Ancestries { tree, ids, .. } => {
+                Ok(Reply::Ancestries(match self.0.catalog.opened(tree) {
+                    Some(tree) => confirmed_ancestries(&tree, &ids).await?,
+                    None => Default::default(),
+                }))
             }
             Request::Tail { tree, partition, from, with_keys } => {
                 let tail = self.0.ingest.tail(PartitionKey { tree, number: partition }, from, with_keys);

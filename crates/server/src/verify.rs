@@ -13,7 +13,7 @@ pub struct VerifyArgs {
     /// The tree whose checksums, links, counts and levels to check
     pub tree: String,
 
-    /// Build the damaged parts of the levels again. Without this, nothing is written
+    /// Build the damaged parts of the levels again, and set aside what a restore has left past a log's end. Without this, nothing is written
     #[arg(long)]
     pub repair: bool,
 

@@ -10,11 +10,17 @@ pub enum Object {
     Probe,
     Witness,
     Descriptor,
+    /// It shows that a name has a descriptor.
+    UsedName,
     StreamName,
     RestoreClaim,
+    StreamNameCopy,
+    LogEnd,
     Manifest,
     Watermark,
     Slot,
+    /// A slot that a repair has taken out of its log.
+    SetAside,
     /// A file of a run.
     Data,
     Spans,
@@ -32,6 +38,10 @@ impl Object {
             ["catalog", _] => Some(Object::Descriptor),
             ["trees", _, "streams", _] => Some(Object::StreamName),
             ["trees", _, "restored"] => Some(Object::RestoreClaim),
+            ["used-names", _] => Some(Object::UsedName),
+            ["trees", _, "names", _] => Some(Object::StreamNameCopy),
+            ["trees", _, "ends", _] => Some(Object::LogEnd),
+            ["trees", _, "strays", _] => Some(Object::SetAside),
             ["trees", _, "levels", "manifest"] => Some(Object::LevelsManifest),
             ["trees", _, "levels", "data", _, name] => {
                 Some(if u64::from_str_radix(name, 16).ok()? & 1 << 19 == 0 {

@@ -8,7 +8,6 @@ Cause: lsm/holes.rs, first_that_is_no_stray, takes up to two slots without a vou
 Expected: every acknowledged node or an error, and every node once the lost slot has been put back.
 --control deletes nothing."""
 
-# Open: A gap near a busy log's end, or in a log a week old, reads as its end.
 
 from rig_store import *
 

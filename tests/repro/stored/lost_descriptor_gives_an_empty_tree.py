@@ -9,7 +9,6 @@ Cause: `catalog/NAME` is the only record that a name was used, so catalog/lifecy
 Expected: the node's path, or an error other than `unknown_node`.
 --control deletes nothing."""
 
-# Open: A lost descriptor gives an unknown tree, and `PUT` an empty one.
 
 from rig_store import *
 

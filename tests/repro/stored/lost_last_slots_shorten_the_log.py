@@ -8,7 +8,6 @@ Cause: lsm/holes.rs proves a hole only by a later slot. Until a merge, nothing e
 Expected: all six nodes, or an error.
 --control deletes nothing."""
 
-# Open: A log's last slots are lost, and every node and `verify` take the rest for the whole.
 
 from rig_store import *
 

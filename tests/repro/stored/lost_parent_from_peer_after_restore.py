@@ -9,7 +9,6 @@ Cause: node.rs, Node::answer, Request::Ancestries, answers from the cache on a l
 Expected: the append fails, or its path can be read after the restart.
 --control sends the append 4 s later."""
 
-# Open: An append that is sent after a restore is acknowledged on a lost parent, which a peer had cached.
 
 from rig import *
 

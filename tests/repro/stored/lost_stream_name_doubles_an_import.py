@@ -9,7 +9,6 @@ crates/cli/src/import/upload.rs finds an earlier import by its content only if t
 Expected: no node twice, whether the second import succeeds or fails.
 --control deletes nothing."""
 
-# Open: A lost stream name doubles an interrupted import.
 
 from rig_store import *
 

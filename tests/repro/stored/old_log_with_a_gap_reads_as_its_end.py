@@ -9,7 +9,6 @@ so lsm/holes.rs takes its slots for strays.
 Expected: all six nodes, or an error.
 --control lets no week pass, which gives `corrupt`."""
 
-# Open: A gap near a busy log's end, or in a log a week old, reads as its end.
 
 from rig_store import *
 

@@ -10,7 +10,6 @@ Cause: ingest/parents.rs takes the parent from the node's cache. Log::commit loo
 Expected: the append fails, or its path can be read.
 --control puts the whole store back."""
 
-# Open: The same from the node's own cache, after a loss of under 4 s, or of a single tree.
 
 from rig_store import *
 

@@ -70,7 +70,7 @@ impl Image {
         let (storage, trace) = (&tree.storage, &Trace::default());
         let (unix_ms, banks) = (storage.runtime.unix_ms(), tree.bank_count());
         // The snapshot holds all of these, whereas its own manifests may have merged slots that it leaves out.
-        let whole = async |number| tree.partition(number).prove_for_absence(trace).await;
+        let whole = async |number| tree.partition(number).prove(trace).await;
         let earlier = try_join_all((0..tree.partition_count()).map(whole).collect_vec()).await?;
         let Snapshot { cut, nodes, views } = tree.snapshot(trace).await?;
         let descriptor: Descriptor = storage.store.load(&names::descriptor(&tree.name), trace).await?;

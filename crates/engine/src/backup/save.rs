@@ -68,7 +68,7 @@ async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> 
     let trace = &Trace::default();
     tree.prove_all(trace).await?;
     let ends = previous.partitions.iter().map(|part| (part.key.number, part.end())).collect();
-    if previous.descriptor.salt != tree.salt || tree.history(ends, trace).await? != Some(previous.history) {
+    if previous.descriptor.salt != tree.salt || !tree.has_history(ends, previous.history, trace).await? {
         return Err(another_history());
     }
     // The same slots may have been merged in another way, into other files of the same names.

@@ -1,6 +1,6 @@
 //! From a tree's name to its current incarnation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
 use super::Tree;
+use super::used_names::load_descriptor;
 use crate::base::{Flights, Trace};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::names;
@@ -120,7 +121,10 @@ impl Catalog {
         let (began, seen) = (Instant::now(), self.open.lock().get(name).map_or(0, |opened| opened.version));
         let (own, beside) = (trace.fork(), trace.fork());
         // Boxed, or every request that may come here would hold room for it.
-        let reads = Box::pin(try_join(store.load(&path, &own), witness.confirm(WITNESSED_WITHIN, &beside)));
+        let reads = Box::pin(try_join(
+            load_descriptor(store, name, &own),
+            witness.confirm(WITNESSED_WITHIN, &beside),
+        ));
         let (descriptor, ()): (Descriptor, _) = reads.await?;
         if descriptor.version < seen {
             return Err(store.has_lost(&path));
@@ -131,7 +135,7 @@ impl Catalog {
 
     /// Every name that has a descriptor, live or not.
     pub async fn names(&self) -> Result<Vec<String>> {
-        let listed = self.storage.store.list(&names::CATALOG.into()).await?;
+        let listed = self.list().await?;
         Ok(listed.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
     }
 
@@ -146,7 +150,7 @@ impl Catalog {
             };
             Result::<_>::Ok(((location, e_tag.unwrap_or_default()), is_live))
         };
-        let listed = stream::iter(store.list(&names::CATALOG.into()).await?);
+        let listed = stream::iter(self.list().await?);
         let liveness: BTreeMap<_, _> =
             listed.map(look).buffered(DESCRIPTOR_READS_IN_FLIGHT).try_collect().await?;
         let live = liveness.iter().filter(|(_, is_live)| **is_live);
@@ -155,12 +159,32 @@ impl Catalog {
         Ok(names)
     }
 
+    /// Leaves out what something else has put there under a key that no tree can have.
+    async fn list(&self) -> Result<Vec<ObjectMeta>> {
+        let mut listed = self.storage.store.list(&names::CATALOG.into()).await?;
+        listed.retain(|ObjectMeta { location, .. }| {
+            let name = location.filename().unwrap_or_default();
+            rootline_protocol::validate_tree_name(name).is_ok() && *location == names::descriptor(name)
+        });
+        Ok(listed)
+    }
+
     /// Keeps a tree that anything still holds, since only the catalog's copy learns that it has grown.
     pub fn forget_idle(&self) {
-        self.open.lock().retain(|_, opened| {
-            opened.confirmed.elapsed() < self.storage.settings.idle_after
-                || Arc::strong_count(&opened.tree) > 1
-        });
+        let is_idle = |_: &String, opened: &mut Opened| {
+            opened.confirmed.elapsed() >= self.storage.settings.idle_after
+                && Arc::strong_count(&opened.tree) == 1
+        };
+        let mut open = self.open.lock();
+        let idle: BTreeSet<_> = open.extract_if(.., is_idle).map(|(_, opened)| opened.tree.id).collect();
+        if !idle.is_empty() {
+            self.storage.forget_trees(&idle);
+        }
+    }
+
+    /// The incarnation `id`, if this node has it open.
+    pub fn opened(&self, id: u64) -> Option<Arc<Tree>> {
+        self.open.lock().values().find(|opened| opened.tree.id == id).map(|opened| opened.tree.clone())
     }
 
     fn install(&self, name: &str, descriptor: &Descriptor, began: Instant) -> Option<Arc<Tree>> {

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join3;
+use futures::future::try_join;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
 use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, SlotKind};
-use crate::lsm::{Holes, MOST_STRAYS, Partition, View};
+use crate::lsm::{Partition, View};
 
 /// A busy owner wins every race for the next slot, until it learns that it should stop.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -22,14 +22,16 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A log that is closed already is left as it is.
 pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<View>, Epoch)> {
     let trace = Trace::default();
-    // A tree whose log has a hole can still be dropped.
-    let holes = if kind == SlotKind::Close { Holes::Ignored } else { Holes::RuledOut };
-    let confirm = partition.storage.witness.confirm(Duration::ZERO, &trace);
-    // A successor must not build on strays that this node remembers.
-    let end = if kind == SlotKind::Close { 0 } else { partition.known().end() };
-    let remembered = partition.confirm_slots(end.saturating_sub(MOST_STRAYS + 1)..end, &trace);
-    let (mut view, (), ()) =
-        try_join3(partition.prove_even_if_closed(holes, &trace), remembered, confirm).await?;
+    let find_end = async {
+        // A tree whose log has a hole can still be dropped.
+        if kind == SlotKind::Close {
+            return partition.prove_up_to_a_hole(&trace).await;
+        }
+        // A successor must not build on strays that this node remembers.
+        Ok(try_join(partition.prove_even_if_closed(&trace), partition.confirm_view(&trace)).await?.0)
+    };
+    let (mut view, ()) =
+        try_join(find_end, partition.storage.witness.confirm(Duration::ZERO, &trace)).await?;
     let race_began = Instant::now();
     loop {
         let epoch =
@@ -43,7 +45,7 @@ pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<Vi
         let written_ms = partition.storage.runtime.unix_ms();
         let won = partition.write_slot(File::fence(epoch, kind, written_ms)).await?;
         // The slot may have been free only because it was collected. Then the floor has passed it.
-        view = partition.prove_even_if_closed(Holes::Ignored, &trace).await?;
+        view = partition.prove_up_to_a_hole(&trace).await?;
         let is_in_log = view.slot(epoch.start).is_some_and(|slot| slot.header.epoch == epoch);
         if won && is_in_log && kind == SlotKind::Fence {
             return Ok((view, epoch));

@@ -11,8 +11,10 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use rootline_protocol::{Code, Result, limits};
 
-use super::{Tree, fence, unknown_tree};
+use super::used_names::load_descriptor;
+use super::{Tree, fence, note_name, unknown_tree};
 use crate::base::Trace;
+use crate::base::fault::Fault;
 use crate::base::id::BANKS;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::SlotKind;
@@ -31,8 +33,11 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
         _ => {}
     }
     loop {
+        let seen = load_descriptor(&storage.store, name, &Trace::default()).await?.version;
         let change = |descriptor: &mut Descriptor| {
-            if descriptor.state == State::Absent {
+            if descriptor.version < seen {
+                return Err(Fault::Missing(names::descriptor(name).into()).into());
+            } else if descriptor.state == State::Absent {
                 descriptor.state = State::Live;
                 descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
                 descriptor.salt = descriptor.current.id;
@@ -47,6 +52,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
             Ok(())
         };
         let descriptor = storage.store.swap(&names::descriptor(name), change).await?;
+        note_name(storage, name).await?;
         if descriptor.state != State::Live {
             finish_drop(storage, name, &descriptor).await?;
         } else if let Some(partitions) = Some(descriptor.current.partitions).filter(|&has| Some(has) < wanted)
@@ -93,7 +99,7 @@ async fn change_live(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()
 /// Step 1. Returns the descriptor for [`finish_drop`]. With `only`, any other incarnation is as good as absent.
 pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<Descriptor> {
     let path = names::descriptor(name);
-    let found: Descriptor = storage.store.load(&path, &Trace::default()).await?;
+    let found = load_descriptor(&storage.store, name, &Trace::default()).await?;
     if found.state == State::Absent || only.is_some_and(|only| only != found.current.id) {
         return Err(unknown_tree(name));
     }

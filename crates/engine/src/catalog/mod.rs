@@ -8,8 +8,10 @@ mod latest;
 pub mod lifecycle;
 mod snapshot;
 mod tree;
+mod used_names;
 
 pub use directory::{Catalog, Freshness, unknown_tree};
 pub use fence::fence;
 pub use snapshot::{Cut, History, Snapshot};
 pub use tree::Tree;
+pub use used_names::note_name;

@@ -131,6 +131,17 @@ impl Tree {
         Ok(ids.into_iter().fold_options(0, u64::wrapping_add).map(History))
     }
 
+    /// Whether the logs have this `history` up to these `ends`. A lost fence that leaves it in doubt is an error.
+    pub async fn has_history(&self, ends: Vec<(u16, u64)>, history: History, trace: &Trace) -> Result<bool> {
+        if self.history(ends.clone(), trace).await? == Some(history) {
+            return Ok(true);
+        }
+        for (number, end) in ends.into_iter().filter(|&(number, _)| number < self.partition_count()) {
+            self.partition(number).check_fences_around(end, trace).await?;
+        }
+        Ok(false)
+    }
+
     async fn commits(&self, regions: Vec<Region>, with_parents: bool) -> Result<Vec<Commit>> {
         let files = try_join_all(regions.iter().map(|region| region.files().try_collect::<Vec<_>>())).await?;
         let read = |file| self.storage.runtime.spawn_child(commits_in(file, with_parents));

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::latest::Latest;
 use super::unknown_tree;
+use super::used_names::load_descriptor;
 use crate::base::fault::broken_links;
 use crate::base::metrics::tree_label;
 use crate::base::{Refresher, Trace, id};
@@ -21,7 +22,7 @@ use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
 use crate::format::file::BlockEntry;
 use crate::format::levels::LevelsManifest;
-use crate::format::names::{self, Folder, PartitionKey};
+use crate::format::names::{Folder, PartitionKey};
 use crate::format::roster::Member;
 use crate::lsm::{Partition, Storage, View};
 use crate::skiptree::{Levels, StoredLevels};
@@ -146,8 +147,8 @@ impl Tree {
     }
 
     async fn reread(&self, trace: &Trace) -> Result<bool> {
-        let (store, path) = (self.storage.store.clone(), names::descriptor(&self.name));
-        let read = |trace| async move { Ok(Arc::new(store.load(&path, &trace).await?)) };
+        let (store, name) = (self.storage.store.clone(), self.name.clone());
+        let read = |trace| async move { Ok(Arc::new(load_descriptor(&store, &name, &trace).await?)) };
         Ok(self.learn(&*self.descriptor_reads.fresh(&self.storage.runtime, trace, read).await?))
     }
 

@@ -125,7 +125,7 @@ impl Visit<'_> {
         } else if follows_log && self.has_news {
             let view = tokio::select! {
                 biased;
-                view = partition.prove(trace) => view?,
+                view = partition.prove_for_merge(trace) => view?,
                 never = self.keep_offering(duty) => match never {},
             };
             // A log that has grown may go on growing, whether or not its owner's nudges get here.

@@ -137,13 +137,13 @@ pub struct SlotHeader {
     /// These two are stored after the index.
     #[serde(skip)]
     pub epoch: Epoch,
-    /// If its writer had just found the slots before it in the store, and did not only look beside the write.
+    /// Of a commit. Release 0.4.0 gave none to those of a busy log.
     #[serde(skip)]
     pub voucher: Option<Voucher>,
 }
 
 /// A node's witness, and a count that the store had confirmed.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Voucher {
     pub witness: u64,
     pub count: u64,

@@ -10,6 +10,7 @@ use super::descriptor::Descriptor;
 use super::excerpt::Excerpt;
 use super::file::{BlockEntry, Index, Prelude};
 use super::levels::{LevelsManifest, NodeList};
+use super::log_end::LogEnd;
 use super::manifest::{Manifest, Run};
 use super::record::{Beat, Count, Record};
 use super::roster::StoredRoster;
@@ -34,6 +35,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| RestoreClaim::decode(&object).map(|claim| format!("{claim:?}\n")))
         .or_else(|| Run::decode(&object).map(|run| format!("{run:#?}\n")))
         .or_else(|| StoredRoster::decode(&object).map(|roster| format!("{roster:#?}\n")))
+        .or_else(|| LogEnd::decode(&object).map(|end| format!("{end:?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
         .or_else(|| Watermark::decode(&object).map(|mark| format!("{mark:?}\n")))
         .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))

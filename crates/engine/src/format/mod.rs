@@ -12,6 +12,7 @@ pub mod inspect;
 pub mod jobs;
 pub mod keys;
 pub mod levels;
+pub mod log_end;
 pub mod manifest;
 pub mod names;
 mod parts;

@@ -39,6 +39,16 @@ pub fn descriptor(tree: &str) -> Path {
     Path::from_iter([CATALOG, tree])
 }
 
+/// It shows that the name has a descriptor.
+pub fn used_name(tree: &str) -> Path {
+    Path::from_iter(["used-names", tree])
+}
+
+/// Second copies of the streams' names.
+pub fn stream_name_copies(tree: u64) -> Path {
+    tree_folder(tree).join("names")
+}
+
 /// A dropped tree's are collected with all else that is not in a partition's folder.
 pub fn stream_name(tree: u64, name: &str) -> Path {
     stream_names(tree).join(name)
@@ -128,6 +138,15 @@ impl PartitionKey {
 
     pub fn log(self) -> Path {
         self.folder().path().join("log")
+    }
+
+    pub fn log_end(self) -> Path {
+        tree_folder(self.tree).join("ends").join(self.number.to_string())
+    }
+
+    /// Where a repair keeps a slot that it has taken out of the log.
+    pub fn set_aside(self, random: u64) -> Path {
+        tree_folder(self.tree).join("strays").join(format!("{}-{random:016x}", self.number))
     }
 
     pub fn slot(self, number: u64) -> FileKey {

@@ -15,6 +15,7 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::end::EndRecorder;
 use super::pace::Pace;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
@@ -28,8 +29,7 @@ use crate::lsm::{Partition, RecentSlots};
 use crate::skiptree::PackedBlock;
 
 /// A log is busy once it has gone without a silence for a while. Until then its owner looks before it writes: a
-/// restore may have spared it and still have lost the parents of its next nodes, and a slot that may stay the last
-/// for long should be able to show a hole.
+/// restore may have spared it and still have lost the parents of its next nodes.
 const SILENCE: Duration = Duration::from_millis(400);
 const BUSY_AFTER: Duration = Duration::from_secs(1);
 /// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
@@ -72,6 +72,7 @@ pub struct Log {
     epoch: Epoch,
     pub nudger: Arc<Nudger>,
     pub recent: RecentSlots,
+    end: Arc<EndRecorder>,
     state: Mutex<State>,
     /// Told when a group becomes worth a slot of its own.
     filled: Notify,
@@ -149,7 +150,16 @@ impl Log {
             failed: false,
         };
         let recent = RecentSlots::after(partition.clone(), epoch.start);
-        Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled: Notify::new() })
+        let end = EndRecorder::new(partition.clone(), epoch);
+        Arc::new(Log {
+            partition,
+            epoch,
+            nudger,
+            recent,
+            end,
+            state: Mutex::new(state),
+            filled: Notify::new(),
+        })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -278,7 +288,7 @@ impl Log {
             written_ms: storage.runtime.unix_ms(),
             tally,
             epoch: self.epoch,
-            voucher: (turn != Turn::Busy).then(|| storage.witness.voucher()),
+            voucher: Some(storage.witness.voucher()),
         };
         let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
         let assemble = move || {
@@ -294,6 +304,7 @@ impl Log {
         let start = RecentSlots::start_of(&file);
         self.commit(file, number, turn).await?;
         self.recent.push(start);
+        self.end.raise_to(number + 1);
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
         blocks.for_each(|block| storage.cache_parents(self.partition.key.tree, block.clone()));
         storage.metrics.appended_nodes.inc_by(nodes);
@@ -304,7 +315,7 @@ impl Log {
 
     async fn commit(&self, file: File, number: u64, turn: Turn) -> Result<()> {
         let (partition, trace) = (&self.partition, Trace::default());
-        let look = partition.confirm_slots_before(number);
+        let (began, look) = (Instant::now(), partition.confirm_slots_before(number));
         let won = if turn == Turn::Busy {
             let (won, looked) = join(partition.write_slot(file), look).await;
             looked.and(won)?
@@ -313,6 +324,12 @@ impl Log {
             try_join(look, partition.storage.witness.confirm(trusted_for, &trace)).await?;
             partition.write_slot(file).await?
         };
-        if won { Ok(()) } else { Err(Error::unavailable("another node has taken it over")) }
+        if !won {
+            return Err(Error::unavailable("another node has taken it over"));
+        } else if turn == Turn::AfterSilence || began.elapsed() > SILENCE {
+            // There has been time for a takeover, and for the loss of its fence.
+            partition.confirm_in_log(number, self.epoch).await?;
+        }
+        Ok(())
     }
 }

@@ -1,10 +1,12 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
-//! parents, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`. A `slow` append
+//! parents, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`, and records its
+//! `end`. A `slow` append
 //! outlives its request. `numbering` opens streams, and `growth` adds partitions.
 
 mod build;
+mod end;
 mod growth;
 mod log;
 mod named;
@@ -38,7 +40,7 @@ use crate::cluster::{Command, Membership, Tail};
 use crate::format::names::PartitionKey;
 use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
-pub use parents::ancestries_at_hand;
+pub use parents::confirmed_ancestries;
 
 /// One attempt at a command may span a takeover, a gap wait and a stalled commit.
 const COMMAND_DEADLINE: Duration = Duration::from_secs(20);

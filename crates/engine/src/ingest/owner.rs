@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join};
+use futures::future::{BoxFuture, join, try_join};
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
@@ -19,14 +19,14 @@ use super::build::{build, work_bytes};
 use super::growth::Growth;
 use super::log::{Entry, Log};
 use super::numbering::Numbering;
-use super::parents::{Parents, outside_parents};
+use super::parents::{Parents, confirm_partitions, outside_parents};
 use super::room::Room;
 use super::slow::SlowAppends;
 use super::stream::{Stream, Turn, Waited};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id;
-use crate::catalog::{Tree, fence, unknown_tree};
+use crate::catalog::{Tree, fence, note_name, unknown_tree};
 use crate::cluster::Tail;
 use crate::format::file::{Item, SlotKind};
 use crate::jobs::Nudger;
@@ -61,10 +61,12 @@ impl Owner {
         growth: Arc<Growth>,
     ) -> Result<Owner> {
         let partition = tree.partition(number);
-        let fenced = fence(&partition, SlotKind::Fence).await;
+        // Trees of release 0.4.0 and restored ones get the second record of their names here.
+        let (fenced, noted) =
+            join(fence(&partition, SlotKind::Fence), note_name(&tree.storage, &tree.name)).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.nudge();
-        let (view, epoch) = fenced?;
+        let (view, epoch) = noted.and(fenced)?;
         if view.is_closed() {
             return Err(unknown_tree(&tree.name));
         }
@@ -183,6 +185,11 @@ impl Owner {
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (own, committed) = outside_parents(batch, stream.committed());
         let mut ancestries = parents.look_up(&self.tree, committed, &[]).await?;
+        // The commit confirms this one.
+        ancestries.unconfirmed.remove(&self.partition.key.number);
+        if !ancestries.unconfirmed.is_empty() {
+            Box::pin(confirm_partitions(&self.tree, std::mem::take(&mut ancestries.unconfirmed))).await?;
+        }
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);

@@ -2,8 +2,10 @@
 //!
 //! The order is by cost: this node's cache, then the caches of the parent's owner and of those that it had before,
 //! then the store. Only the store can say that a parent is unknown.
+//!
+//! A cache may have outlived a restore. So whoever takes a parent from one then looks for its log's end in the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -56,6 +59,8 @@ pub struct Ancestries {
     places: FxHashMap<NodeId, Range<usize>>,
     packed: Vec<u8>,
     thin: Vec<NodeId>,
+    /// The partitions of those that no other node has given, and so confirmed.
+    pub unconfirmed: BTreeSet<u16>,
 }
 
 impl Ancestries {
@@ -162,9 +167,26 @@ pub fn block_of(blocks: &[PackedBlock], id: NodeId) -> Option<&PackedBlock> {
         .filter(|block| block.ids().contains(&id))
 }
 
+/// Succeeds if the store has all that this node had learned of these partitions.
+pub async fn confirm_partitions(tree: &Tree, numbers: impl IntoIterator<Item = u16>) -> Result<()> {
+    let confirm = async |number| tree.partition(number).confirm_view(&Trace::default()).await;
+    try_join_all(numbers.into_iter().map(confirm).collect_vec()).await.map(drop)
+}
+
+fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
+    let banks = ids.iter().dedup_by(|a, b| id::bank(**a) == id::bank(**b));
+    banks.filter_map(|&id| tree.known_partition_of(id)).collect()
+}
+
 /// Answers [`Request::Ancestries`].
-pub fn ancestries_at_hand(storage: &Storage, tree: u64, salt: u64, ids: &[NodeId]) -> Bytes {
-    let mut at_hand = AtHand::new(storage, tree, Levels { salt }, &[]);
+pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Bytes> {
+    let answers = ancestries_at_hand(tree, ids);
+    confirm_partitions(tree, partitions_of(tree, ids)).await?;
+    Ok(answers)
+}
+
+fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> Bytes {
+    let mut at_hand = AtHand::new(&tree.storage, tree.id, tree.levels(), &[]);
     let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
     for &id in ids {
         packed.clear();
@@ -219,7 +241,9 @@ impl Parents {
         found.packed.reserve(USUAL_BYTES * wanted);
         {
             let mut at_hand = AtHand::new(storage, tree.id, tree.levels(), pending);
-            ids.retain(|&id| !found.add(id, |out| at_hand.pack(id, out)));
+            let cached =
+                ids.extract_if(.., |&mut id| found.add(id, |out| at_hand.pack(id, out))).collect_vec();
+            found.unconfirmed = partitions_of(tree, &cached);
         }
         let missing = ids.len();
         storage.metrics.parents_cached.inc_by((wanted - missing) as u64);
@@ -236,7 +260,8 @@ impl Parents {
         storage.metrics.parents_from_owners.inc_by((missing - ids.len()) as u64);
         storage.metrics.parents_from_store.inc_by(ids.len() as u64);
         if !ids.is_empty() {
-            Box::pin(self.read_from_store(tree, ids, &mut found)).await?;
+            Box::pin(self.read_from_store(tree, ids.clone(), &mut found)).await?;
+            found.unconfirmed.extend(partitions_of(tree, &ids));
         }
         Ok(found)
     }

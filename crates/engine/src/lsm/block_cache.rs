@@ -130,6 +130,16 @@ impl<T: OfBlock> BlockCache<T> {
         while self.bytes.load(Relaxed) > self.capacity && self.advance_clock() {}
     }
 
+    /// Their places on the clock are freed as it comes round.
+    pub fn forget(&self, is_forgotten: impl Fn(u64) -> bool) {
+        for shard in &self.shards {
+            for (_, entries) in shard.lock().extract_if(|&(tree, _), _| is_forgotten(tree)) {
+                let blocks: u64 = entries.iter().map(|entry| entry.block.bytes()).sum();
+                self.bytes.fetch_sub(blocks + STREAM_BYTES, Relaxed);
+            }
+        }
+    }
+
     /// False if there is nothing to evict.
     fn advance_clock(&self) -> bool {
         let Some((tree, first_id)) = self.clock.lock().pop_front() else { return false };

@@ -152,7 +152,7 @@ impl Partition {
             }
             followed = self.follow_log(trace) => followed?,
         };
-        let view = self.prove_for_absence(trace).await?;
+        let view = self.prove(trace).await?;
         Ok(self.entry_up_to(&view, id, trace).await?.filter(holds))
     }
 

@@ -9,15 +9,16 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
+use object_store::ObjectMeta;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Result, Role};
+use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep};
 
 use super::holes::MOST_STRAYS;
 use super::{Partition, View};
-use crate::base::Trace;
+use crate::base::{Refresher, Trace};
 use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
@@ -31,6 +32,7 @@ pub(super) const TRUSTED_FOR: Duration = Duration::from_secs(1);
 pub(super) struct Continuity {
     last_slot_checked: Mutex<Option<Instant>>,
     is_watched: AtomicBool,
+    confirmations: Refresher<()>,
 }
 
 impl Partition {
@@ -70,10 +72,31 @@ impl Partition {
 
     /// Succeeds if the store has kept all of the view. Strays may be there although the slots before them are not.
     pub async fn confirm_view(self: &Arc<Self>, trace: &Trace) -> Result<()> {
-        let view = self.known();
-        let may_be_strays = view.tail.iter().rev().take_while(|slot| slot.header.voucher.is_none());
-        let last = 1 + may_be_strays.take(MOST_STRAYS as usize).count() as u64;
-        self.confirm_slots(view.end().saturating_sub(last)..view.end(), trace).await
+        let confirm = |trace| {
+            let partition = self.clone();
+            async move {
+                let end = partition.known().end();
+                Ok(partition.confirm_slots(end.saturating_sub(MOST_STRAYS + 1)..end, &trace).await?)
+            }
+        };
+        self.continuity.confirmations.fresh(&self.storage.runtime, trace, confirm).await
+    }
+
+    /// For an owner that has won this slot. It may have been free only because a successor's fence was lost.
+    pub async fn confirm_in_log(self: &Arc<Self>, number: u64, epoch: Epoch) -> Result<()> {
+        let (trace, end) = (&Trace::default(), number + 1);
+        let read_next = async { Ok(self.read_slot(end, trace).await?) };
+        let (next, ()) = try_join(read_next, self.reload_manifest(trace)).await?;
+        let is_passed_over = match next {
+            Some(next) if next.slot.header.follows() != epoch.id => {
+                !self.is_stray(&next.slot.header, trace).await?
+            }
+            _ => false,
+        };
+        if is_passed_over || self.epoch_before(&self.known(), end, trace).await? != Some(epoch.id) {
+            return Err(Error::unavailable("the log has gone on without this owner"));
+        }
+        Ok(())
     }
 
     /// For a slot at the view's end that does not follow it. Afterwards the view's epoch is the log's.
@@ -144,26 +167,59 @@ impl Partition {
 
     /// Fences stay for good, so no epoch begins between `end` and the next slot that is stored.
     async fn merged_epoch_before(&self, last: Epoch, end: u64, trace: &Trace) -> Result<Option<u64>> {
-        let Some(slot) = end.checked_sub(1) else { return Ok(Some(0)) };
+        if end == 0 {
+            return Ok(Some(0));
+        }
         if let Some(id) = last.before(end) {
             return Ok(Some(id));
         }
         loop {
-            let Some(&next) = self.list_slots_after(slot, 1, trace).await?.first() else { return Ok(None) };
+            let next = self.list_slots_from(end, 1, trace).await?.into_iter().find(|&next| next < last.start);
+            // The manifest has all that the last fence says, so that one may be lost.
+            let Some(next) = next else { return Ok(Some(last.follows)) };
             if let Some(read) = self.read_slot(next, trace).await? {
-                return Ok(Some(read.slot.header.follows()));
+                return Ok(read.slot.header.epoch.before(end).or(Some(read.slot.header.epoch.follows)));
             }
         }
     }
 
-    pub(super) async fn list_slots_after(&self, slot: u64, most: usize, trace: &Trace) -> Result<Vec<u64>> {
+    /// Fails if the fences around a merged `end` do not follow one another, so that its epoch is in doubt.
+    pub async fn check_fences_around(&self, end: u64, trace: &Trace) -> Result<()> {
+        let view = self.known();
+        if end >= view.manifest.epoch.start {
+            return Ok(());
+        }
+        let listed = self.storage.store.list(&self.key.log()).await?;
+        let earlier = self.slot_numbers(&listed).into_iter().rev().filter(|&number| number < end);
+        let mut before = Epoch::default();
+        for number in earlier {
+            if let Some(read) = self.read_slot(number, trace).await? {
+                before = read.slot.header.epoch;
+                break;
+            }
+        }
+        // A stalled contender's fence is no part of the log, but names the epoch that is.
+        let after = self.epoch_before(&view, end, trace).await?;
+        if after == Some(before.id) || after == Some(before.follows) {
+            return Ok(());
+        }
+        let last = self.key.slot(before.start).path();
+        Err(Code::Corrupt.error(format!("the fence after {last} is missing; put it back")))
+    }
+
+    pub(super) async fn list_slots_from(&self, first: u64, most: usize, trace: &Trace) -> Result<Vec<u64>> {
         trace.count_read();
-        let listed = self.storage.store.list_page(&self.key.log(), &self.key.slot(slot).path(), most).await?;
+        let after = first.checked_sub(1).map_or(self.key.log(), |slot| self.key.slot(slot).path());
+        let listed = self.storage.store.list_page(&self.key.log(), &after, most).await?;
         trace.add_rounds(1);
+        Ok(self.slot_numbers(&listed))
+    }
+
+    fn slot_numbers(&self, listed: &[ObjectMeta]) -> Vec<u64> {
         let number = |path| match self.key.folder().file_at(path)?.name {
             FileName::Slot(number) => Some(number),
             FileName::Data(_) => None,
         };
-        Ok(listed.iter().filter_map(|object| number(&object.location)).collect())
+        listed.iter().filter_map(|object| number(&object.location)).collect()
     }
 }

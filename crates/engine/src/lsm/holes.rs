@@ -1,108 +1,155 @@
 //! Tells the end of a log from a **hole**, where something else has deleted slots.
 //!
-//! Slots are written in order, so a later one shows that the missing one was there. But it may be a **stray**:
-//! a write that was on its way when the store went back to an older copy.
+//! Slots are written in order, so a later one shows that the missing one was there. Only a **stray** does not:
+//! a write that was on its way when the store went back to an older copy. A slot counts as one only on evidence:
 //!
-//! - It is one if the log has left its epoch behind.
-//! - Otherwise it is none if it starts a longer row than one writer can leave,
-//! - or if its writer had just found the log whole, and the store has not lost that writer's witness since.
+//! - the log has left its epoch behind,
+//! - or its writer's witness is there, with a lower count than the slot vouches for.
 //!
-//! The rest count as strays too, since the store holds nothing that tells. Readers pass strays over, and writers
-//! replace them.
+//! Readers pass strays over, and writers replace them. Any other slot past the end makes the log `corrupt`, until
+//! the missing ones are put back or an operator has it set aside.
+//!
+//! No slot follows the last ones, so the owner also keeps a [`LogEnd`], which is judged in the same way.
 
+use std::future::ready;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
-use parking_lot::Mutex;
-use rootline_protocol::Result;
-use tokio::time::Instant;
+use futures::future::try_join;
+use rootline_protocol::{Code, Error, Result};
 
+use super::partition::unless_closed;
 use super::{Partition, View};
+use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::base::{Refresher, Trace};
-use crate::format::file::SlotHeader;
+use crate::format::epoch::Epoch;
+use crate::format::file::{SlotHeader, SlotKind, Voucher};
+use crate::format::log_end::LogEnd;
 
 /// The write that a restore overtakes, and the next, beside which its writer looks for the slots before.
-pub const MOST_STRAYS: u64 = 2;
-/// How many slots a listing looks at, past the strays of several restores.
+pub(super) const MOST_STRAYS: u64 = 2;
+/// How many slots one listing names.
 const LISTED_SLOTS: usize = 16;
-/// A listing costs as much as twelve probes.
-const LISTING_INTERVAL: Duration = Duration::from_secs(10);
-
-/// How a proof treats holes.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Holes {
-    /// Lists the log unless it did so lately. Until then, several slots that vanish together look like its end.
-    Watched,
-    /// Lists the log.
-    RuledOut,
-    /// Takes a hole for the end.
-    Ignored,
-}
-
-#[derive(Default)]
-pub(super) struct HoleSearch {
-    /// The last slot that a probe has found.
-    probed: AtomicU64,
-    listings: Refresher<u64>,
-    /// When the log was last listed and had no hole.
-    listed: Mutex<Option<Instant>>,
-}
 
 impl Partition {
-    pub async fn prove_even_if_closed(self: &Arc<Self>, holes: Holes, trace: &Trace) -> Result<Arc<View>> {
-        let HoleSearch { probed, listed, .. } = &self.hole_search;
-        let is_due = listed.lock().is_none_or(|listed| listed.elapsed() > LISTING_INTERVAL);
-        let (began, lists) = (Instant::now(), holes == Holes::RuledOut || holes == Holes::Watched && is_due);
-        let (mut view, mut reached) = self.find_end(lists, trace).await?;
-        let probed = probed.load(SeqCst);
-        if holes != Holes::Ignored && reached.max(probed) > view.end() {
+    /// A view that holds everything committed before the call.
+    pub async fn prove(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        unless_closed(self.prove_even_if_closed(trace).await?)
+    }
+
+    pub async fn prove_even_if_closed(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        let (mut view, reached) = self.find_end(|beside| self.reached(beside), trace).await?;
+        if reached > view.end() {
             // The slots between may have been written since the end was found.
-            view = self.find_end(false, trace).await?.0;
-            if !lists && probed > view.end() {
-                reached = self.list_past_the_end(trace).await?;
-                view = self.find_end(false, trace).await?.0;
-            }
+            view = self.prove_up_to_a_hole(trace).await?;
             if reached > view.end() && !view.is_closed() {
-                *listed.lock() = None;
-                return Err(Fault::Missing(self.key.slot(view.end()).path().into()).into());
+                return Err(self.hole_at(view.end()));
             }
-            let _raised_meanwhile = self.hole_search.probed.compare_exchange(probed, 0, SeqCst, SeqCst);
-        }
-        if lists {
-            *listed.lock() = Some(began);
         }
         Ok(view)
     }
 
-    pub(super) fn note_probed(&self, slot: &SlotHeader) {
-        if !self.known().has_left(slot.epoch) {
-            self.hole_search.probed.fetch_max(slot.number, SeqCst);
+    /// For a merge, which loses nothing by stopping at a hole.
+    pub async fn prove_for_merge(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        unless_closed(self.prove_up_to_a_hole(trace).await?)
+    }
+
+    /// Takes a hole for the end.
+    pub async fn prove_up_to_a_hole(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        Ok(self.find_end(|_| ready(Ok(0)), trace).await?.0)
+    }
+
+    /// Ends the log at its hole, if a restore can have left what follows that. Those slots move out of the log's
+    /// folder. Returns what it has done.
+    pub async fn set_strays_aside(self: &Arc<Self>, trace: &Trace) -> Result<Vec<String>> {
+        let doubtful = self.doubtful_slots(MOST_STRAYS as usize + 1, trace).await?;
+        let end = self.prove_up_to_a_hole(trace).await?.end();
+        if self.recorded_end(trace).await? > end
+            || doubtful.len() > MOST_STRAYS as usize
+            || doubtful.iter().any(|&number| number < end)
+        {
+            return Ok(Vec::new());
         }
+        let (store, mut done) = (&self.storage.store, Vec::new());
+        for slot in doubtful.into_iter().map(|number| self.key.slot(number)) {
+            let aside = self.key.set_aside(self.storage.runtime.random());
+            store.upload(&aside, store.read_whole(slot, Some).await?).await?;
+            store.delete(&[slot.path()]).await?;
+            done.push(format!(
+                "the log ends before {}, and the appends from there on are lost: {} has moved to {aside}",
+                self.key.slot(end).path(),
+                slot.path()
+            ));
+        }
+        Ok(done)
     }
 
-    /// A slot past the first that the view lacks, and which the log has surely reached. Otherwise 0.
-    pub(super) async fn list_past_the_end(self: &Arc<Self>, trace: &Trace) -> Result<u64> {
-        let list = |trace| self.clone().first_that_is_no_stray(trace);
-        self.hole_search.listings.fresh(&self.storage.runtime, trace, list).await
+    fn hole_at(&self, number: u64) -> Error {
+        Code::Corrupt.error(format!(
+            "{}. Put it back. To give up the appends from there on, as after a restore, delete {} and run \
+             `rootline verify --repair`",
+            Fault::Missing(self.key.slot(number).path().into()),
+            self.key.log_end()
+        ))
     }
 
-    async fn first_that_is_no_stray(self: Arc<Self>, trace: Trace) -> Outcome<u64> {
-        let mut row = 0..0;
-        for number in self.list_slots_after(self.known().end(), LISTED_SLOTS, &trace).await? {
-            let read = self.read_slot(number, &trace).await?.map(|read| read.slot);
-            let Some(slot) = read.filter(|slot| !self.known().has_left(slot.header.epoch)) else { continue };
-            row = if row.end == number { row.start } else { number }..number + 1;
-            if let Some(voucher) = slot.header.voucher
-                && self.storage.witness.honours(voucher, &trace).await?
-            {
-                return Ok(number);
-            } else if row.end - row.start > MOST_STRAYS {
-                return Ok(row.start);
+    /// An end that the log has surely reached, if the store shows one past the view. Otherwise a lower number.
+    async fn reached(self: &Arc<Self>, trace: Trace) -> Result<u64> {
+        let list = |trace: Trace| {
+            let partition = self.clone();
+            async move {
+                let (own, beside) = (trace.fork(), trace.fork());
+                let (later, recorded) =
+                    try_join(partition.doubtful_slots(1, &own), partition.recorded_end(&beside)).await?;
+                Ok(later.first().map_or(0, |first| first + 1).max(recorded))
             }
+        };
+        self.log_listings.fresh(&self.storage.runtime, &trace, list).await
+    }
+
+    async fn recorded_end(&self, trace: &Trace) -> Outcome<u64> {
+        let LogEnd { end, epoch, voucher, .. } = self.storage.store.load(&self.key.log_end(), trace).await?;
+        let is_stray =
+            end > self.known().end() && self.is_of_lost_history(epoch, Some(voucher), trace).await?;
+        Ok(if is_stray { 0 } else { end })
+    }
+
+    /// The first slots past the view that are not shown to be strays, and that do not simply continue it.
+    async fn doubtful_slots(&self, most: usize, trace: &Trace) -> Outcome<Vec<u64>> {
+        let (view, mut doubtful) = (self.known(), Vec::new());
+        let mut from = view.end();
+        loop {
+            let listed = self.list_slots_from(from, LISTED_SLOTS, trace).await?;
+            for &number in &listed {
+                let Some(read) = self.read_slot(number, trace).await? else { continue };
+                let header = &read.slot.header;
+                let is_next = number == view.end() && header.follows() == view.epoch().id;
+                if !is_next && !self.is_stray(header, trace).await? {
+                    doubtful.push(number);
+                }
+                if doubtful.len() == most {
+                    return Ok(doubtful);
+                }
+            }
+            let Some(last) = listed.get(LISTED_SLOTS - 1) else { return Ok(doubtful) };
+            from = last + 1;
         }
-        Ok(0)
+    }
+
+    /// For a slot that does not follow the view.
+    pub(super) async fn is_stray(&self, slot: &SlotHeader, trace: &Trace) -> Result<bool> {
+        Ok(slot.kind == SlotKind::Void || self.is_of_lost_history(slot.epoch, slot.voucher, trace).await?)
+    }
+
+    async fn is_of_lost_history(
+        &self,
+        epoch: Epoch,
+        voucher: Option<Voucher>,
+        trace: &Trace,
+    ) -> Result<bool> {
+        match voucher {
+            _ if self.known().has_left(epoch) => Ok(true),
+            Some(voucher) => self.storage.witness.refutes(voucher, trace).await,
+            None => Ok(false),
+        }
     }
 }

@@ -30,7 +30,6 @@ pub use block_cache::BlockCache;
 pub use body::{Body, BodyPart};
 pub use bulk::{Visit, Visitor};
 pub use file_blocks::{FileBlocks, StampedHead};
-pub use holes::{Holes, MOST_STRAYS};
 pub use partition::Partition;
 pub use region::{Region, RegionFile};
 pub use storage::Storage;

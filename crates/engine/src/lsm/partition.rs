@@ -12,15 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared, ready, try_join3};
+use futures::StreamExt;
+use futures::future::try_join;
 use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::continuity::Continuity;
-use super::holes::{HoleSearch, Holes};
 use super::lost_manifest::{self, Unwritten};
 use super::slots::{Prefixes, StoredSlot};
 use super::tail::Follower;
@@ -50,22 +49,14 @@ pub struct Partition {
     pub(super) extended: Notify,
     manifest_reads: Refresher<()>,
     unwritten: Unwritten,
-    log_reads: Refresher<End>,
+    log_reads: Refresher<u64>,
     pub(super) continuity: Continuity,
-    pub(super) hole_search: HoleSearch,
+    pub(super) log_listings: Refresher<u64>,
     pub(super) follower: Follower,
     log_probed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
     pub(super) slot_prefixes: Prefixes,
-}
-
-/// The first slot that was missing, or was a stray.
-#[derive(Clone)]
-pub(super) struct End {
-    number: u64,
-    /// Ends when the slot after it has been probed too.
-    next_probe: Shared<BoxFuture<'static, ()>>,
 }
 
 struct State {
@@ -90,7 +81,7 @@ impl Partition {
             unwritten: Unwritten::default(),
             log_reads: Refresher::default(),
             continuity: Continuity::default(),
-            hole_search: HoleSearch::default(),
+            log_listings: Refresher::default(),
             follower: Follower::default(),
             log_probed: Mutex::default(),
             node_sought: Mutex::default(),
@@ -123,32 +114,25 @@ impl Partition {
         if !std::mem::replace(&mut self.state.lock().renewing, true) {
             let (partition, trace) = (self.clone(), trace.shared());
             self.storage.runtime.spawn(async move {
-                let _tried_again_at_the_next_use = partition.load_manifest(&trace).await;
+                // Caches answer with no read of the log, so this is also where the loss of its end shows.
+                if partition.load_manifest(&trace).await.is_ok() {
+                    let _tried_again_at_the_next_use = partition.check_last_slot(&Trace::default()).await;
+                }
                 // Not left to the read: this may have joined one that was already past its end.
                 partition.state.lock().renewing = false;
             });
         }
     }
 
-    /// A view that holds everything committed before the call.
-    pub async fn prove(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
-        unless_closed(self.prove_even_if_closed(Holes::Watched, trace).await?)
-    }
-
-    /// The same, for a caller that is about to say that a node does not exist.
-    pub async fn prove_for_absence(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
-        unless_closed(self.prove_even_if_closed(Holes::RuledOut, trace).await?)
-    }
-
-    /// A proven view, but for holes. It also looks past the end: at the next slot, and if it `lists`, at all.
-    /// Then it returns what [`Self::list_past_the_end`] does too.
-    pub(super) async fn find_end(self: &Arc<Self>, lists: bool, trace: &Trace) -> Result<(Arc<View>, u64)> {
+    /// A proven view, but for holes, and what `beside` has found after the log was read.
+    pub(super) async fn find_end<F: Future<Output = Result<u64>>>(
+        self: &Arc<Self>,
+        beside: impl Fn(Trace) -> F,
+        trace: &Trace,
+    ) -> Result<(Arc<View>, u64)> {
         loop {
-            let End { number: end, next_probe } = self.follow_log(trace).await?;
-            let beside = trace.fork();
-            let list = async { if lists { self.list_past_the_end(&beside).await } else { Ok(0) } };
-            let ((), reached, ()) =
-                try_join3(self.reload_manifest(&trace.fork()), list, next_probe.map(Ok)).await?;
+            let end = self.follow_log(trace).await?;
+            let ((), reached) = try_join(self.reload_manifest(&trace.fork()), beside(trace.fork())).await?;
             let view = self.known();
             if view.manifest.floor <= end && (end <= view.end() || view.manifest.closed) {
                 return Ok((view, reached));
@@ -156,8 +140,8 @@ impl Partition {
         }
     }
 
-    /// Reads slots until one is missing. Proves nothing, but finds a recent node a round sooner.
-    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<End> {
+    /// Reads slots until one is missing, and returns its number. Proves nothing, but finds a recent node a round sooner.
+    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<u64> {
         self.replace_stale_manifest(trace).await?;
         self.log_reads.fresh(&self.storage.runtime, trace, |trace| self.clone().read_to_end(trace)).await
     }
@@ -266,7 +250,7 @@ impl Partition {
         Ok(())
     }
 
-    async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<End> {
+    async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<u64> {
         let mut window = self.expected_slots();
         if window > WORTH_A_CALL
             && let Some(end) = self.ask_owner(&trace).await?
@@ -277,7 +261,7 @@ impl Partition {
         loop {
             let view = self.known();
             if view.manifest.closed {
-                return Ok(End { number: view.end(), next_probe: ready(()).boxed().shared() });
+                return Ok(view.end());
             }
             let numbers = view.end()..view.end() + window;
             let probe =
@@ -295,17 +279,14 @@ impl Partition {
                         continue;
                     }
                 }
-                if probes.is_empty() {
-                    probes.push_back(probe(number + 1));
-                }
-                return Ok(End { number, next_probe: probes.into_future().map(drop).boxed().shared() });
+                return Ok(number);
             }
             window = PROBE_WINDOW.end.min(4 * window);
         }
     }
 
     async fn probe(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<StoredSlot>> {
-        Ok(self.read_slot(number, &trace).await?.inspect(|found| self.note_probed(&found.slot.header)))
+        self.read_slot(number, &trace).await
     }
 
     /// A guess at how many slots to probe to pass the log's end.
@@ -330,6 +311,6 @@ impl Partition {
     }
 }
 
-fn unless_closed(view: Arc<View>) -> Result<Arc<View>> {
+pub(super) fn unless_closed(view: Arc<View>) -> Result<Arc<View>> {
     if view.is_closed() { Err(Code::UnknownTree.error("the tree was dropped")) } else { Ok(view) }
 }

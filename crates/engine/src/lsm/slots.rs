@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use object_store::{PutMode, UpdateVersion};
 use rootline_protocol::Result;
 
@@ -14,7 +14,7 @@ use super::holes::MOST_STRAYS;
 use super::{Partition, Slot};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::format::file::{Extent, File, Index, Prelude};
+use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
 use crate::store::Fetched;
 
 /// How much of a slot's start one read takes.
@@ -70,13 +70,13 @@ impl Partition {
     /// Offers a file to the slot that its header names, and says whether the slot took it. A stray gives way.
     pub async fn write_slot(self: &Arc<Self>, mut file: File) -> Result<bool> {
         let (header, trace) = (file.index.slot.take().expect("a slot has a header"), &Trace::default());
-        let (number, is_vouched_for) = (header.number, header.voucher.is_some());
-        // What a slot says of the log must hold of whichever store an attempt reaches.
+        let (number, is_commit) = (header.number, header.kind == SlotKind::Commit);
+        // A failure may be a restore under way, after which a commit would be a stray.
         let look_again = || {
             let partition = self.clone();
             async move {
                 partition.storage.witness.confirm_store_of(&partition.key.slot(number).path()).await?;
-                if is_vouched_for { partition.confirm_slots_before(number).await } else { Ok(()) }
+                if is_commit { partition.confirm_slots_before(number).await } else { Ok(()) }
             }
         };
         let (store, path, mut mode) = (&self.storage.store, self.key.slot(number).path(), PutMode::Create);
@@ -98,6 +98,10 @@ impl Partition {
             if view.is_closed() || view.end() != number || view.epoch().id != header.follows() {
                 return Ok(false);
             }
+            // A drop deletes all that is there anyway.
+            if header.kind != SlotKind::Close && !self.is_stray(&other.slot.header, trace).await? {
+                return Ok(false);
+            }
             mode = PutMode::Update(other.version);
         }
         let (nonce, bytes) = (file.prelude.nonce, file.bytes.len() as u64);
@@ -105,6 +109,18 @@ impl Partition {
         let whole = memory.map(|memory| (file.bytes, memory));
         self.install_slot(&Arc::new(Slot { header, nonce, index: Arc::new(file.index), bytes, whole }));
         Ok(true)
+    }
+
+    /// Whether the store has the slots that show the log to reach `end`.
+    pub async fn reaches(self: &Arc<Self>, end: u64) -> Result<bool> {
+        let (view, trace) = (self.known(), &Trace::default());
+        if end <= view.manifest.floor {
+            return self.reload_manifest(trace).await.map(|()| true);
+        }
+        let last = (end.saturating_sub(MOST_STRAYS)..end).filter_map(|number| view.slot(number));
+        let found =
+            try_join_all(last.map(|slot| self.still_has(slot.header.number, slot.nonce, trace))).await?;
+        Ok(found.into_iter().all(|is_there| is_there))
     }
 
     /// Succeeds if a slot of this number would follow the store's log. The one before may be a stray itself.

@@ -1,5 +1,6 @@
 //! A node's way to stored files: the store, and the caches that only this folder reads through.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
@@ -11,9 +12,9 @@ use crate::base::metrics::Metrics;
 use crate::base::{Budget, Environment, Flights, Runtime, Settings};
 use crate::cluster::Membership;
 use crate::format::block::Head;
-use crate::format::names::FileKey;
+use crate::format::names::{FileKey, Folder};
 use crate::skiptree::PackedBlock;
-use crate::store::{Cache, Store, Witness};
+use crate::store::{Cache, Store, Stored, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
 const RECENT_SLOTS_SHARE: u64 = 50;
@@ -81,6 +82,19 @@ impl Storage {
     /// The block must be committed.
     pub fn cache_parents(&self, tree: u64, block: PackedBlock) {
         self.parents.insert(tree, block);
+    }
+
+    /// Only a tree's views can tell whether what is cached of it is still of the store's history. So it goes with them.
+    pub fn forget_trees(&self, trees: &BTreeSet<u64>) {
+        let is_forgotten = |tree| trees.contains(&tree);
+        self.heads.forget(is_forgotten);
+        self.parents.forget(is_forgotten);
+        // The names of the levels' files never come back.
+        for cache in [&self.indexes, &self.bodies] {
+            cache.forget(
+                |Stored(file, _)| matches!(file.folder, Folder::Partition(key) if is_forgotten(key.tree)),
+            );
+        }
     }
 
     /// For a while, the heads that owners send come with their keys.

@@ -71,9 +71,13 @@ impl View {
         self.slot(end).map(|slot| slot.header.follows()).or((end == self.end()).then(|| self.epoch().id))
     }
 
-    /// Whether no later slot can be of this epoch, which would have begun by now.
-    pub(super) fn has_left(&self, epoch: Epoch) -> bool {
-        epoch.start < self.end() && epoch != self.epoch()
+    /// Whether the log has gone another way than this epoch. The view's own successor is not ruled out: its fence
+    /// may have been lost, and a replaced owner may have taken that slot.
+    pub fn has_left(&self, epoch: Epoch) -> bool {
+        let own = self.epoch();
+        let is_rival = own != Epoch::default() && epoch.follows == own.follows;
+        let succeeds_own = epoch.follows == own.id && epoch.start >= own.start && epoch != Epoch::default();
+        epoch != own && !succeeds_own && (epoch.start <= self.end() || is_rival)
     }
 
     /// Only fences follow it.

@@ -100,6 +100,10 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
         self.values.remove(key);
     }
 
+    pub fn forget(&self, is_forgotten: impl Fn(&K) -> bool) {
+        self.values.retain(|key, _| !is_forgotten(key));
+    }
+
     pub async fn get_or_load<T: Cached, F>(
         &self,
         key: K,

@@ -1,14 +1,15 @@
-//! Writes a log slot, and learns whose it is.
+//! Writes a log slot, and learns whose it is; and the record of a log's end.
 
 use object_store::PutMode;
 use object_store::path::Path;
-use rootline_protocol::Result;
+use rootline_protocol::{Error, Result};
 
 use super::traffic::Class;
 use super::{Fetched, Store, checking_repeats};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
+use crate::format::record::Versioned;
 
 impl Store {
     /// Offers a file to a slot under the condition `mode`, and says whether the slot holds it or another
@@ -45,6 +46,26 @@ impl Store {
             }
         };
         self.write(Class::Commit, path, file.bytes.len(), checking_repeats(before_repeat, attempt)).await
+    }
+
+    /// Changes a record and returns its version, unless another write comes between. Each attempt waits for `check`.
+    pub async fn offer_record<T: Versioned, F>(
+        &self,
+        path: &Path,
+        change: impl FnOnce(&mut T),
+        check: impl Fn() -> F,
+    ) -> Result<u64>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let (mut record, mode) = self.load_with_mode(Class::Record, path, &Trace::default()).await?;
+        change(&mut record);
+        *record.version() += 1;
+        let bytes = record.encode();
+        check().await?;
+        let attempt = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
+        let won = self.write(Class::Record, path, bytes.len(), checking_repeats(check, attempt)).await?;
+        if won { Ok(*record.version()) } else { Err(Error::unavailable(format!("{path} has changed"))) }
     }
 
     /// The nonce of a log slot, if it is there.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::Result;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -102,9 +102,7 @@ impl Witness {
 
     /// Whether each of this node's stores has the witness `id`.
     pub async fn finds(&self, id: u64, trace: &Trace) -> Result<bool> {
-        let paths = paths_of(id, self.paths.len());
-        let found = try_join_all(paths.iter().map(|path| self.store.load::<Count>(path, trace))).await?;
-        Ok(found.iter().all(|found| found.count > 0))
+        Ok(self.counts_of(id, trace).await?.iter().all(|found| found.count > 0))
     }
 
     /// Lets a program that is no node make `calls` to nodes, under the id of a witness that lasts as long.
@@ -120,9 +118,14 @@ impl Witness {
         Voucher { witness: self.id, count: self.written.load(SeqCst) }
     }
 
-    /// False if the store has gone back to before another node gave this.
-    pub async fn honours(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
-        Ok(count == 0 || self.store.load::<Count>(&names::witness(witness), trace).await?.count >= count)
+    /// Whether all the stores have gone back to before another node gave this. A witness that is gone shows nothing.
+    pub async fn refutes(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
+        Ok(self.counts_of(witness, trace).await?.iter().all(|found| (1..count).contains(&found.count)))
+    }
+
+    async fn counts_of(&self, id: u64, trace: &Trace) -> Result<Vec<Count>> {
+        let paths = paths_of(id, self.paths.len());
+        try_join_all(paths.iter().map(|path| self.store.load(path, trace))).await
     }
 
     async fn keep_raising(self: Arc<Self>) {
@@ -165,8 +168,9 @@ impl Witness {
     fn judge(&self, path: &Path, least: u64, stored: Result<Count>) -> Result<()> {
         match stored {
             Ok(stored) if stored.count >= least => Ok(()),
-            Err(error) if error.code != Code::Corrupt => Err(error),
-            _ => Err(self.store.has_lost(path)),
+            Ok(_) => Err(self.store.has_lost(path)),
+            // Garbled reads say nothing of what is stored.
+            Err(error) => Err(error),
         }
     }
 

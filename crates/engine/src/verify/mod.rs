@@ -6,7 +6,7 @@ mod levels;
 mod links;
 mod tables;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,7 +19,7 @@ use crate::catalog::{Catalog, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
 use crate::format::file::Item;
-use crate::format::names::{FileName, Folder};
+use crate::format::names::{self, FileName, Folder};
 use crate::format::rows::sum_row;
 use crate::format::tally::Sum;
 use crate::levels::Repairer;
@@ -43,7 +43,7 @@ pub struct Verification {
     pub spans: u64,
     /// Damage to the levels that is still there. It costs queries time, and never an answer.
     pub level_problems: Vec<String>,
-    /// Damage to the levels that has been repaired.
+    /// Damage that has been repaired.
     pub repairs: Vec<String>,
     /// Repairs have left work to the compact nodes, and those could not be told.
     pub waits_for_cluster: bool,
@@ -66,8 +66,15 @@ impl Default for VerifyOptions {
 
 pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
     let storage = Storage::new(&environment, options.settings, Role::Ingest);
-    let tree = Catalog::new(storage).open(tree, &Trace::default()).await?;
-    let mut found = if options.levels_only { Verification::default() } else { verify_primary(&tree).await? };
+    let tree = match Catalog::new(storage).open(tree, &Trace::default()).await {
+        Ok(tree) => tree,
+        Err(error) => return Ok(Verification { problems: vec![as_problem(error)?], ..Default::default() }),
+    };
+    let mut found = Verification::default();
+    if !options.levels_only {
+        let repairs = if options.repair { repair_logs(&tree).await? } else { Vec::new() };
+        found = Verification { repairs, ..verify_primary(&tree).await? };
+    }
     if found.problems.is_empty() {
         let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
         if let Err(error) = levels::verify(&tree, repairer, &mut found).await {
@@ -77,6 +84,19 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
         }
     }
     Ok(found)
+}
+
+async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
+    let repair = async |number| {
+        let (partition, trace) = (tree.partition(number), &Trace::default());
+        let repaired = match partition.prove(trace).await {
+            Err(error) if error.code == Code::Corrupt => partition.set_strays_aside(trace).await,
+            proven => proven.map(|_| Vec::new()),
+        };
+        // The check that follows names what is still damaged.
+        repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
+    };
+    stream::iter(0..tree.partition_count()).map(repair).buffered(PARTITIONS_IN_FLIGHT).try_concat().await
 }
 
 async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
@@ -92,9 +112,22 @@ async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
         total.files += checked.files;
         total.problems.extend(checked.problems);
     }
+    total.problems.extend(lost_stream_names(tree).await?);
     total.problems.sort();
     total.problems.dedup();
     Ok(total)
+}
+
+/// A name's copy is written after it, so the copies are listed first.
+async fn lost_stream_names(tree: &Tree) -> Result<Vec<String>> {
+    let copies = tree.storage.store.list(&names::stream_name_copies(tree.id)).await?;
+    let stored = tree.storage.store.list(&names::stream_names(tree.id)).await?;
+    let stored: BTreeSet<_> = stored.iter().filter_map(|name| name.location.filename()).collect();
+    let lost =
+        copies.iter().filter_map(|copy| copy.location.filename()).filter(|name| !stored.contains(name));
+    Ok(lost
+        .map(|name| Fault::Missing(format!("{}/{name}", names::stream_names(tree.id))).to_string())
+        .collect())
 }
 
 /// Damage is a finding. Any other error means that the check could not be made.
@@ -107,7 +140,7 @@ type Checked = Result<(u64, Sum), String>;
 
 async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<Verification> {
     let (folder, trace) = (partition.key.folder(), Trace::default());
-    let mut view = partition.prove_for_absence(&trace).await?;
+    let mut view = partition.prove(&trace).await?;
     let mut findings = Findings::default();
 
     // Files that compaction replaces meanwhile are made up for by checking their replacements.

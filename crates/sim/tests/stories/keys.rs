@@ -240,7 +240,8 @@ fn nodes_with_only_keys_can_be_sent_again() {
 fn fresh_keys_come_from_the_owner_only_if_they_are_wanted_and_outlast_a_merge() {
     for keys in [Keys::All, Keys::None] {
         story(|world| async move {
-            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings()).await;
+            let settings = Settings { idle_after: std::time::Duration::from_secs(600), ..settings() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
             let merges =
                 world.store.trap_all(Mishap::Error, |request: &Request| request.writes(Object::Data));
             let mut pen = Pen::open(&tree, "ingest-0").await;

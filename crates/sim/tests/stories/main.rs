@@ -13,6 +13,7 @@ mod fencing;
 mod freshness;
 mod hang_ups;
 mod histories;
+mod holes;
 mod ids;
 mod keys;
 mod kinds;

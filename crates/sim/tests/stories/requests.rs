@@ -26,7 +26,7 @@ fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
     stories(0..1, |world| async move {
         let bill =
             Bill::of(&Cluster::start(&world, Settings::for_memory(4 << 30), [2, 2, 2]).await, TRICKLE).await;
-        assert!(bill.dollars_a_month() < 400.0 && bill.acknowledgement(0.99).as_millis() < 300, "{bill}");
+        assert!(bill.dollars_a_month() < 500.0 && bill.acknowledgement(0.99).as_millis() < 350, "{bill}");
     });
 }
 

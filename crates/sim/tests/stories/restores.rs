@@ -298,6 +298,14 @@ async fn assert_recovers(tree: &Arc<Tree>, backup: Backup) {
     assert_intact(tree).await;
 }
 
+/// The same after a loss that the witnesses do not show, whose strays look like slots behind a hole.
+async fn assert_recovers_with_a_repair(tree: &Arc<Tree>, backup: Backup) {
+    tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+    wait(1.0).await;
+    assert_eq!(tree.cluster.repair("main").await.unwrap().problems, [""; 0]);
+    assert_recovers(tree, backup).await;
+}
+
 /// The owner is killed as soon as it notices, and the store changes under its requests with no error.
 #[test]
 fn a_restore_under_a_busy_owner_leaves_the_copy_and_no_late_acknowledgement() {
@@ -333,7 +341,11 @@ fn a_restore_under_a_busy_owner_leaves_the_copy_and_no_late_acknowledgement() {
             };
             let (_, in_copy) = futures::join!(join_all(write), restore);
             left_strays.fetch_or(world.commits().len() > in_copy, Ordering::Relaxed);
-            assert_recovers(&tree, backup).await;
+            if age > 4.0 {
+                assert_recovers(&tree, backup).await;
+            } else {
+                assert_recovers_with_a_repair(&tree, backup).await;
+            }
         });
         assert!(left_strays.load(Ordering::Relaxed), "no write landed past the restored log's end");
     }
@@ -363,7 +375,7 @@ fn a_write_that_a_restore_overtakes_carries_no_later_acknowledgement() {
         };
         let (_lost_with_the_rest, ()) = futures::join!(append_unchecked(&tree, &mut pen), overtake);
         append_unchecked(&tree, &mut pen).await.expect_err("no reader could find it");
-        assert_recovers(&tree, backup).await;
+        assert_recovers_with_a_repair(&tree, backup).await;
     });
 }
 
@@ -468,8 +480,7 @@ fn a_hole_in_a_busy_log_gives_corrupt() {
             pen.write(1).await;
         }
         let commits = world.commits();
-        let (hole, after) = (&commits[commits.len() - 4], &commits[commits.len() - 3]);
-        assert!(world.inspect(after).contains("voucher: None"));
+        let hole = &commits[commits.len() - 4];
         world.store.bucket.lock().delete(hole);
         *tree.cluster.excuses_corrupt.lock() = true;
         tree.cluster.restart_all().await;
@@ -590,5 +601,52 @@ fn a_token_holds_for_ever_if_its_appends_were_kept_and_never_again_if_they_were_
                 }
             }
         }
+    });
+}
+
+/// The witnesses show nothing, and the child's own log is spared.
+#[test]
+fn no_cache_gives_a_parent_that_a_restore_has_lost() {
+    for owners in [1, 2] {
+        story(|world| async move {
+            let (_, tree) = scene(&world, [owners, 1, 0]).await;
+            tree.grow_to(2).await;
+            wait(2.0).await;
+            let (mut spared, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+            spared.write(5).await;
+            other.write(5).await;
+            assert_eq!(spared.owner == other.owner, owners == 1);
+            wait(6.0).await;
+            let backup = Backup::of(&tree);
+            spared.tip = Some(other.write(5).await);
+            let model = tree.model.lock().clone();
+            backup.restore_unwitnessed(&tree);
+
+            *tree.model.lock() = model;
+            let ids = spared.number(2);
+            let batch = tree.model.lock().batch(ids);
+            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+            tree.cluster.call(&spared.owner, append).await.expect_err("its parent is lost");
+        });
+    }
+}
+
+#[test]
+fn a_node_forgets_what_it_has_cached_of_a_tree_with_the_tree() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 2, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        let backup = Backup::of(&tree);
+        let lost = pen.write(5).await;
+        fall_silent(&cluster).await;
+        tree.path("query-1", lost).await.unwrap();
+        wait(3.0 * Settings::tiny().idle_after.as_secs_f64()).await;
+
+        backup.restore_unwitnessed(&tree);
+        for name in ["ingest-0", "query-0", "compact-0"] {
+            cluster.restart(name).await;
+        }
+        assert_eq!(path_unchecked(&tree, "query-1", lost).await.unwrap_err().code, Code::UnknownNode);
     });
 }

@@ -52,15 +52,14 @@ impl Parameter {
                 None => return Err(self.refuse("is not one that this call returned")),
             };
         let trace = &Trace::default();
-        let is_held = async || Result::<_>::Ok(tree.history(token.ends(), trace).await? == Some(history));
-        if is_held().await? {
+        if tree.history(token.ends(), trace).await? == Some(history) {
             return Ok(token);
         }
         // This node may be behind. Or it is the one that remembers a lost history, and then it stops here.
         let partitions = (0..tree.partition_count()).map(|number| tree.partition(number)).collect_vec();
         try_join_all(partitions.iter().map(|partition| partition.confirm_view(trace))).await?;
         tree.prove_all(trace).await?;
-        if is_held().await? { Ok(token) } else { Err(self.is_lost()) }
+        if tree.has_history(token.ends(), history, trace).await? { Ok(token) } else { Err(self.is_lost()) }
     }
 
     fn is_lost(self) -> rootline_protocol::Error {

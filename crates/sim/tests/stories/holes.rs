@@ -1,0 +1,266 @@
+//! Something else deletes slots of a log, or the record of a name. What is left never passes for the whole.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rootline_engine::Node;
+use rootline_protocol::{Code, Result, Role, SearchQuery};
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::{Bucket, World};
+use rootline_sim::{Tree, persist};
+
+use crate::kit::*;
+
+/// A log that has been busy for a while, with no compact node to merge it.
+async fn busy_log(world: &Arc<World>) -> (Arc<Tree>, Pen) {
+    let (cluster, tree) = scene(world, [1, 1, 0]).await;
+    let mut pen = Pen::start(&tree, 5).await;
+    for _ in 0..80 {
+        pen.write(1).await;
+    }
+    *cluster.excuses_corrupt.lock() = true;
+    (tree, pen)
+}
+
+/// Returns the store as it was.
+fn lose(world: &World, keys: &[String]) -> Bucket {
+    let mut bucket = world.store.bucket.lock();
+    let sound = bucket.clone();
+    keys.iter().for_each(|key| bucket.delete(key));
+    sound
+}
+
+fn put_back(world: &World, keys: &[String], sound: &Bucket) {
+    for key in keys {
+        let bytes = sound.get(key).unwrap().1;
+        world.store.bucket.lock().put(&key.as_str().into(), bytes, &Default::default(), 0).unwrap();
+    }
+}
+
+#[track_caller]
+fn assert_names<T>(outcome: Result<T>, key: &str) {
+    let error = outcome.err().expect("the loss goes unnoticed");
+    assert!(error.code == Code::Corrupt && error.message.contains(key), "{error}");
+}
+
+#[test]
+fn a_gap_near_a_busy_logs_end_gives_corrupt_and_costs_no_later_slot() {
+    for (later_slots, are_witnesses_gone) in [(1, false), (2, false), (2, true)] {
+        stories(0..2, |world| async move {
+            let (tree, mut pen) = busy_log(&world).await;
+            let hole = [world.commits().into_iter().nth_back(later_slots).unwrap()];
+            tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+            let sound = lose(&world, &hole);
+            if are_witnesses_gone {
+                lose(&world, &world.stored(Object::Witness));
+            }
+            tree.cluster.restart_all().await;
+            wait_until_presumed_dead().await;
+
+            assert_names(tree.describe("query-0").await, &hole[0]);
+            assert_names(pen.attempt("ingest-0", 5).await.unwrap(), &hole[0]);
+            assert!(tree.cluster.verify("main").await.unwrap().problems[0].contains(&hole[0]));
+
+            put_back(&world, &hole, &sound);
+            tree.cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_wide_gap_gives_corrupt_to_a_reader_that_has_just_proven_the_log() {
+    story(|world| async move {
+        let (tree, mut pen) = busy_log(&world).await;
+        tree.describe("query-0").await.unwrap();
+        let seen = world.commits().len();
+        for _ in 0..8 {
+            pen.write(1).await;
+        }
+        tree.cluster.kill("ingest-0");
+        let hole = &world.commits()[seen..seen + 4];
+        lose(&world, hole);
+        assert_names(tree.describe("query-0").await, &hole[0]);
+    });
+}
+
+#[test]
+fn a_repair_sets_aside_only_what_a_restore_can_have_left_and_keeps_its_bytes() {
+    for later_slots in [2, 3] {
+        stories(0..2, |world| async move {
+            let (tree, _) = busy_log(&world).await;
+            tree.cluster.kill("ingest-0");
+            let commits = world.commits();
+            let (hole, later) = commits[commits.len() - later_slots - 1..].split_at(1);
+            let sound = lose(&world, hole);
+
+            let found = tree.cluster.repair("main").await.unwrap();
+            if later_slots == 3 {
+                assert!(found.problems[0].contains(&hole[0]) && later.iter().all(|key| exists(&world, key)));
+                return;
+            }
+            assert!(found.problems.is_empty() && found.repairs[0].contains(&hole[0]), "{found:?}");
+            let bytes = |key: &String| world.store.bucket.lock().get(key).unwrap().1;
+            let kept: Vec<_> = world.stored(Object::SetAside).iter().map(bytes).collect();
+            assert!(later.iter().all(|key| kept.contains(&sound.get(key).unwrap().1)));
+        });
+    }
+}
+
+#[test]
+fn the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it() {
+    story(|world| async move {
+        let (tree, mut pen) = busy_log(&world).await;
+        wait(4.0).await;
+        let last = Vec::from_iter(world.commits().into_iter().rev().take(3));
+        tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+        let sound = lose(&world, &last);
+        tree.cluster.restart_all().await;
+        wait_until_presumed_dead().await;
+
+        assert_names(tree.describe("query-0").await, &last[2]);
+        assert_names(pen.attempt("ingest-0", 5).await.unwrap(), &last[2]);
+        assert!(tree.cluster.repair("main").await.unwrap().problems[0].contains(&last[2]));
+        put_back(&world, &last, &sound);
+        tree.cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_lost_descriptor_gives_corrupt_and_no_new_tree() {
+    story(|world| async move {
+        let (tree, _) = busy_log(&world).await;
+        let descriptor = world.stored(Object::Descriptor);
+        tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+        let sound = lose(&world, &descriptor);
+        tree.cluster.restart_all().await;
+
+        let create = |node: Node| async move { node.create_tree("main", None).await };
+        assert_names(tree.cluster.call("ingest-0", create).await, &descriptor[0]);
+        assert_names(tree.describe("query-0").await, &descriptor[0]);
+        assert!(tree.cluster.verify("main").await.unwrap().problems[0].contains(&descriptor[0]));
+        put_back(&world, &descriptor, &sound);
+        tree.describe("query-0").await.unwrap();
+    });
+}
+
+#[test]
+fn a_lost_stream_name_is_reported_and_gives_the_same_stream() {
+    story(|world| async move {
+        let (cluster, _) = scene(&world, [1, 1, 0]).await;
+        let open =
+            |node: Node| async move { node.open_named_stream("main", "a").await.map(|opened| opened.value) };
+        let first_id = persist(|| cluster.call("query-0", open)).await.unwrap();
+        let name = world.stored(Object::StreamName);
+        lose(&world, &name);
+
+        assert!(cluster.verify("main").await.unwrap().problems[0].contains(&name[0]));
+        assert_eq!(cluster.call("query-0", open).await.unwrap(), first_id);
+        assert_eq!(cluster.verify("main").await.unwrap().problems, [""; 0]);
+    });
+}
+
+#[test]
+fn a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost() {
+    for is_merged in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, usize::from(is_merged)]).await;
+            cluster.excuses_stops.store(true, Relaxed);
+            *cluster.excuses_corrupt.lock() = true;
+            let mut pen = Pen::start(&tree, 5).await;
+            let write = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+            let late = pen.attempt("ingest-0", 5);
+            write.sprung().await;
+            cluster.pause("ingest-0");
+            cluster.add(Role::Ingest).await;
+            wait(2.0).await;
+            Pen::start(&tree, 5).await;
+            wait(1.5).await;
+
+            let commits = world.commits();
+            let fence = world.stored(Object::Slot).into_iter().rfind(|key| !commits.contains(key));
+            lose(&world, &[fence.unwrap()]);
+            cluster.kill("ingest-1");
+            write.release();
+            cluster.resume("ingest-0");
+            late.await.unwrap().expect_err("no reader could find it");
+        });
+    }
+}
+
+#[test]
+fn a_reader_goes_on_after_the_loss_of_the_last_merged_fence() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        tree.describe("query-0").await.unwrap();
+        pen.write(5).await;
+        cluster.restart("ingest-0").await;
+        pen.write(5).await;
+        while !world.commits().is_empty() {
+            wait(0.1).await;
+        }
+        lose(&world, &world.stored(Object::Slot)[1..]);
+        tree.describe("query-0").await.unwrap();
+    });
+}
+
+#[test]
+fn a_lost_fence_makes_a_token_corrupt_until_it_is_put_back_and_never_lost() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let plan = |node: Node| async move { node.export_plan("main", None).await };
+        let since = Some(cluster.call("query-0", plan).await.unwrap().since);
+        for _ in 0..2 {
+            cluster.restart("ingest-0").await;
+            pen.write(5).await;
+        }
+        fall_silent(&cluster).await;
+        *cluster.excuses_corrupt.lock() = true;
+        let fences = world.stored(Object::Slot);
+        let sound = lose(&world, &fences[1..2]);
+        cluster.restart("query-0").await;
+
+        let follow = async || {
+            let query = SearchQuery { since: since.clone(), ..Default::default() };
+            cluster.call("query-0", |node: Node| async move { node.search("main", query).await }).await
+        };
+        assert_names(follow().await, &fences[0]);
+        put_back(&world, &fences[1..2], &sound);
+        follow().await.unwrap();
+    });
+}
+
+#[test]
+fn a_witness_that_cannot_be_read_for_a_while_stops_no_node() {
+    story(|world| async move {
+        let (tree, mut pen) = busy_log(&world).await;
+        let witnesses = world.stored(Object::Witness);
+        let flip = || {
+            let mut bucket = world.store.bucket.lock();
+            witnesses.iter().for_each(|key| bucket.damage(key, |bytes| *bytes.last_mut().unwrap() ^= 1));
+        };
+        wait(30.0).await;
+        flip();
+        let _saved_or_refused = pen.attempt("ingest-0", 5).await;
+        wait(2.0).await;
+        flip();
+        Pen::start(&tree, 5).await;
+        assert!(!tree.cluster.has_stopped("ingest-0"));
+    });
+}
+
+#[test]
+fn an_object_that_is_no_descriptor_hides_no_tree() {
+    stories(0..1, |world| async move {
+        let (cluster, _) = scene(&world, [1, 1, 0]).await;
+        for key in ["catalog/.DS_Store", "catalog/old/main"] {
+            world.store.bucket.lock().put(&key.into(), "foreign".into(), &Default::default(), 0).unwrap();
+        }
+        let list = |node: Node| async move { node.list_trees().await };
+        assert_eq!(cluster.call("query-0", list).await.unwrap(), ["main"]);
+    });
+}
