@@ -108,3 +108,31 @@ fn a_partition_is_taken_over_on_a_store_that_takes_seconds_for_each_request() {
         Pen::open(&tree, "ingest-0").await.write(1).await;
     });
 }
+
+#[test]
+fn appends_get_429_while_full_slots_queue_for_the_link_and_all_are_saved_in_the_end() {
+    story(|world| async move {
+        let settings = Settings { slot_bytes: 1, ..Settings::for_memory(256 << 20) };
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pens = Vec::new();
+        for _ in 0..30 {
+            pens.push(Pen::open(&tree, "ingest-0").await);
+        }
+        world.network.links.limit("ingest-0", Some(10_000));
+        let mut attempts = Vec::new();
+        for pen in &mut pens {
+            attempts.push(pen.attempt("ingest-0", 400));
+            wait(0.4).await;
+        }
+        let outcomes = futures::future::join_all(attempts).await;
+        let codes = Vec::from_iter(
+            outcomes.into_iter().map(|outcome| outcome.unwrap().err().map(|error| error.code)),
+        );
+        assert!(codes.contains(&None) && codes.contains(&Some(Code::Overloaded)), "{codes:?}");
+        world.network.links.limit("ingest-0", None);
+        for pen in &mut pens {
+            pen.send(pen.stream..pen.leaf() + 1).await;
+        }
+        assert_intact(&tree).await;
+    });
+}
