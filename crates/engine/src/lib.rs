@@ -39,7 +39,7 @@ mod verify;
 
 pub use backup::{Copied, back_up, restore};
 pub use base::{Environment, Host, Peers, Rank, Settings, TableSettings};
-pub use cluster::Address;
+pub use cluster::{Address, wait_for_old_query_nodes};
 pub use format::inspect::inspect;
 pub use format::names::stripe_of;
 pub use ingest::Routed;

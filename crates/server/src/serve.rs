@@ -109,7 +109,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         () = stop_signal() => {}
     }
     tokio::select! {
-        () = server.shut_down() => tracing::info!("stopped"),
+        drained = server.shut_down() => {
+            drained.context("this node must not go on")?;
+            tracing::info!("stopped");
+        }
         () = stop_signal() => {}
     }
     Ok(())

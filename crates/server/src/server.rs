@@ -170,6 +170,7 @@ impl Server {
         let attempt = async || {
             store.claim().await?;
             let environment = host::environment(store.clone(), self.peers.clone());
+            rootline_engine::wait_for_old_query_nodes(&environment, &settings, self.app.role).await?;
             match Node::start(self.app.role, self.app.url.clone(), environment, settings.clone()).await {
                 // The engine retries whatever fails, and does not tell a refusal from an outage.
                 Err(error) if error.is_retryable() => checkup.run().await.and(Err(error)),
@@ -205,13 +206,26 @@ impl Server {
     }
 
     /// Hands this node's work to others while still serving, then lets the requests in flight finish.
-    pub async fn shut_down(self) {
+    /// Fails at once if the node finds meanwhile that it must not go on.
+    pub async fn shut_down(self) -> Result<(), Error> {
+        let Some(node) = self.app.node.get().cloned() else {
+            self.drain().await;
+            return Ok(());
+        };
+        tokio::select! {
+            biased;
+            cause = node.stopped() => Err(cause),
+            () = self.drain() => Ok(()),
+        }
+    }
+
+    async fn drain(self) {
         self.app.health.set(State::Draining);
         let began = Instant::now();
         tracing::info!("draining");
         if let Some(node) = self.app.node.get() {
             node.offer_to_leave();
-            _ = timeout(self.drain, self.stopped()).await;
+            sleep(self.drain).await;
             if timeout_at(began + DRAIN_DEADLINE.max(self.drain + LEAVING_TIME), node.drain()).await.is_err()
             {
                 tracing::warn!("the hand-over did not finish; other nodes take over as after a crash");

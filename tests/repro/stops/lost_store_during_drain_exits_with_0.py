@@ -6,7 +6,6 @@ Expected: exit code 1.
 --control sends no SIGTERM.
 """
 
-# Open: A node that must stop while it drains exits with 0.
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -10,7 +10,6 @@ Cause: a new ingest node writes format 4 whoever is in the roster, and the old p
 Expected: the path, or a retryable error; or the new ingest node refuses to start or to write while such a node serves.
 --control replaces the query node first."""
 
-# Open: An old query node beside new writers gives a final `corrupt` for a sound tree.
 # Needs: OLD_ROOTLINE
 
 import rig

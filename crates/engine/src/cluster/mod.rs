@@ -28,9 +28,11 @@ mod messenger;
 mod pulse;
 mod roster;
 mod timing;
+mod upgrade;
 
 pub use membership::Membership;
 pub use messages::{Address, Call, Command, Nudge, Reply, Request, SlotStart, Tail};
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;
+pub use upgrade::wait_for_old_query_nodes;

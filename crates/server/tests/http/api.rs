@@ -142,7 +142,7 @@ async fn a_node_is_healthy_from_its_start_to_its_stop() {
     assert_eq!(rig.get("/healthz").send().await.unwrap().status(), 200);
 
     let health = rig.get("/healthz");
-    rig.server.shut_down().await;
+    rig.server.shut_down().await.unwrap();
     assert!(health.send().await.is_err());
 }
 
@@ -154,7 +154,7 @@ async fn a_reply_in_flight_outlives_the_shutdown() {
     let stopping = tokio::spawn(rig.server.shut_down());
     eventually("it stops listening", async || health.try_clone().unwrap().send().await.is_err()).await;
     assert!(read_until_closed(&mut reader).await.ends_with(b"\r\n0\r\n\r\n"));
-    stopping.await.unwrap();
+    stopping.await.unwrap().unwrap();
 }
 
 #[tokio::test]
