@@ -68,7 +68,7 @@ mod tests {
         };
         tracing_subscriber::fmt().with_writer(output::STDERR.clone()).init();
         install_hook();
-        let peers = HttpPeers::new("http://", &Default::default(), &Default::default()).unwrap();
+        let peers = HttpPeers::new(&Default::default(), &Default::default()).unwrap();
         let (host, bug) = (
             crate::host::environment(crate::store::Striped::new(vec![Arc::new(InMemory::new())]), peers).host,
             || panic!("the bug"),

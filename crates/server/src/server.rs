@@ -108,16 +108,16 @@ impl Server {
     pub fn listen(config: Config) -> anyhow::Result<Self> {
         config.check()?;
         let Config { role, listen: address, advertise, memory, limits, tokens, tls, drain } = config;
-        let acceptor = tls.acceptor()?;
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         let url = match advertise {
             Some(url) => url.as_str().trim_end_matches('/').to_owned(),
             None => {
-                format!("{}://{}", if acceptor.is_some() { "https" } else { "http" }, listener.local_addr()?)
+                let scheme = if tls.tls_cert.is_some() { "https" } else { "http" };
+                format!("{scheme}://{}", listener.local_addr()?)
             }
         };
-        let (tokens, acceptor) = (Live::new(tokens.into()), Live::new(acceptor.into()));
-        let peers = HttpPeers::new(&url, &tls, &tokens)?;
+        let (tokens, acceptor) = (Live::new(tokens.into()), Live::new(tls.acceptor(&url)?.into()));
+        let peers = HttpPeers::new(&tls, &tokens)?;
 
         let mut registry = Registry::with_prefix("rootline");
         process::register_metrics(role, memory, &mut registry);
@@ -139,8 +139,8 @@ impl Server {
         let (url, callers) = (app.url.clone(), peers.clone());
         let server = Server { app, peers, serving, stop: stop.drop_guard(), drain, unusable_files };
         server.spawn(reread::follow(tls.files(), server.unusable_files.clone(), move || {
-            let renewed = tls.acceptor()?;
-            callers.reread_authorities(&url, &tls)?;
+            let renewed = tls.acceptor(&url)?;
+            callers.reread_authorities(&tls)?;
             *acceptor.write() = renewed;
             Ok(())
         }));

@@ -12,8 +12,6 @@ little matches. So the cache has room for half a million such entries at this --
 --control repeats one pattern.
 """
 
-# Open: Each new regex stays in the cache unweighed, so a node grows without end.
-
 from urllib.parse import quote
 
 from rig_arrow import *

@@ -10,7 +10,6 @@ Cause: engine/src/cluster/membership/mod.rs. `leave` gives up the seat at once, 
 Expected: appends get 200 until the drain's end. --control sends no SIGTERM, and kills the coordinator all the same.
 """
 
-
 import re
 
 from rig import *

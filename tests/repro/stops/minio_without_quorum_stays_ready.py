@@ -9,7 +9,6 @@ throttles even if not one request has succeeded. So RootlineNodeNotReady and Roo
 Expected: /healthz fails within 45 s.
 --control answers 503 ServiceUnavailable."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -9,8 +9,6 @@ Cause: server/src/transport/tls.rs, `peer_roots`, gives an empty list of authori
 Expected: appends go on. --control names the same authority with --tls-ca. Needs openssl.
 """
 
-# Open: Turning TLS on node by node stops writes.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "256MiB")

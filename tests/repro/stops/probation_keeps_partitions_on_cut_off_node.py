@@ -12,7 +12,6 @@ healthy node suspended, since for it can_spare counts the cut-off node as a peer
 Expected: every stream takes appends again within 5 s (15 s are allowed here).
 --control leaves the earlier pauses out."""
 
-
 from rig import *
 
 c = Cluster("--ingest", "3", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

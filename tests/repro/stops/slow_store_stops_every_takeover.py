@@ -10,7 +10,6 @@ blames "another node" that does not exist.
 Expected: the stream is opened, slowly.
 --control has requests of 2.5 s."""
 
-
 from collections import Counter
 
 from rig_store import *

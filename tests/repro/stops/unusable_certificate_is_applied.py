@@ -9,8 +9,6 @@ Cause: server/src/transport/tls.rs, `TlsArgs::acceptor`, checks only that the ke
 Expected: the nodes keep the old certificate and raise the metric. --control renews with a good one. Needs openssl.
 """
 
-# Open: An expired certificate, or one for another name, is applied, with no alert.
-
 import ssl
 
 from rig import *

@@ -60,8 +60,9 @@ def attempt():
     print(f"the compact node had ended {time.time() - restored:.1f} s after the restore")
     for name in nodes:
         c.stop(name)
-    key = lambda name: name.split(",", 3)[3]
-    gone = {key(name) for name in held} - {key(name) for name in os.listdir(store + "/objects")}
+    # An upload that was under way has no key in its name yet.
+    keys = lambda names: {name.split(",", 3)[3] for name in names if name.count(",") >= 3}
+    gone = keys(held) - keys(os.listdir(store + "/objects"))
     print(f"{len(gone)} objects of the copy were deleted after the restore:", *sorted(gone)[:3])
     for name in nodes:
         c.start(name)

@@ -11,7 +11,6 @@ lsm/continuity.rs merged_epoch_before then takes the log's first fence for the o
 Expected: the nodes refuse such a store at the start, or all works.
 --control passes the parameter on."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -5,6 +5,7 @@ mod clouds;
 mod credentials;
 mod mock;
 mod readiness;
+mod tls;
 mod tokens;
 
 use std::process::Stdio;

@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootline_protocol::{EventFilter, Format, Keys, NodeId, Result, Rows, reply};
+use rootline_protocol::{Format, Keys, NodeId, Result, Rows, reply};
 
 use super::block::StoredBlock;
 use super::load::{Events, Loaded};
 use super::path::Question;
 use super::read_ahead::Room;
+use super::select::Fingerprint;
 use super::span::{SpanFrames, SpanNeeds};
 use super::step::{Source, Stay};
 use crate::base::fault::{Outcome, broken_links};
@@ -18,14 +19,15 @@ use crate::base::{Budget, Reservation, Trace};
 use crate::levels::{self, Span, SpanName};
 use crate::store::Cached;
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+/// `Copy`, so that it holds no memory that the cache does not weigh.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum PartKey {
     /// As it is stored, which one copy of the same nodes may be as Arrow and another not.
     Body(SpanName, bool),
     Span {
         name: SpanName,
         format: Format,
-        filter: Arc<EventFilter>,
+        filter: Fingerprint,
         matching_only: bool,
         keys: Keys,
     },
@@ -34,7 +36,7 @@ pub enum PartKey {
         above: Option<NodeId>,
         last: NodeId,
         format: Format,
-        filter: Arc<EventFilter>,
+        filter: Fingerprint,
         keys: Keys,
     },
 }
@@ -238,7 +240,7 @@ impl SpanPart {
         self.is_whole().then(|| PartKey::Span {
             name,
             format: *format,
-            filter: selector.filter.clone(),
+            filter: selector.fingerprint(),
             matching_only,
             keys: selector.keys,
         })

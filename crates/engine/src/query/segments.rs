@@ -5,8 +5,6 @@
 //! own. A segment is named by the node above it and its last one, so those that are found join up, and
 //! no change in how nodes are stored outdates one.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use rootline_protocol::{Format, Result};
 
@@ -101,7 +99,7 @@ fn key(question: &Question, above: Option<Link>, last: Link) -> PartKey {
         above: above.map(|above| above.id),
         last: last.id,
         format: *format,
-        filter: Arc::clone(&selector.filter),
+        filter: selector.fingerprint(),
         keys: selector.keys,
     }
 }

@@ -1,19 +1,24 @@
 //! Applies a query's filter to nodes.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use memchr::memmem::Finder;
 use rootline_protocol::{EventFilter, Keys, NodeId, PathQuery, Payload, Payloads, RawEvent, Rows};
 use rustc_hash::FxHashSet;
+use sha2::{Digest, Sha256};
 
 use super::block::Wants;
 use super::matcher::{self, Matcher};
 use crate::base::Runtime;
 use crate::format::file::BlockEntry;
 
+/// Stands for a filter in a cache's keys, which are not weighed. The filter itself may hold a compiled pattern.
+pub type Fingerprint = [u8; 32];
+
 pub struct Selector {
     pub filter: Arc<EventFilter>,
+    fingerprint: OnceLock<Fingerprint>,
     /// Leaves out the nodes with no matching event.
     pub matching_only: bool,
     /// The least that serves the question.
@@ -34,9 +39,20 @@ impl Selector {
         let text = filter.contains.as_ref().map(|text| Finder::new(text).into_owned());
         let (keeps_all_events, times) = (filter == EventFilter::default(), filter.times());
         let regex = filter.regex.clone().map(Matcher::new);
-        let (filter, keys, is_eager) = (Arc::new(filter), Keys::All, true);
-        Selector { filter, matching_only, keys, is_eager, keeps_all_events, times, kinds, text, regex }
-            .with_keys(keys)
+        let (filter, fingerprint, keys, is_eager) = (Arc::new(filter), OnceLock::new(), Keys::All, true);
+        Selector {
+            filter,
+            fingerprint,
+            matching_only,
+            keys,
+            is_eager,
+            keeps_all_events,
+            times,
+            kinds,
+            text,
+            regex,
+        }
+        .with_keys(keys)
     }
 
     pub fn of(query: &PathQuery) -> Self {
@@ -51,6 +67,13 @@ impl Selector {
             _ => Keys::None,
         };
         Selector { keys, is_eager: asked == Keys::All, ..self }
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        *self.fingerprint.get_or_init(|| {
+            let query = PathQuery { filter: EventFilter::clone(&self.filter), ..PathQuery::default() };
+            Sha256::digest(query.to_query_string()).into()
+        })
     }
 
     pub fn wants(&self) -> Wants<'_> {

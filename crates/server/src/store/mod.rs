@@ -103,7 +103,7 @@ impl StoreArgs {
 
     /// What the engine needs to work on this store from outside the cluster.
     pub async fn environment(&self) -> anyhow::Result<Environment> {
-        let peers = HttpPeers::new("http://", &TlsArgs::default(), &Default::default())?;
+        let peers = HttpPeers::new(&TlsArgs::default(), &Default::default())?;
         Ok(host::environment(self.open_checked().await?, peers))
     }
 

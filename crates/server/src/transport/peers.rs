@@ -48,8 +48,8 @@ pub struct HttpPeers {
 
 impl HttpPeers {
     /// For the node that advertises `own_url`.
-    pub fn new(own_url: &str, tls: &TlsArgs, tokens: &Live<Tokens>) -> anyhow::Result<Self> {
-        let clients = Live::new([Self::client(own_url, tls)?, Self::client(own_url, tls)?].into());
+    pub fn new(tls: &TlsArgs, tokens: &Live<Tokens>) -> anyhow::Result<Self> {
+        let clients = Live::new(Self::clients(tls)?.into());
         Ok(HttpPeers {
             clients,
             ports: Arc::default(),
@@ -58,22 +58,24 @@ impl HttpPeers {
         })
     }
 
-    pub fn reread_authorities(&self, own_url: &str, tls: &TlsArgs) -> anyhow::Result<()> {
-        *self.clients.write() = [Self::client(own_url, tls)?, Self::client(own_url, tls)?];
+    pub fn reread_authorities(&self, tls: &TlsArgs) -> anyhow::Result<()> {
+        *self.clients.write() = Self::clients(tls)?;
         Ok(())
     }
 
-    fn client(own_url: &str, tls: &TlsArgs) -> anyhow::Result<Client> {
-        let mut builder = Client::builder()
-            .http1_only()
-            .no_proxy()
-            .redirect(redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT);
-        if let Some(roots) = tls.peer_roots(own_url)? {
-            builder = builder.tls_certs_only(roots);
-        }
-        Ok(builder.build()?)
+    fn clients(tls: &TlsArgs) -> anyhow::Result<[Client; 2]> {
+        let roots = tls.peer_roots()?;
+        let client = || {
+            Client::builder()
+                .http1_only()
+                .no_proxy()
+                .redirect(redirect::Policy::none())
+                .connect_timeout(CONNECT_TIMEOUT)
+                .pool_idle_timeout(IDLE_TIMEOUT)
+                .tls_certs_only(roots.clone())
+                .build()
+        };
+        Ok([client()?, client()?])
     }
 
     /// The body of a node's prompt 200 to a small call.
@@ -182,7 +184,7 @@ mod tests {
         tokio::spawn(
             axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>()).into_future(),
         );
-        let peers = HttpPeers::new(url, &TlsArgs::default(), &Live::new(Tokens::default().into())).unwrap();
+        let peers = HttpPeers::new(&TlsArgs::default(), &Live::new(Tokens::default().into())).unwrap();
         let mut give_up = async |bytes: usize| {
             tokio::select! {
                 answer = peers.call(url, vec![0; bytes].into()) => panic!("{answer:?}"),

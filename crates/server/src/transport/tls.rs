@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
-use reqwest::Certificate;
+use reqwest::{Certificate, Url};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::server::ParsedCertificate;
+use tokio_rustls::rustls::{RootCertStore, ServerConfig};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct TlsArgs {
@@ -33,27 +35,46 @@ impl TlsArgs {
         [&self.tls_cert, &self.tls_key, &self.tls_ca].into_iter().flatten().cloned().collect()
     }
 
-    pub(crate) fn acceptor(&self) -> anyhow::Result<Option<TlsAcceptor>> {
+    /// For a node that is advertised at `url`.
+    pub(crate) fn acceptor(&self, url: &str) -> anyhow::Result<Option<TlsAcceptor>> {
         let Some((cert, key)) = self.tls_cert.as_ref().zip(self.tls_key.as_ref()) else { return Ok(None) };
         let private_key = PrivateKeyDer::from_pem_slice(&read_pem(key)?)
             .with_context(|| format!("{} holds no unencrypted PEM private key", key.display()))?;
+        let chain = certificates(cert)?;
+        check_usable(&chain[0], url).with_context(|| format!("{} cannot be used", cert.display()))?;
         let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(certificates(cert)?, private_key)
+            .with_single_cert(chain, private_key)
             .with_context(|| format!("{} and {} do not make a pair", cert.display(), key.display()))?;
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         Ok(Some(Arc::new(config).into()))
     }
 
-    /// The authorities that vouch for other nodes; `None` for the system's.
-    pub(crate) fn peer_roots(&self, advertised: &str) -> anyhow::Result<Option<Vec<Certificate>>> {
-        let Some(path) = &self.tls_ca else {
-            // A cluster without TLS must also run on a machine that has no CA certificates.
-            return Ok(advertised.starts_with("http://").then(Vec::new));
+    /// The authorities that vouch for other nodes. A machine may have none, and still run a cluster without TLS.
+    pub(crate) fn peer_roots(&self) -> anyhow::Result<Vec<Certificate>> {
+        let roots = match &self.tls_ca {
+            Some(path) => certificates(path)?,
+            None => {
+                let mut system = rustls_native_certs::load_native_certs().certs;
+                system.retain(|root| RootCertStore::empty().add(root.clone()).is_ok());
+                system
+            }
         };
-        Ok(Some(certificates(path)?.iter().map(|der| Certificate::from_der(der)).collect::<Result<_, _>>()?))
+        Ok(roots.iter().map(|der| Certificate::from_der(der)).collect::<Result<_, _>>()?)
     }
+}
+
+/// What every caller checks, whichever authorities it trusts.
+fn check_usable(certificate: &CertificateDer, url: &str) -> anyhow::Result<()> {
+    let url = Url::parse(url)?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    verify_server_name(&ParsedCertificate::try_from(certificate)?, &ServerName::try_from(host)?)
+        .context("it must name the advertised host")?;
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate)?;
+    let valid = parsed.validity();
+    ensure!(valid.is_valid(), "it is valid only from {} to {}", valid.not_before, valid.not_after);
+    Ok(())
 }
 
 fn certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {

@@ -185,11 +185,15 @@ async fn a_node_calls_another_in_plain_text_beyond_loopback_only_if_it_was_told_
 
 /// Makes an authority and a certificate for 127.0.0.1 in this folder.
 fn issue(folder: &Path) -> (TlsArgs, Certificate) {
+    issue_as(folder, CertificateParams::new(["127.0.0.1".to_owned()]).unwrap())
+}
+
+fn issue_as(folder: &Path, params: CertificateParams) -> (TlsArgs, Certificate) {
     let mut authority = CertificateParams::default();
     authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
     let key = KeyPair::generate().unwrap();
-    let cert = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap().signed_by(&key, &authority).unwrap();
+    let cert = params.signed_by(&key, &authority).unwrap();
     // As a Windows editor would save them.
     let save = |name, pem: String| {
         std::fs::write(folder.join(name), format!("\u{feff}{}", pem.replace('\n', "\r\n"))).unwrap();
@@ -276,4 +280,25 @@ async fn running_nodes_move_to_another_authority_and_outlive_a_broken_file() {
     query.wait_for("rootline_unusable_secrets", 0).await;
     json(query.request(Method::PUT, "/v1/trees/t")).await;
     query.open_stream().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_that_no_caller_would_take_is_not_applied() {
+    let named = |name: &str| CertificateParams::new([name.to_owned()]).unwrap();
+    let (mut expired, mut early) = (named("127.0.0.1"), named("127.0.0.1"));
+    (expired.not_after, early.not_before) =
+        (rcgen::date_time_ymd(2001, 1, 1), rcgen::date_time_ymd(4001, 1, 1));
+    for (unusable, cause) in [(named("other.example"), "must name"), (expired, "2001"), (early, "4001")] {
+        let folder = tempfile::tempdir().unwrap();
+        let (tls, root) = issue(folder.path());
+        let rig = Rig::listen(Config { tls: tls.clone(), ..config(Role::Query) });
+        let rig = Rig { client: admin_client(Some(root.clone())), ..rig };
+        rig.wait_for("rootline_unusable_secrets", 0).await;
+
+        issue_as(folder.path(), unusable);
+        rig.wait_for("rootline_unusable_secrets", 1).await;
+        assert!(admin_client(Some(root)).get(format!("{}/healthz", rig.server.url())).send().await.is_ok());
+        let refusal = Server::listen(Config { tls, ..config(Role::Query) }).err().unwrap();
+        assert!(format!("{refusal:#}").contains(cause), "{refusal:#}");
+    }
 }

@@ -1,0 +1,23 @@
+//! Turning TLS on.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_node_trusts_the_systems_authorities() {
+    let (store, folder) = (store().await, tempfile::tempdir().unwrap());
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(folder.path().join("cert"), issued.cert.pem()).unwrap();
+    std::fs::write(folder.path().join("key"), issued.signing_key.serialize_pem()).unwrap();
+    let start = async |words: &str| {
+        let mut command = rootline(&format!("serve --listen 127.0.0.1:0 {words}"), &[&store]);
+        let mut node = Node::spawn(command.current_dir(&folder).env("SSL_CERT_FILE", "cert")).await;
+        node.started().await;
+        node
+    };
+    let _secure = start("--role ingest --tls-cert cert --tls-key key").await;
+    let plain = start("--role query").await;
+    let is_ok = async |request: reqwest::RequestBuilder| request.send().await.unwrap().status() == 200;
+    assert!(is_ok(http_client().put(format!("{}/v1/trees/t", plain.url))).await);
+    let forwards = async || is_ok(http_client().post(format!("{}/v1/trees/t/streams", plain.url))).await;
+    eventually("it reaches the node with TLS", forwards).await;
+}
