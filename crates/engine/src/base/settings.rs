@@ -273,7 +273,7 @@ impl Settings {
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 0, 0],
             Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
-            Role::Compact => [2, 0, 8, 1, 1, 1, 3, 0, 1, 0, 24, 48],
+            Role::Compact => [2, 0, 8, 1, 1, 1, 3, 0, 1, 0, 24, 56],
         };
         // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.
         let spare = if role == Role::Ingest { self.memory_bytes.saturating_sub(3072 * MIB) / 2 } else { 0 };

@@ -72,8 +72,12 @@ pub fn compress(bytes: &[u8]) -> Vec<u8> {
     COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("any bytes can be compressed")
 }
 
+/// The length of what [`decompress`] gives.
+pub fn expanded_len(bytes: &[u8]) -> Option<u64> {
+    zstd::zstd_safe::get_frame_content_size(bytes).ok()?
+}
+
 pub fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
-    let size =
-        zstd::zstd_safe::get_frame_content_size(bytes).ok()?.filter(|&size| size <= LARGEST_EXPANSION)?;
+    let size = expanded_len(bytes).filter(|&size| size <= LARGEST_EXPANSION)?;
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size as usize)).ok()
 }

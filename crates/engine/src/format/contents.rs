@@ -20,7 +20,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::file::Extent;
 use super::keys::{self, KeyList};
 use super::parts::{self, Part};
-use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
+use crate::base::wire::{Reader, Writer, compress, decompress, expanded_len, frame, unframe};
 
 /// The digest takes kinds, rarest first, up to this share of all event bytes...
 const DIGEST_SHARE: usize = 8;
@@ -268,6 +268,13 @@ pub(super) fn split(body: &[u8]) -> Option<(Option<&[u8]>, &[u8])> {
         (None, _) => Some((None, body)),
         (Some(keys), events) => Some((Some(cut(keys)?), cut(events)?)),
     }
+}
+
+/// About the bytes of a body's events once they are decoded, which this does not do.
+pub fn event_bytes(body: &[u8]) -> Option<u64> {
+    let events = split(body)?.1;
+    let parts = parts::split((0, events.get(..events.len().checked_sub(CHECKSUM_BYTES as usize)?)?))?;
+    parts.into_iter().map(|(_, packed)| expanded_len(packed)).sum()
 }
 
 /// Also takes a body's frame of events alone.

@@ -12,12 +12,12 @@ use rootline_protocol::{Result, Role};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::build::{Built, Job};
+use super::build::{Built, Job, Memory};
 use super::read::files;
 use super::schedule::{Schedule, free_slots};
 use super::{behind_since_ms, repair};
 use crate::base::fault::Outcome;
-use crate::base::{Budget, Settings, Stage, Trace};
+use crate::base::{Settings, Stage, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
 use crate::format::jobs::{Claim, Jobs};
@@ -30,8 +30,6 @@ use crate::jobs::{Load, Outbox, Root, Search, Worker};
 use crate::lsm::View;
 use crate::lsm::table::{Files, Merged, Writer};
 
-/// Of the memory for levels, bytes that are being read get one part in this many.
-const BUFFERS_SHARE: u64 = 32;
 /// Each archived run takes a read.
 const FIRST_RUNS: usize = 8;
 /// More would mostly lose the swap to one another.
@@ -41,8 +39,7 @@ pub struct Builder {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     load: Arc<Load>,
-    memory: Arc<Budget>,
-    buffers: Arc<Budget>,
+    memory: Memory,
     /// By the tree's id.
     in_work: Mutex<BTreeMap<u64, InWork>>,
 }
@@ -71,9 +68,7 @@ pub enum Output {
 
 impl Builder {
     pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, load: Arc<Load>, bytes: u64) -> Self {
-        let buffers = bytes / BUFFERS_SHARE;
-        let [memory, buffers] = [bytes - buffers, buffers].map(|bytes| Arc::new(Budget::new(bytes)));
-        Builder { membership, outbox, load, memory, buffers, in_work: Mutex::default() }
+        Builder { membership, outbox, load, memory: Memory::new(bytes), in_work: Mutex::default() }
     }
 
     /// For each tree that this node works on and whose levels lag, its name and since when.
@@ -143,7 +138,7 @@ impl Builder {
                 cores: self.load.cores,
                 other_jobs: self.load.jobs(),
                 runs: &runs,
-                window_bytes: self.memory.bytes(),
+                window_bytes: self.memory.held.bytes(),
                 is_quiet: is_far_behind || quiet >= storage.settings.window_interval,
                 has_ended: quiet >= storage.settings.window_interval + fill.unwrap_or_default(),
             };
@@ -232,25 +227,23 @@ impl Builder {
             manifest.levels.clone(),
             Writer::new(Files { is_lossy: true, ..files(tree) }, claim.job),
         );
-        let (memory, buffers) = (self.memory.clone(), self.buffers.clone());
+        let memory = self.memory.clone();
         let members = self.membership.roster().count(Role::Compact);
         async move {
             let (began, name) = (Instant::now(), tree.name.clone());
             let level = claim.work.level();
             let built = match claim.work {
-                Work::Window(window) => {
-                    Job::new(tree, writer, memory, buffers).take_window(&window, members).await?
-                }
+                Work::Window(window) => Job::new(tree, writer, memory).take_window(&window, members).await?,
                 Work::Lists { level, files } => {
                     let lists = levels[level].waiting.iter().filter(|list| files.contains(&list.file));
-                    Job::new(tree, writer, memory, buffers)
-                        .take_lists(level, lists.cloned().collect())
-                        .await?
+                    Job::new(tree, writer, memory).take_lists(level, lists.cloned().collect()).await?
                 }
                 Work::Merge { level, merge } => {
                     let table = &levels[level].table;
-                    let _memory =
-                        memory.reserve(table.merge_memory_bytes(&merge, &tree.storage.settings.table)).await;
+                    let _memory = memory
+                        .held
+                        .reserve(table.merge_memory_bytes(&merge, &tree.storage.settings.table))
+                        .await;
                     return Ok(Output::Merged(table.merge(&merge, &writer).await?));
                 }
             };

@@ -8,10 +8,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use rootline_protocol::{Result, Role};
 
-use super::build::Job;
+use super::build::{Job, Memory};
 use super::builder::Output;
 use super::read::files;
-use crate::base::{Budget, Peers, Trace};
+use crate::base::{Peers, Trace};
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;
 use crate::format::levels::{LevelsManifest, Work};
@@ -41,9 +41,8 @@ impl Repairer {
     pub async fn rebuild(&mut self, level: usize, nodes: &[Link], lost: [u64; 2]) -> Result<()> {
         let tree = self.tree.clone();
         let start = |_: &LevelsManifest, writer| {
-            let bytes = tree.storage.settings.shares(Role::Compact).levels;
-            let [memory, buffers] = [bytes / 2, bytes / 16].map(|bytes| Arc::new(Budget::new(bytes)));
-            let built = Job::new(tree.clone(), writer, memory, buffers).rebuild(level, nodes.to_vec());
+            let memory = Memory::new(tree.storage.settings.shares(Role::Compact).levels / 2);
+            let built = Job::new(tree.clone(), writer, memory).rebuild(level, nodes.to_vec());
             async move { Ok(Output::Repaired(Box::new(built.await?), lost)) }
         };
         self.run(Work::Lists { level, files: Vec::new() }, |_| true, start).await

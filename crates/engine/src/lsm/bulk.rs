@@ -15,12 +15,15 @@ use super::blocks::Location;
 use crate::base::fault::Outcome;
 use crate::base::wire::unframe;
 use crate::base::{Budget, Trace, id};
+use crate::format::contents::event_bytes;
 use crate::format::file::{BlockEntry, Extent, Index};
 use crate::format::names::{FileKey, FileName, job_of};
 use crate::store::{self, JOB_GAP_BYTES, Stored};
 
 const LOOKUPS_IN_FLIGHT: usize = 32;
 const READS_IN_FLIGHT: usize = 64;
+/// A visit may hold a block's payloads so many times.
+const DECODED_COPIES: u64 = 4;
 
 /// One block's head or body, with the wanted nodes that it holds. Each comes with the caller's own note.
 pub struct Visit<'a, N> {
@@ -31,10 +34,35 @@ pub struct Visit<'a, N> {
     pub wanted: &'a [(NodeId, N)],
 }
 
+#[derive(Clone, Copy)]
+pub enum Section {
+    Head,
+    Body,
+}
+
+impl Section {
+    fn of(self, entry: &BlockEntry) -> Extent {
+        match self {
+            Section::Head => entry.head,
+            Section::Body => entry.body,
+        }
+    }
+
+    /// What its frame expands to.
+    fn decoded_bytes(self, frame: &[u8]) -> u64 {
+        match self {
+            Section::Head => 0,
+            Section::Body => event_bytes(frame).unwrap_or(0),
+        }
+    }
+}
+
 pub struct Visitor<F> {
-    pub section: fn(&BlockEntry) -> Extent,
+    pub section: Section,
     /// For the bytes that are read and not yet visited.
     pub buffers: Arc<Budget>,
+    /// For the block that a visit is decoding.
+    pub scratch: Arc<Budget>,
     /// Runs away from the I/O threads, once for the blocks of each request.
     pub visit: F,
 }
@@ -73,14 +101,18 @@ impl Partition {
         });
 
         let visit_together = async |blocks: &[Located]| {
-            let bytes = section(&blocks[0].0.entry).through(section(&blocks[blocks.len() - 1].0.entry)).len;
+            let bytes =
+                section.of(&blocks[0].0.entry).through(section.of(&blocks[blocks.len() - 1].0.entry)).len;
             let _buffer = visitor.buffers.reserve(bytes.into()).await;
             let Some(frames) = self.unless_damaged(self.read_frames(&wanted, blocks, section).await)? else {
                 return Ok(());
             };
             let (wanted, visitor, jobs) = (wanted.clone(), visitor.clone(), self.known().manifest.jobs.next);
-            let work = frames.iter().map(|(_, frame)| 4 * frame.len()).sum();
+            let largest = frames.iter().map(|(_, frame)| section.decoded_bytes(frame)).max().unwrap_or(0);
+            let scratch = visitor.scratch.reserve(DECODED_COPIES * largest).await;
+            let work = frames.iter().map(|(_, frame)| 4 * frame.len()).sum::<usize>().max(largest as usize);
             let visit = move || {
+                let _scratch = scratch;
                 let visits = frames.iter().map(|((at, positions), frame)| Visit {
                     entry: at.entry,
                     age_ms: match at.file.name {
@@ -94,7 +126,7 @@ impl Partition {
             };
             self.storage.runtime.compute(work, visit).await
         };
-        let requests = store::neighbours(&blocks, JOB_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
+        let requests = store::neighbours(&blocks, JOB_GAP_BYTES, |(at, _)| (at.file, section.of(&at.entry)));
         let visits = requests.map(visit_together).collect_vec();
         stream::iter(visits).buffer_unordered(READS_IN_FLIGHT).try_collect().await
     }
@@ -144,11 +176,11 @@ impl Partition {
         self: &Arc<Self>,
         wanted: &[(NodeId, N)],
         blocks: &[Located],
-        section: fn(&BlockEntry) -> Extent,
+        section: Section,
     ) -> Result<Vec<(Located, Bytes)>> {
         let first_try = Mutex::new(Some(blocks.to_vec()));
         let read = async |blocks: &[Located]| {
-            let extents = blocks.iter().map(|(at, _)| section(&at.entry)).collect();
+            let extents = blocks.iter().map(|(at, _)| section.of(&at.entry)).collect();
             let verify = |frame: Bytes| unframe(&frame).is_some().then_some(frame);
             let frames = self.storage.store.read_frames(blocks[0].0.file, extents, verify).await?;
             Outcome::Ok(blocks.iter().cloned().zip(frames).collect_vec())
@@ -162,7 +194,8 @@ impl Partition {
                     try_join_all(again).await?.into_iter().flatten().collect()
                 }
             };
-            let requests = store::neighbours(&blocks, JOB_GAP_BYTES, |(at, _)| (at.file, section(&at.entry)));
+            let requests =
+                store::neighbours(&blocks, JOB_GAP_BYTES, |(at, _)| (at.file, section.of(&at.entry)));
             Ok(try_join_all(requests.map(&read).collect_vec()).await?.concat())
         };
         self.despite_compaction(&Trace::default(), read_all).await

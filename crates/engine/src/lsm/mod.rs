@@ -28,7 +28,7 @@ mod view;
 
 pub use block_cache::BlockCache;
 pub use body::{Body, BodyPart};
-pub use bulk::{Visit, Visitor};
+pub use bulk::{Section, Visit, Visitor};
 pub use file_blocks::{FileBlocks, StampedHead};
 pub use partition::Partition;
 pub use region::{Region, RegionFile};

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::Job;
 use super::stretches::{Above, Stretch};
 use crate::format::block::Head;
-use crate::lsm::Visit;
+use crate::lsm::{Section, Visit};
 use crate::skiptree::{Link, StoredLevels};
 
 /// No stream is long enough to reach it.
@@ -87,7 +87,7 @@ impl Job {
                 blocks.iter().for_each(|(first, block)| steps.keep(*first, block));
                 Ok(())
             };
-            self.visit_blocks(|entry| entry.head, || wanted, visit).await?;
+            self.visit_blocks(Section::Head, || wanted, visit).await?;
         }
         let mut climbed = std::mem::take(&mut climbed.lock().0);
         let tops = stretches.iter().filter_map(|stretch| Some(stretch.top?.id));

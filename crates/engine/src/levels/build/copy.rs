@@ -14,6 +14,10 @@ use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::{span, span_file};
 use crate::skiptree::STORED_LEVELS;
 
+/// While a file is encoded, all its nodes are held as frames and as the file, and one draft's in three more forms.
+const FILE_COPIES: u64 = 2;
+const DRAFT_COPIES: u64 = 3;
+
 /// A range of a path that is to be copied.
 #[derive(Clone)]
 pub struct Draft<S> {
@@ -21,7 +25,7 @@ pub struct Draft<S> {
     /// Drafts of one cell are written side by side.
     pub cell: Option<NodeId>,
     pub depths: Range<u32>,
-    /// About the memory of its nodes.
+    /// The memory of its nodes. It may be a guess until they are gathered, and is no less by the time of [`Job::copy`].
     pub weight: u64,
     pub source: S,
 }
@@ -46,9 +50,12 @@ impl Job {
         let largest = settings.largest_span_bytes as usize;
         drafts.sort_by_key(|draft| (draft.cell, draft.depths.end));
 
-        let write = |drafts: Vec<Draft<S>>| {
-            let (nodes, work) = (nodes.clone(), drafts.iter().map(|draft| draft.weight as usize).sum());
-            self.write_spans(level, work, move |file| {
+        let write = async |drafts: Vec<Draft<S>>| {
+            let (nodes, weights) = (nodes.clone(), drafts.iter().map(|draft| draft.weight));
+            let (all, heaviest) = (weights.clone().sum::<u64>(), weights.max().unwrap_or(0));
+            let scratch = self.memory.scratch.reserve(FILE_COPIES * all + DRAFT_COPIES * heaviest).await;
+            self.write_spans(level, all as usize, move |file| {
+                let _scratch = scratch;
                 let (mut copies, mut frames, mut written) = (Copies::default(), Vec::new(), Vec::new());
                 for Draft { number, cell, depths, source, .. } in drafts {
                     let Some(nodes) = nodes(&source).filter(|nodes| nodes.ids.len() == depths.len()) else {
@@ -84,9 +91,10 @@ impl Job {
                 }
                 (copies, bytes)
             })
+            .await
         };
         let files = even_parts(drafts, settings.file_bytes as u64, |draft| draft.weight);
-        Ok(try_join_all(files.into_iter().map(write).collect_vec()).await?.into_iter().flatten().collect())
+        Ok(try_join_all(files.into_iter().map(&write).collect_vec()).await?.into_iter().flatten().collect())
     }
 
     /// Writes the file that `encode` makes for a name, and counts it.

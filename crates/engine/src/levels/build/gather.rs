@@ -2,17 +2,18 @@
 //!
 //! Payloads come in the order of their blocks, and are dealt into **buckets** of neighbouring spans. If they
 //! would not fit in memory, they wait there compressed. If they still do not, the last buckets are given up.
+//! No bucket takes more decoded bytes than it was ordered for, so opening one holds no surprise.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use parking_lot::Mutex;
-use rootline_protocol::{Code, NodeId, Payloads, Result};
+use parking_lot::{Mutex, MutexGuard};
+use rootline_protocol::{Code, NodeId, Payload, Payloads, Result, Rows};
 
 use super::Job;
-use crate::format::contents::{decode_some, encode_body};
-use crate::lsm::Visit;
+use crate::format::contents::{decode_body, decode_some, encode_body, event_bytes};
+use crate::lsm::{Section, Visit};
 
 /// Enough to compress well.
 const CHUNK_BYTES: usize = 128 << 10;
@@ -24,10 +25,10 @@ pub struct Order {
     pub ids: Arc<Vec<NodeId>>,
     /// For each bucket, the indexes of its nodes in `ids`. They rise throughout.
     pub buckets: Vec<Vec<Range<u32>>>,
+    /// For each bucket, the most that its nodes may weigh. With more, it ends with `too_large`.
+    pub weights: Vec<u64>,
     pub is_compressed: bool,
-    /// It gives buckets up to stay within so many bytes of payloads...
-    pub kept_bytes: u64,
-    /// ...and with more than this, it ends with `too_large`.
+    /// It gives buckets up to stay within so many bytes of payloads.
     pub room: u64,
 }
 
@@ -43,10 +44,18 @@ pub struct Chunk {
 struct Buckets {
     /// The first index of each.
     starts: Vec<u32>,
-    /// Of each, the chunk that is being filled and those that are full.
-    chunks: Vec<Mutex<(Chunk, Vec<Chunk>)>>,
+    /// Of each, the chunk that is being filled and the weight that it may still take.
+    open: Vec<Mutex<(Chunk, u64)>>,
+    kept: Mutex<Kept>,
     is_compressed: bool,
-    room: Mutex<u64>,
+    room: u64,
+    largest_node: u64,
+}
+
+/// The full chunks of the buckets that are not given up.
+struct Kept {
+    chunks: Vec<Vec<Chunk>>,
+    bytes: u64,
 }
 
 /// One bucket's payloads, by index.
@@ -62,41 +71,54 @@ impl Job {
     pub(super) async fn gather(&self, order: Order) -> Result<Vec<Vec<Chunk>>> {
         let buckets = Arc::new(Buckets {
             starts: order.buckets.iter().map(|indexes| indexes[0].start).collect(),
-            chunks: order.buckets.iter().map(|_| Mutex::default()).collect(),
+            open: order.weights.iter().map(|&weight| Mutex::new((Chunk::default(), weight))).collect(),
+            kept: Mutex::new(Kept { chunks: order.buckets.iter().map(|_| Vec::new()).collect(), bytes: 0 }),
             is_compressed: order.is_compressed,
-            room: order.room.into(),
+            room: order.room,
+            largest_node: self.tree.storage.settings.largest_span_bytes,
         });
         // Only what is compressed comes near the limit.
-        let compressed_bytes = if order.is_compressed { order.kept_bytes } else { 0 };
-        let passes =
-            (order.ids.len() as u64 * WANTED_BYTES).max(compressed_bytes) / self.bucket_bytes().max(1);
-        let (held, mut kept) = (|| order.room - *buckets.room.lock(), order.buckets.len());
-        for (done, range) in (0..).zip(even_ranges(&order.ids, passes as usize + 1)) {
-            while done > 0 && kept > 1 && held() + held() / done > order.kept_bytes {
-                kept -= 1;
-                let (_, full) = std::mem::take(&mut *buckets.chunks[kept].lock());
-                *buckets.room.lock() += full.iter().map(Chunk::bytes).sum::<u64>();
+        let compressed_bytes = if order.is_compressed { order.room } else { 0 };
+        for (done, range) in (0..).zip(self.passes(&order.ids, compressed_bytes)) {
+            if done > 0 {
+                buckets.kept.lock().shrink_to(order.room / (done + 1) * done);
             }
-            let (ids, indexes, buckets) =
-                (order.ids.clone(), order.buckets[..kept].concat(), buckets.clone());
-            let wanted = move || {
-                let all = indexes.into_iter().flatten().map(|index| (ids[index as usize], index));
-                all.filter(|(id, _)| range.contains(id)).collect()
-            };
-            let deal = move |visits: &[Visit<u32>]| visits.iter().try_for_each(|visit| buckets.deal(visit));
-            self.visit_blocks(|entry| entry.body, wanted, deal).await?;
+            let (indexes, buckets) = (order.buckets[..buckets.kept()].concat(), buckets.clone());
+            self.visit_bodies(&order.ids, indexes, range, move |visit| buckets.deal(visit)).await?;
         }
-        let all = buckets.chunks[..kept].iter().map(|chunks| std::mem::take(&mut *chunks.lock()));
-        Ok(all.map(|(open, full)| full.into_iter().chain([open]).collect()).collect())
+        let full = std::mem::take(&mut buckets.kept.lock().chunks);
+        let open = buckets.open.iter().map(|open| std::mem::take(&mut open.lock().0));
+        Ok(full.into_iter().zip(open).map(|(full, open)| full.into_iter().chain([open]).collect()).collect())
+    }
+
+    /// Ranges of ids that each have about a bucket's worth of these, and of so many `bytes`.
+    pub(super) fn passes(&self, ids: &[NodeId], bytes: u64) -> Vec<Range<NodeId>> {
+        let passes = (ids.len() as u64 * WANTED_BYTES).max(bytes) / self.memory.bucket_bytes().max(1);
+        even_ranges(ids, passes as usize + 1)
+    }
+
+    /// Visits the blocks of those `ids` at `indexes` that are in `range`. Each node comes with its index.
+    pub(super) async fn visit_bodies(
+        &self,
+        ids: &Arc<Vec<NodeId>>,
+        indexes: Vec<Range<u32>>,
+        range: Range<NodeId>,
+        visit: impl Fn(&Visit<u32>) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let ids = ids.clone();
+        let wanted = move || {
+            let all = indexes.into_iter().flatten().map(|index| (ids[index as usize], index));
+            all.filter(|(id, _)| range.contains(id)).collect()
+        };
+        self.visit_blocks(Section::Body, wanted, move |visits| visits.iter().try_for_each(&visit)).await
     }
 
     pub(super) async fn open_bucket(&self, chunks: Vec<Chunk>, indexes: Range<u32>) -> Bucket {
         let expand = |mut chunk: Chunk| {
-            self.runtime().start_computing(4 * chunk.frame.len(), move || {
-                let (frame, nodes) = (std::mem::take(&mut chunk.frame), chunk.indexes.len());
+            self.runtime().start_computing(event_bytes(&chunk.frame).unwrap_or(0) as usize, move || {
+                let frame = std::mem::take(&mut chunk.frame);
                 if !frame.is_empty() {
-                    chunk.payloads =
-                        decode_some(&frame, nodes, std::iter::once(0..nodes)).expect("it was just encoded");
+                    chunk.payloads = decode_body(&frame).expect("it was just encoded");
                 }
                 chunk
             })
@@ -134,57 +156,98 @@ impl Chunk {
     }
 }
 
+/// Whether the block is one node that no copy could hold. That needs no decoding.
+pub fn is_too_large(visit: &Visit<u32>, largest: u64) -> bool {
+    visit.entry.nodes == 1 && event_bytes(visit.frame).is_some_and(|bytes| bytes > largest)
+}
+
+/// The wanted nodes of a block, each once however often it is wanted, and each index with its position in those.
+pub fn decode_wanted(visit: &Visit<u32>) -> Option<(Payloads, Vec<(u32, usize)>)> {
+    let nodes = visit.wanted.chunk_by(|a, b| a.0 == b.0);
+    let offsets = nodes.clone().map(|same| (same[0].0 - visit.entry.first_id) as usize);
+    let payloads = decode_some(visit.frame, visit.entry.nodes as usize, offsets.map(|at| at..at + 1))?;
+    let positions = nodes.enumerate().flat_map(|(at, same)| same.iter().map(move |&(_, index)| (index, at)));
+    Some((payloads, positions.collect()))
+}
+
+pub fn weight_of(payload: Payload) -> u64 {
+    (payload.as_bytes().len() + Rows::ROW_BYTES) as u64
+}
+
+impl Kept {
+    fn shrink_to(&mut self, room: u64) {
+        while self.bytes > room && self.chunks.len() > 1 {
+            self.bytes -= self.chunks.pop().iter().flatten().map(Chunk::bytes).sum::<u64>();
+        }
+    }
+}
+
 impl Buckets {
+    fn kept(&self) -> usize {
+        self.kept.lock().chunks.len()
+    }
+
     fn deal(&self, visit: &Visit<u32>) -> Result<()> {
-        let bucket = |index: u32| self.starts.partition_point(|&start| start <= index) - 1;
-        let mut wanted = visit.wanted.iter().map(|&(id, index)| (bucket(index), id, index)).collect_vec();
-        wanted.sort_by_key(|(bucket, ..)| *bucket);
-        let offsets = wanted.iter().map(|(_, id, _)| (id - visit.entry.first_id) as usize);
-        let nodes = offsets.map(|offset| offset..offset + 1);
-        let Some(payloads) = decode_some(visit.frame, visit.entry.nodes as usize, nodes) else {
+        let too_large = || Code::TooLarge.error("more bytes than were guessed");
+        let (bucket, kept) =
+            (|index: u32| self.starts.partition_point(|&start| start <= index) - 1, self.kept());
+        if visit.wanted.iter().all(|&(_, index)| bucket(index) >= kept) {
             return Ok(());
-        };
-        let mut start = 0;
+        } else if is_too_large(visit, self.largest_node) {
+            return Err(too_large());
+        }
+        let Some((payloads, positions)) = decode_wanted(visit) else { return Ok(()) };
+        let mut wanted = positions.into_iter().map(|(index, at)| (bucket(index), index, at)).collect_vec();
+        wanted.retain(|&(bucket, ..)| bucket < kept);
+        wanted.sort_by_key(|(bucket, ..)| *bucket);
         for nodes in wanted.chunk_by(|a, b| a.0 == b.0) {
-            let mut chunks = self.chunks[nodes[0].0].lock();
-            let open = &mut chunks.0;
-            if open.indexes.is_empty() {
-                open.payloads = Payloads::with_capacity(0, CHUNK_BYTES + CHUNK_BYTES / 4);
-            }
-            open.indexes.extend(nodes.iter().map(|(.., index)| index));
-            open.payloads.extend_from(&payloads, start..start + nodes.len());
-            start += nodes.len();
-            if open.payloads.byte_len() + size_of_val(&open.indexes[..]) >= CHUNK_BYTES {
-                let full = std::mem::take(open);
-                drop(chunks);
-                let full = self.close(full)?;
-                self.chunks[nodes[0].0].lock().1.push(full);
+            let bucket = nodes[0].0;
+            let mut open = self.open[bucket].lock();
+            for &(_, index, at) in nodes {
+                let (chunk, allowed) = &mut *open;
+                *allowed = allowed.checked_sub(weight_of(payloads.get(at))).ok_or_else(too_large)?;
+                if chunk.indexes.is_empty() {
+                    chunk.payloads = Payloads::with_capacity(0, CHUNK_BYTES + CHUNK_BYTES / 4);
+                }
+                chunk.indexes.push(index);
+                chunk.payloads.push_payload(payloads.get(at));
+                if chunk.payloads.byte_len() + size_of_val(&chunk.indexes[..]) >= CHUNK_BYTES {
+                    let full = std::mem::take(chunk);
+                    MutexGuard::unlocked(&mut open, || self.keep(bucket, full));
+                }
             }
         }
         Ok(())
     }
 
-    fn close(&self, mut chunk: Chunk) -> Result<Chunk> {
+    fn keep(&self, bucket: usize, mut chunk: Chunk) {
         if self.is_compressed {
             chunk.frame = encode_body(&std::mem::take(&mut chunk.payloads), 0..chunk.indexes.len());
             chunk.frame.shrink_to_fit();
         }
         chunk.indexes.shrink_to_fit();
-        let mut room = self.room.lock();
-        *room = room
-            .checked_sub(chunk.bytes())
-            .ok_or_else(|| Code::TooLarge.error("more bytes than were guessed"))?;
-        Ok(chunk)
+        let mut kept = self.kept.lock();
+        if bucket < kept.chunks.len() {
+            kept.bytes += chunk.bytes();
+            kept.chunks[bucket].push(chunk);
+            kept.shrink_to(self.room);
+        }
     }
 }
 
 impl Bucket {
+    fn nodes(&self, indexes: &Range<u32>) -> impl Iterator<Item = Option<Payload<'_>>> {
+        let places = &self.places[(indexes.start - self.first) as usize..(indexes.end - self.first) as usize];
+        places.iter().map(|&(chunk, at)| Some(self.chunks.get(chunk as usize)?.payloads.get(at as usize)))
+    }
+
+    pub fn weight(&self, indexes: &Range<u32>) -> u64 {
+        self.nodes(indexes).flatten().map(weight_of).sum()
+    }
+
     /// `None` if one of them is missing.
     pub fn payloads(&self, indexes: &Range<u32>) -> Option<Payloads> {
-        let places = &self.places[(indexes.start - self.first) as usize..(indexes.end - self.first) as usize];
-        let get =
-            |&(chunk, at): &(u32, u32)| Some(self.chunks.get(chunk as usize)?.payloads.get(at as usize));
-        let found: Vec<_> = places.iter().map(get).collect::<Option<_>>()?;
+        let found: Vec<_> = self.nodes(indexes).collect::<Option<_>>()?;
         let mut payloads =
             Payloads::with_capacity(found.len(), found.iter().map(|node| node.as_bytes().len()).sum());
         found.into_iter().for_each(|payload| payloads.push_payload(payload));

@@ -13,6 +13,7 @@ use super::copy::{Copies, Draft, Nodes};
 use super::forks::Forks;
 use super::gather::{Chunk, Order};
 use super::stretches::{Above, Sizes, Stretch, join};
+use super::weights::Weights;
 use super::{Job, even_parts};
 use crate::format::span_row::SpanRow;
 use crate::skiptree::{Link, STORED_LEVELS};
@@ -22,6 +23,8 @@ const STRETCH_BYTES: u64 = 400;
 const NODE_BYTES: u64 = 12;
 /// One is encoded while the next is opened.
 const BUCKETS_IN_FLIGHT: usize = 2;
+/// However little memory there is, a copy may be one part in this many of the largest.
+const LEAST_COPY_SHARE: u64 = 4;
 
 /// Spans that follow one another in a stretch, and so can share a copy.
 struct Path {
@@ -35,18 +38,23 @@ struct Path {
 /// The parent of a draft's first node, and where its ids are.
 type Source = (Option<NodeId>, Range<u32>);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Sizing {
+    /// From the stretches' last blocks. If that is far too low, the attempt ends with `too_large`.
+    Guessed,
+    Measured,
+}
+
 impl Job {
     pub(super) async fn build_lowest(&self, nodes: Vec<Link>) -> Result<()> {
         let stretches = self.stretches(nodes).await?;
-        let room = self.memory.bytes() - (BUCKETS_IN_FLIGHT as u64 + 1) * self.bucket_bytes();
+        let room = self.memory.held.bytes() - BUCKETS_IN_FLIGHT as u64 * self.memory.bucket_bytes();
         // Where paths move, another part would read nearly all the blocks again. Payloads often compress better in
         // their buckets than in their blocks, and if they do not, a second pass over the bodies costs no more.
         let hope = |stretch: &Stretch| {
             bytes(stretch, stretch.sizes.compressed / if stretch.moved_ms.is_some() { 2 } else { 1 })
         };
-        let mut pending = even_parts(stretches, room, hope);
-        pending.reverse();
-        while let Some(stretches) = pending.pop() {
+        for stretches in even_parts(stretches, room, hope) {
             let (stored, work) = (self.stored, size_of_val(&stretches[..]));
             let arrange = move || {
                 let mut stretches = join(stretches, stored);
@@ -55,10 +63,9 @@ impl Job {
                 Arc::new(stretches)
             };
             let stretches = self.runtime().compute(work, arrange).await;
-            match self.copy_stretches(&stretches, room).await {
-                // Payloads were larger than those of the stretches' last blocks.
+            match self.copy_stretches(&stretches, room, Sizing::Guessed).await {
                 Err(error) if error.code == Code::TooLarge => {
-                    pending.extend(stretches.chunks(stretches.len().div_ceil(2)).map(<[_]>::to_vec));
+                    self.copy_stretches(&stretches, room, Sizing::Measured).await?
                 }
                 copied => copied?,
             }
@@ -66,31 +73,42 @@ impl Job {
         Ok(())
     }
 
-    async fn copy_stretches(&self, stretches: &Arc<Vec<Stretch>>, room: u64) -> Result<()> {
+    /// The most that is encoded in one piece, unless it is one node.
+    fn draft_bytes(&self) -> u64 {
+        self.memory.bucket_bytes().max(self.tree.storage.settings.largest_span_bytes / LEAST_COPY_SHARE)
+    }
+
+    async fn copy_stretches(&self, stretches: &Arc<Vec<Stretch>>, room: u64, sizing: Sizing) -> Result<()> {
         let total = |each: fn(Sizes) -> u32| {
             stretches.iter().map(|stretch| bytes(stretch, each(stretch.sizes))).sum::<u64>()
         };
-        let (plain, largest) = (total(|sizes| sizes.plain), self.tree.storage.settings.largest_span_bytes);
-        let is_compressed = plain > room;
-        let guess = if is_compressed { total(|sizes| sizes.compressed).min(room) } else { plain };
-        let _memory = self.memory.reserve(guess + plain.min(self.memory.bytes() - room)).await;
+        let is_long = |stretch: &Stretch| bytes(stretch, stretch.sizes.plain) > self.draft_bytes();
+        let sizing = if stretches.iter().any(is_long) { Sizing::Measured } else { sizing };
+        let (plain, in_flight) = (total(|sizes| sizes.plain), BUCKETS_IN_FLIGHT as u64 * self.draft_bytes());
+        let guess = if plain > room { total(|sizes| sizes.compressed).min(room) } else { plain };
+        // Half of it is for payloads beyond the guess.
+        let spare = if sizing == Sizing::Guessed { plain.min(in_flight) } else { 2 * in_flight };
+        let _memory = self.memory.held.reserve(guess + spare).await;
+        let payload_room = (guess + spare / 2).min(room).saturating_sub(total(|_| 0));
 
         // The payloads' memory is free until then.
         let (ids, spans) = self.cut(stretches, guess / 2).await?;
         let spans = self.unbuilt(0, spans, |span| (span.rows[0].key, span.is_old)).await?;
-        let (paths, forks, drafts) = self.draft(&ids, stretches, spans).await;
-        let alone = (stretches.len() == 1).then(|| drafts.clone());
-        let limits = [room.saturating_sub(total(|_| 0)), guess + 2 * largest];
-        let copies = match (self.copy_drafts(&ids, drafts, is_compressed, limits).await, alone) {
-            (Err(error), Some(drafts)) if error.code == Code::TooLarge => {
-                self.copy_by_halves(&ids, drafts).await?
+        let weights = match sizing {
+            Sizing::Guessed => None,
+            Sizing::Measured => {
+                Some(Arc::new(self.weigh(&ids, spans.iter().map(|span| span.ids.clone()).collect()).await?))
             }
-            (copies, _) => copies?,
+        };
+        let (paths, forks, drafts) = self.draft(&ids, stretches, spans, weights.clone()).await;
+        let copies = match weights {
+            None => self.copy_drafts(&ids, drafts, plain > room, payload_room).await?,
+            Some(weights) => self.copy_in_pieces(&ids, drafts, weights, payload_room).await?,
         };
         // What could not be read gets no row, by which `verify` tells it from a hole.
         for (at, Path { mut rows, .. }) in paths.into_iter().enumerate() {
             if let Some(copies) = forks.copies(at, &copies) {
-                rows.iter_mut().for_each(|row| row.use_copies(copies.iter().copied()));
+                rows.iter_mut().for_each(|row| row.use_copies(&copies));
                 self.keep_rows(0, rows);
             }
         }
@@ -137,9 +155,11 @@ impl Job {
         ids: &Arc<Vec<NodeId>>,
         stretches: &Arc<Vec<Stretch>>,
         spans: Vec<Path>,
+        weights: Option<Arc<Weights>>,
     ) -> (Vec<Path>, Forks, Vec<Draft<Source>>) {
         let (ids, stretches, stored, work) =
             (ids.clone(), stretches.clone(), self.stored, size_of_val(&spans[..]));
+        let worth = self.worth_sharing(0);
         let draft = move || {
             let join = |mut path: Path, next: Path| {
                 let is_open = !stored.reaches(STORED_LEVELS - 1, ids[path.ids.end as usize - 1]);
@@ -151,18 +171,25 @@ impl Job {
             };
             let paths = spans.into_iter().coalesce(join).collect_vec();
             let steps = paths.iter().map(|path| &ids[path.ids.start as usize..path.ids.end as usize]);
-            let forks = Forks::of(&steps.collect_vec(), (stored, 0), |_, steps| steps);
+            let weight = |path: usize, steps: Range<usize>| {
+                let Path { ids, stretch, .. } = &paths[path];
+                let guess = steps.len() * (stretches[*stretch].sizes.plain as usize + Rows::ROW_BYTES);
+                let indexes = ids.start + steps.start as u32..ids.start + steps.end as u32;
+                weights.as_ref().map_or(guess as u64, |weights| weights.of(indexes))
+            };
+            let depth = |path: usize, steps: usize| paths[path].rows[0].depths().start + steps as u32;
+            let forks = Forks::of(&steps.collect_vec(), worth, depth, |path, steps| weight(path, 0..steps));
             let draft = |(number, (path, steps)): (usize, &(usize, Range<usize>))| {
-                let Path { rows, ids: at, stretch, .. } = &paths[*path];
-                let (links, node_bytes) = (&rows[0].links, stretches[*stretch].sizes.plain as usize);
+                let Path { rows, ids: at, .. } = &paths[*path];
                 let whole = Draft {
                     number,
-                    cell: stored.nearest(1, links).map(|root| root.id),
-                    depths: rows[0].depths().start..rows[rows.len() - 1].depths().end,
-                    weight: (at.len() * (node_bytes + Rows::ROW_BYTES)) as u64,
-                    source: (links.last().map(|top| top.id), at.clone()),
+                    cell: stored.nearest(1, &rows[0].links).map(|root| root.id),
+                    depths: depth(*path, 0)..depth(*path, at.len()),
+                    weight: 0,
+                    source: (rows[0].links.last().map(|top| top.id), at.clone()),
                 };
-                part_of(&whole, steps.clone(), &ids)
+                let indexes = at.start + steps.start as u32..at.start + steps.end as u32;
+                part_of(&whole, indexes, weight(*path, steps.clone()), &ids)
             };
             let drafts = forks.parts.iter().enumerate().map(draft).collect();
             (paths, forks, drafts)
@@ -170,50 +197,75 @@ impl Job {
         self.runtime().compute(work, draft).await
     }
 
-    /// For a stretch whose payloads do not fit in memory together.
-    async fn copy_by_halves(&self, ids: &Arc<Vec<NodeId>>, mut drafts: Vec<Draft<Source>>) -> Result<Copies> {
-        let room = 2 * self.tree.storage.settings.largest_span_bytes;
-        let mut copies: Copies = drafts.iter().map(|draft| (draft.number, Vec::new())).collect();
-        while let Some(draft) = drafts.pop() {
-            let nodes = draft.depths.len();
-            match self.copy_drafts(ids, vec![draft.clone()], false, [room; 2]).await {
-                Err(error) if error.code == Code::TooLarge => {
-                    let halves = [nodes / 2..nodes, 0..nodes / 2].into_iter().filter(|_| nodes > 1);
-                    drafts.extend(halves.map(|half| part_of(&draft, half, ids)));
+    /// For drafts that may be of any size.
+    async fn copy_in_pieces(
+        &self,
+        ids: &Arc<Vec<NodeId>>,
+        drafts: Vec<Draft<Source>>,
+        weights: Arc<Weights>,
+        room: u64,
+    ) -> Result<Copies> {
+        let (largest, all) = (self.tree.storage.settings.largest_span_bytes, ids.clone());
+        let most = largest.min(self.draft_bytes());
+        let cut = move || {
+            let (mut pieces, mut of_drafts) = (Vec::new(), Vec::new());
+            for draft in drafts {
+                let first = pieces.len();
+                for at in weights.cut(draft.source.1.clone(), most, largest) {
+                    let piece = part_of(&draft, at.clone(), weights.of(at), &all);
+                    pieces.push(Draft { number: pieces.len(), ..piece });
                 }
-                copied => match copied?.remove(&draft.number) {
-                    Some(more) => drop(copies.entry(draft.number).and_modify(|all| all.extend(more))),
-                    None => drop(copies.remove(&draft.number)),
-                },
+                of_drafts.push((draft.number, first..pieces.len()));
             }
-        }
-        Ok(copies)
+            (pieces, of_drafts)
+        };
+        let (pieces, of_drafts) = self.runtime().compute(size_of_val(&ids[..]), cut).await;
+        let is_compressed = pieces.iter().map(|piece| piece.weight).sum::<u64>() > room;
+        let mut copies = self.copy_drafts(ids, pieces, is_compressed, room).await?;
+        let join = |(draft, pieces): (usize, Range<usize>)| {
+            Some((draft, pieces.map(|piece| copies.remove(&piece)).collect::<Option<Vec<_>>>()?.concat()))
+        };
+        Ok(of_drafts.into_iter().filter_map(join).collect())
     }
 
+    /// Ends with `too_large` if they weigh much more than they say.
     async fn copy_drafts(
         &self,
         ids: &Arc<Vec<NodeId>>,
         drafts: Vec<Draft<Source>>,
         is_compressed: bool,
-        [kept_bytes, room]: [u64; 2],
+        room: u64,
     ) -> Result<Copies> {
         let weight = |draft: &Draft<_>| draft.weight + NODE_BYTES * draft.depths.len() as u64;
-        let (mut buckets, mut copies) = (even_parts(drafts, self.bucket_bytes(), weight), Copies::default());
-        let copy = async |(drafts, chunks): (Vec<Draft<Source>>, Vec<Chunk>)| {
+        let (bucket_bytes, mut copies) = (self.memory.bucket_bytes(), Copies::default());
+        let mut buckets = even_parts(drafts, bucket_bytes, weight);
+        let allowed = |drafts: &Vec<Draft<Source>>| {
+            let said: u64 = drafts.iter().map(weight).sum();
+            said + said.min(bucket_bytes / 2) + self.heavy_bytes()
+        };
+        let copy = async |(mut drafts, chunks): (Vec<Draft<Source>>, Vec<Chunk>)| {
             let indexes = drafts[0].source.1.start..drafts[drafts.len() - 1].source.1.end;
-            let (ids, bucket) = (ids.clone(), self.open_bucket(chunks, indexes).await);
+            let (ids, work, bucket) = (ids.clone(), indexes.len(), self.open_bucket(chunks, indexes).await);
+            let weigh = move || {
+                drafts.iter_mut().for_each(|draft| draft.weight = bucket.weight(&draft.source.1));
+                (drafts, bucket)
+            };
+            let (drafts, bucket) = self.runtime().compute(work, weigh).await;
             let nodes = move |(parent, at): &Source| {
                 let ids = ids[at.start as usize..at.end as usize].to_vec();
                 Some(Nodes { parent: *parent, ids, payloads: bucket.payloads(at)? })
             };
             self.copy(0, drafts, nodes).await
         };
+        let mut likely_to_fit = buckets.len();
         while !buckets.is_empty() {
+            let next = &buckets[..likely_to_fit.min(buckets.len())];
             let indexes =
-                buckets.iter().map(|drafts| drafts.iter().map(|draft| draft.source.1.clone()).collect());
-            let order =
-                Order { ids: ids.clone(), buckets: indexes.collect(), is_compressed, kept_bytes, room };
+                next.iter().map(|drafts| drafts.iter().map(|draft| draft.source.1.clone()).collect());
+            let weights = next.iter().map(allowed).collect();
+            let order = Order { ids: ids.clone(), buckets: indexes.collect(), weights, is_compressed, room };
             let gathered = self.gather(order).await?;
+            likely_to_fit = gathered.len() * if gathered.len() < next.len() { 1 } else { 2 };
             let made = buckets.drain(..gathered.len()).zip(gathered).map(&copy).collect_vec();
             copies.extend(stream::iter(made).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await?);
         }
@@ -228,10 +280,10 @@ fn bytes(stretch: &Stretch, each: u32) -> u64 {
     STRETCH_BYTES * stretch.ends().count() as u64 + nodes * NODE_BYTES + payloads + payloads / 8
 }
 
-fn part_of(whole: &Draft<Source>, nodes: Range<usize>, ids: &[NodeId]) -> Draft<Source> {
-    let from = |start: u32| start + nodes.start as u32..start + nodes.end as u32;
-    let at = from(whole.source.1.start);
-    let parent = if nodes.start == 0 { whole.source.0 } else { Some(ids[at.start as usize - 1]) };
-    let weight = whole.weight * nodes.len() as u64 / whole.depths.len() as u64;
-    Draft { depths: from(whole.depths.start), weight, source: (parent, at), ..*whole }
+/// Its nodes at these indexes.
+fn part_of(whole: &Draft<Source>, at: Range<u32>, weight: u64, ids: &[NodeId]) -> Draft<Source> {
+    let (above, depth) = (at.start - whole.source.1.start, whole.depths.start);
+    let parent = if above == 0 { whole.source.0 } else { Some(ids[at.start as usize - 1]) };
+    let depths = depth + above..depth + above + at.len() as u32;
+    Draft { depths, weight, source: (parent, at), ..*whole }
 }

@@ -35,10 +35,11 @@ impl Job {
         let run_bytes: u64 = marks.iter().map(|marks| marks.run_bytes).sum();
         let anchors = marks.into_iter().flat_map(|marks| marks.anchors).collect_vec();
         let mut anchors = self.runtime().compute(usize::MAX, || by_period(anchors, 1)).await;
-        let (shares, most) = (self.shares(&anchors, members).await?, self.memory.bytes() / MARK_BYTES);
+        let (shares, most) = (self.shares(&anchors, members).await?, self.memory.held.bytes() / MARK_BYTES);
         if shares <= 1 {
             // If memory does not hold it all, parts that are apart in time share the fewest blocks.
-            let periods = (1 + run_bytes / self.memory.bytes()).max(1 + anchors.len() as u64 / most.max(1));
+            let periods =
+                (1 + run_bytes / self.memory.held.bytes()).max(1 + anchors.len() as u64 / most.max(1));
             anchors = self.runtime().compute(usize::MAX, move || by_period(anchors, periods as usize)).await;
         }
         let share = anchors.len().div_ceil(shares.max(1)) as u64;

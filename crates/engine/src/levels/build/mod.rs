@@ -1,6 +1,6 @@
 //! One job that builds spans. `marks` reads a window's marks, and cuts them into `shares`. `stretches`, `climb`, `gather` and `lowest` turn nodes
 //! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all,
-//! with what many share above their `forks` only once.
+//! with what many share above their `forks` only once. Where sizes were guessed wrongly, `weights` measures them.
 //!
 //! A job reads everything from the store and keeps nothing, so any node can run any job.
 
@@ -10,9 +10,11 @@ mod forks;
 mod gather;
 mod lowest;
 mod marks;
+mod memory;
 mod shares;
 mod stretches;
 mod upper;
+mod weights;
 
 use std::sync::Arc;
 
@@ -25,21 +27,25 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::read::{self, Reach};
 use super::usable;
-use crate::base::{Budget, Runtime, Trace};
+use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
-use crate::format::file::{BlockEntry, Extent};
+use crate::format::file::Extent;
 use crate::format::levels::{NodeList, Waiting};
 use crate::format::record::Record;
 use crate::format::span_row::SpanRow;
 use crate::format::table::Segment;
 use crate::lsm::table::Writer;
-use crate::lsm::{Visit, Visitor};
+use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
 pub use marks::by_period;
+pub use memory::Memory;
 pub use upper::{MOST_COPIES, parts_of};
 
-const BUCKETS_IN_MEMORY: u64 = 16;
+/// One part in this many of the largest copy is worth a read of its own, and too much to copy twice.
+const HEAVY_SHARE: u64 = 16;
+/// For sizes that are not known, and to tell what is unusually large.
+const USUAL_NODE_BYTES: u64 = 100;
 
 /// What a job adds to each level.
 pub type Built = [Added; STORED_LEVELS];
@@ -56,8 +62,7 @@ pub struct Job {
     tree: Arc<Tree>,
     stored: StoredLevels,
     writer: Writer,
-    memory: Arc<Budget>,
-    buffers: Arc<Budget>,
+    memory: Memory,
     /// The rows of the spans that it has written.
     rows: [Mutex<FxHashMap<NodeId, SpanRow>>; STORED_LEVELS],
     built: Mutex<Built>,
@@ -66,14 +71,13 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(tree: Arc<Tree>, writer: Writer, memory: Arc<Budget>, buffers: Arc<Budget>) -> Self {
+    pub fn new(tree: Arc<Tree>, writer: Writer, memory: Memory) -> Self {
         let stored = tree.stored_levels();
         Job {
             tree,
             stored,
             writer,
             memory,
-            buffers,
             rows: Default::default(),
             built: Mutex::default(),
             damaged: FxHashSet::default(),
@@ -200,16 +204,16 @@ impl Job {
     /// Calls `visit` with the heads or bodies of the blocks that hold the `wanted` nodes.
     async fn visit_blocks<N: Send + Sync + 'static>(
         &self,
-        section: fn(&BlockEntry) -> Extent,
+        section: Section,
         wanted: impl FnOnce() -> Vec<(NodeId, N)> + Send + 'static,
         visit: impl Fn(&[Visit<N>]) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
-        self.tree.visit_blocks(wanted, Visitor { section, buffers: self.buffers.clone(), visit }).await
+        let Memory { buffers, scratch, .. } = self.memory.clone();
+        self.tree.visit_blocks(wanted, Visitor { section, buffers, scratch, visit }).await
     }
 
-    /// About the nodes that are encoded together.
-    fn bucket_bytes(&self) -> u64 {
-        self.memory.bytes() / BUCKETS_IN_MEMORY
+    fn heavy_bytes(&self) -> u64 {
+        self.tree.storage.settings.largest_span_bytes / HEAVY_SHARE
     }
 
     fn runtime(&self) -> Runtime {

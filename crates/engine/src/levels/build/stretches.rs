@@ -14,7 +14,7 @@ use crate::base::id;
 use crate::format::block::Head;
 use crate::format::span_row::SpanRow;
 use crate::format::stamps::Stamp;
-use crate::lsm::Visit;
+use crate::lsm::{Section, Visit};
 use crate::skiptree::{Ancestry, Link, STORED_LEVELS, StoredLevels};
 
 /// A stretch that is longer than this many spans ends early if others have its upper part too. Thin branches of a
@@ -196,8 +196,7 @@ impl Job {
             notes.1.extend(thin);
             Ok(())
         };
-        self.visit_blocks(|entry| entry.head, move || ids.into_iter().map(|id| (id, ())).collect(), visit)
-            .await?;
+        self.visit_blocks(Section::Head, move || ids.into_iter().map(|id| (id, ())).collect(), visit).await?;
 
         let (mut known, thin) = std::mem::take(&mut *found.lock());
         if !thin.is_empty() {

@@ -1,7 +1,7 @@
 //! Builds a level from the one below: each span joins the spans of one path through one cell.
 //!
 //! A row lists the copies of the spans that it joins. Only if those are many and short are they copied into
-//! one. If that would be too large, their heads and keys alone are, so that a query for rare kinds still makes one read.
+//! one. If that would be too large or repeat large events, their heads and keys alone are, so that a query for rare kinds still makes one read.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::copy::{Copies, Draft, Nodes};
 use super::forks::Forks;
-use super::{Job, even_parts};
+use super::{Job, USUAL_NODE_BYTES, even_parts};
 use crate::base::wire::unframe;
 use crate::format::file::Extent;
 use crate::format::span::{self, KeyFrames, SpanHead};
@@ -25,8 +25,8 @@ use crate::store::{self, JOB_GAP_BYTES};
 
 /// Spans are built in the order of their cells, as files hold them, so small parts read no byte twice.
 const PARTS_IN_FLIGHT: usize = 2;
-/// For cutting parts before their weight is known.
-const USUAL_NODE_BYTES: u64 = 100;
+/// Nodes of up to this many times the usual size make no copy heavy, however many they are.
+const LIGHT_NODES: u64 = 4;
 const READS_IN_FLIGHT: usize = 128;
 /// A row that would list more is a hole.
 pub const MOST_COPIES: usize = 1024;
@@ -47,7 +47,7 @@ impl Job {
         // The lineages of a hot cell keep to their streams, and not to their depths.
         spans.sort_unstable_by_key(|(row, _)| (row.links.last().map(|top| top.id), row.key.node.id));
 
-        let room = self.bucket_bytes();
+        let room = self.memory.bucket_bytes();
         let parts = even_parts(spans, room, |(row, _)| row.depths().len() as u64 * USUAL_NODE_BYTES);
         let joins = parts.into_iter().map(|part| self.join(level, part, room)).collect_vec();
         stream::iter(joins).buffer_unordered(PARTS_IN_FLIGHT).try_collect().await
@@ -71,8 +71,17 @@ impl Job {
             }
             _ => false,
         };
-        let is_small =
-            |row: &&mut SpanRow| weight(&row.copies) <= self.tree.storage.settings.largest_span_bytes;
+        // Other branches may list a heavy copy too, so it stays where it is.
+        let is_light = |copy: &SpanCopy| {
+            u64::from(copy.weight)
+                <= self.heavy_bytes() + LIGHT_NODES * USUAL_NODE_BYTES * copy.held.len() as u64
+        };
+        let largest = self.tree.storage.settings.largest_span_bytes;
+        let is_small = |row: &&mut SpanRow| {
+            row.copies.iter().all(is_light)
+                && weight(&row.copies) <= largest
+                && held_weight(&row.copies) <= largest.max(2 * room)
+        };
         let (small, large) = rows.iter_mut().filter(is_scattered).partition(is_small);
         self.copy_together(level, small, room).await?;
         self.copy_heads_together(level, large).await?;
@@ -84,25 +93,28 @@ impl Job {
     async fn copy_together(&self, level: usize, mut rows: Vec<&mut SpanRow>, room: u64) -> Result<()> {
         let step = |copy: &SpanCopy| (copy.last_id, copy.used.start, copy.used.end);
         let steps = rows.iter().map(|row| row.copies.iter().map(step).collect_vec()).collect_vec();
-        let nodes = |path: usize, steps| rows[path].copies[..steps].iter().map(|copy| copy.used.len()).sum();
-        let forks = Forks::of(&steps.iter().map(Vec::as_slice).collect_vec(), (self.stored, level), nodes);
+        let depth = |path: usize, steps: usize| {
+            rows[path].copies.get(steps).map_or(rows[path].depths().end, |copy| copy.used.start)
+        };
+        let bytes = |path: usize, steps: usize| weight(&rows[path].copies[..steps]);
+        let steps = steps.iter().map(Vec::as_slice).collect_vec();
+        let forks = Forks::of(&steps, self.worth_sharing(level), depth, bytes);
         let draft = |(number, (path, steps)): (usize, &(usize, Range<usize>))| {
             let source = rows[*path].copies[steps.clone()].to_vec();
             let cell = self.stored.nearest(level + 1, &rows[*path].links).map(|root| root.id);
             let depths = source[0].used.start..source[source.len() - 1].used.end;
-            Draft { number, cell, depths, weight: weight(&source), source }
+            Draft { number, cell, depths, weight: held_weight(&source), source }
         };
-        let held =
-            |draft: &Draft<Vec<SpanCopy>>| draft.source.iter().map(|copy| u64::from(copy.weight)).sum();
+        let held = |draft: &Draft<Vec<SpanCopy>>| draft.weight;
         let mut copies = Copies::default();
         for drafts in even_parts(forks.parts.iter().enumerate().map(draft).collect(), 2 * room, held) {
-            let _memory = self.memory.reserve(drafts.iter().map(held).sum()).await;
+            let _memory = self.memory.held.reserve(drafts.iter().map(held).sum()).await;
             let places = drafts.iter().flat_map(|draft| &draft.source).flat_map(SpanCopy::places);
             let frames = self.read(places.collect()).await?;
             copies.extend(self.copy(level, drafts, move |parts| concatenate(parts, &frames)).await?);
         }
         for (at, row) in rows.iter_mut().enumerate() {
-            forks.copies(at, &copies).into_iter().for_each(|copies| row.use_copies(copies));
+            forks.copies(at, &copies).into_iter().for_each(|copies| row.use_copies(&copies));
         }
         Ok(())
     }
@@ -119,7 +131,7 @@ impl Job {
             .flat_map(|(at, row)| row.copies.iter().map(move |copy| (at, copy.clone())));
         let copies = copies.filter(|(_, copy)| seen.insert(copy.head)).collect();
         for copies in even_parts(copies, self.tree.storage.settings.file_bytes as u64, bytes) {
-            let _memory = self.memory.reserve(2 * copies.iter().map(bytes).sum::<u64>()).await;
+            let _memory = self.memory.held.reserve(2 * copies.iter().map(bytes).sum::<u64>()).await;
             let read = self.read(copies.iter().flat_map(|(_, copy)| front(copy)).collect()).await?;
             let encode = move |file| {
                 let found = copies.into_iter().filter_map(|(row, SpanCopy { head, keys, .. })| {
@@ -170,7 +182,7 @@ impl Job {
         let read = async |places: &[Place]| {
             let (file, extents) = (places[0].file, places.iter().map(|place| place.extent).collect_vec());
             let _buffer =
-                self.buffers.reserve(extents[0].through(extents[extents.len() - 1]).len.into()).await;
+                self.memory.buffers.reserve(extents[0].through(extents[extents.len() - 1]).len.into()).await;
             // Copied, so that the gaps between them are freed.
             let verify = |frame: Bytes| unframe(&frame).is_some().then(|| Bytes::copy_from_slice(&frame));
             let read =
@@ -195,8 +207,14 @@ pub fn parts_of<'a>(span: &SpanRow, below: &'a FxHashMap<NodeId, SpanRow>) -> Op
     Some(parts)
 }
 
+/// A guess, since the nodes of a copy may differ in size.
 fn weight(copies: &[SpanCopy]) -> u64 {
     copies.iter().map(SpanCopy::used_weight).sum()
+}
+
+/// Of all that is decoded to get their nodes.
+fn held_weight(copies: &[SpanCopy]) -> u64 {
+    copies.iter().map(|copy| u64::from(copy.weight)).sum()
 }
 
 fn concatenate(parts: &[SpanCopy], frames: &Frames) -> Option<Nodes> {

@@ -19,12 +19,11 @@ use crate::base::wire::unframe;
 use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::contents::decode_body;
-use crate::format::file::{BlockEntry, Extent};
 use crate::format::names::Folder;
 use crate::format::span::SpanHead;
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::tally::Sum;
-use crate::lsm::{Visit, Visitor};
+use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::IdRuns;
 use crate::store::{self, BULK_GAP_BYTES};
 
@@ -161,7 +160,7 @@ fn head_describes(head: &SpanHead, keys: Option<&Bytes>, payloads: &Payloads) ->
 pub async fn of_blocks(tree: &Arc<Tree>, spans: Vec<IdRuns>) -> Result<Vec<Sum>> {
     tree.is_still_live().await?;
     let (sums, spans) = (Arc::new(Mutex::new(vec![Sum::default(); spans.len()])), Arc::new(spans));
-    let add = |section: fn(&BlockEntry) -> Extent, sums_in: fn(&Visit<u32>) -> Option<Vec<Sum>>| {
+    let add = |section: Section, sums_in: fn(&Visit<u32>) -> Option<Vec<Sum>>| {
         let (sums, spans, known) = (sums.clone(), spans.clone(), tree.clone());
         let wanted = move || {
             let nodes = (0..).zip(spans.iter()).flat_map(|(span, ids)| ids.iter().map(move |id| (id, span)));
@@ -174,10 +173,11 @@ pub async fn of_blocks(tree: &Arc<Tree>, spans: Vec<IdRuns>) -> Result<Vec<Sum>>
             }
             Ok(())
         };
-        tree.visit_blocks(wanted, Visitor { section, buffers: Arc::new(Budget::new(BUFFER_BYTES)), visit })
+        let [buffers, scratch] = [BUFFER_BYTES; 2].map(|bytes| Arc::new(Budget::new(bytes)));
+        tree.visit_blocks(wanted, Visitor { section, buffers, scratch, visit })
     };
-    add(|entry| entry.head, parent_sums).await?;
-    add(|entry| entry.body, payload_sums).await?;
+    add(Section::Head, parent_sums).await?;
+    add(Section::Body, payload_sums).await?;
     Ok(std::mem::take(&mut sums.lock()))
 }
 
