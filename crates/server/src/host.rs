@@ -1,5 +1,6 @@
 //! The threads, the clock and the randomness of a real machine.
 
+use std::any::Any;
 use std::num::NonZero;
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -94,6 +95,9 @@ impl Host for Machine {
         };
         pool.spawn_blocking(job);
     }
+
+    /// The hook has logged and counted it.
+    fn survive(&self, _: Box<dyn Any + Send>) {}
 
     fn thread_time(&self) -> Duration {
         Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()

@@ -1,8 +1,9 @@
 //! What a bug does to a node.
 //!
 //! A panic in any task, thread or compute job ends the process: without its log's writer or a merge, a node
-//! would look healthy and do nothing. The exception is work that is **contained** in one client's connection,
-//! where it fails only that request. The hook decides, since it runs before anything can catch the panic.
+//! would look healthy and do nothing. The exceptions are work that is **contained** in one client's connection,
+//! where it fails only that request, and a claimed job, which fails and is tried again.
+//! The hook decides, since it runs before anything can catch the panic.
 
 use std::sync::LazyLock;
 
@@ -31,7 +32,7 @@ pub fn install_hook() {
     std::panic::set_hook(Box::new(|panic| {
         let (cause, place) = (panic.payload_as_str(), panic.location().map(ToString::to_string));
         let backtrace = std::backtrace::Backtrace::capture();
-        let ends_the_node = CONTAINED.try_with(|()| ()).is_err();
+        let ends_the_node = CONTAINED.try_with(|()| ()).is_err() && !rootline_engine::is_in_job();
         tracing::error!(cause, place, ends_the_node, %backtrace, "panic");
         if ends_the_node {
             output::exit(EXIT_CODE);

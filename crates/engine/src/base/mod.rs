@@ -4,6 +4,7 @@ mod backoff;
 mod budget;
 pub mod chunks;
 mod clock;
+mod containment;
 pub mod fault;
 mod flights;
 pub mod id;
@@ -21,6 +22,7 @@ pub mod wire;
 
 pub use backoff::Backoff;
 pub use budget::{Budget, Reservation};
+pub use containment::is_in_job;
 pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub(crate) use settings::Shares;

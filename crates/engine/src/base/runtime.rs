@@ -1,5 +1,6 @@
 //! What the engine takes from its surroundings.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio::sync::SetOnce;
 
 use super::clock::Clock;
 use super::metrics::Metrics;
-use super::{Rank, Stage};
+use super::{Rank, Stage, containment};
 
 #[derive(Clone)]
 pub struct Environment {
@@ -49,6 +50,10 @@ pub trait Host: Send + Sync {
     fn compute_behind(&self, _rank: Rank, job: Box<dyn FnOnce() + Send>) {
         self.compute(job);
     }
+    /// A claimed job has panicked. If this returns, only that job fails.
+    fn survive(&self, panic: Box<dyn Any + Send>) {
+        std::panic::resume_unwind(panic)
+    }
     /// The CPU time that the calling thread has used.
     fn thread_time(&self) -> Duration {
         Duration::ZERO
@@ -72,7 +77,7 @@ const INLINE_BYTES: usize = 48 << 10;
 /// The host, the seeded randomness and the counters.
 #[derive(Clone)]
 pub struct Runtime {
-    host: Arc<dyn Host>,
+    pub(super) host: Arc<dyn Host>,
     pub clock: Arc<Clock>,
     random: Arc<Mutex<StdRng>>,
     stopped: Arc<SetOnce<Error>>,
@@ -128,7 +133,7 @@ impl Runtime {
 
     /// Starts a task that ends when its handle is dropped.
     pub fn spawn_child<T: Send>(&self, task: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
-        let (task, handle) = task.remote_handle();
+        let (task, handle) = containment::inherited(task).remote_handle();
         self.spawn(task);
         handle
     }
@@ -163,11 +168,11 @@ impl Runtime {
             return ready(job()).left_future();
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let job = move || {
+        let job = containment::inherited_by(move || {
             if !sender.is_closed() {
                 drop(sender.send(job()));
             }
-        };
+        });
         match Stage::current() {
             Stage::Serving => self.host.compute(Box::new(job)),
             stage => {

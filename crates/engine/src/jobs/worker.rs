@@ -167,7 +167,8 @@ impl<T: Root> Worker<T> {
         let Some(root) = root else { return Ok(None) };
         self.note_claims(&root);
         for claim in root.jobs().claims.iter().filter(|claim| tokens.contains(&claim.token)) {
-            let job = start(&root, claim.clone()).or_else(|error| sleep(FAILURE_DELAY).map(|()| Err(error)));
+            let job = storage.runtime.clone().contain(start(&root, claim.clone()));
+            let job = job.or_else(|error| sleep(FAILURE_DELAY).map(|()| Err(error)));
             let (stage, folder, began) = (T::stage(&claim.work, &root), self.folder, Instant::now());
             let job = job
                 .inspect(move |_| tracing::debug!(%folder, ?stage, took = ?began.elapsed(), "ended a job"));

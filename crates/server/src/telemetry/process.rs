@@ -19,7 +19,7 @@ pub fn register_metrics(role: Role, memory_budget: u64, registry: &mut Registry)
     let about = Info::new([("role", role_label(role)), ("version", env!("CARGO_PKG_VERSION").to_owned())]);
     registry.register("node", "This node's role and version", about);
     registry.register("memory_budget_bytes", "The value of --memory", ConstGauge::new(memory_budget as i64));
-    registry.register("panics", "Bugs that ended a request", panics::SURVIVED.clone());
+    registry.register("panics", "Bugs that ended a request or a job", panics::SURVIVED.clone());
     registry.register_collector(Box::new(Readings));
 }
 
