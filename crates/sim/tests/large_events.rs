@@ -29,6 +29,7 @@ fn settings() -> Settings {
         block_bytes: 6 << 10,
         file_bytes: 1 << 20,
         largest_span_bytes: 1 << 20,
+        excerpt_bytes: 256 << 10,
         ..Settings::for_memory(MEMORY as u64)
     }
 }
@@ -147,4 +148,58 @@ fn a_chain_of_large_events_that_compress_well_is_built_within_the_memory() {
         });
         assert!(bytes > 0);
     }
+}
+
+/// Appends 40 MB of `core` events, which are rare by their number, and one `crash`. All get into one file.
+async fn write_dumps(world: &World, scribe: &mut Scribe) {
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Manifest));
+    scribe.add(None, "crash", b"disk full");
+    for dump in 0..700 {
+        scribe.add(None, if dump % 7 < 3 { "core" } else { "state" }, &[0; LARGE / 2]);
+        for _ in 0..4 {
+            scribe.add(None, "log", b"step");
+        }
+        if dump % 10 == 9 {
+            scribe.send().await;
+        }
+    }
+    stuck.release();
+}
+
+fn has_excerpt(world: &World, kind: &str) -> bool {
+    world.stored(Object::Data).iter().any(|key| world.inspect(key).contains(&format!("excerpt of {kind:?}")))
+}
+
+async fn count_cores(tree: &Tree) {
+    let mut query = CountsQuery::default();
+    query.filter.kinds = Some(["core".to_owned()].into());
+    assert_eq!(within_memory(tree.counts(&query)).await.expect("counting").total, 300);
+    assert_verified(tree).await;
+}
+
+#[test]
+fn a_kind_of_large_events_gets_no_excerpt_and_other_kinds_keep_theirs() {
+    tell(Settings { rare_kinds_share: 2, ..settings() }, async |world, mut scribe| {
+        write_dumps(world, &mut scribe).await;
+        within_memory(fall_silent(&scribe.tree.cluster)).await;
+        assert_eq!(["core", "crash"].map(|kind| has_excerpt(world, kind)), [false, true]);
+        count_cores(&scribe.tree).await;
+    });
+}
+
+#[test]
+fn a_large_excerpt_of_an_earlier_version_is_neither_decoded_nor_damaged() {
+    tell(
+        Settings { rare_kinds_share: 2, excerpt_bytes: usize::MAX, ..settings() },
+        async |world, mut scribe| {
+            write_dumps(world, &mut scribe).await;
+            let cluster = &scribe.tree.cluster;
+            fall_silent(cluster).await;
+            assert!(has_excerpt(world, "core"));
+            *cluster.settings.lock() = settings();
+            cluster.restart_all().await;
+            fall_silent(cluster).await;
+            count_cores(&scribe.tree).await;
+        },
+    );
 }

@@ -32,6 +32,8 @@ pub struct Settings {
     /// A run's file has excerpts of its rarest kinds, up to one event for this many nodes. An event with its
     /// ancestry takes about two nodes' bytes.
     pub rare_kinds_share: usize,
+    /// The most that a file's excerpts decode to: three times what they take where nodes are of the usual size.
+    pub excerpt_bytes: usize,
     pub table: TableSettings,
 
     /// The time between two slots of a busy log. Requests fall and acknowledgements slow down as it grows.
@@ -173,6 +175,7 @@ impl Settings {
             page_rows: 1024,
             file_bytes: 16 << 20,
             rare_kinds_share: 64,
+            excerpt_bytes: 4 << 20,
             table: TableSettings {
                 page_rows: 256,
                 file_rows: 1 << 17,

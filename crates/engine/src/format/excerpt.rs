@@ -2,6 +2,9 @@
 //!
 //! Such nodes are spread over most of the file's blocks, so without it a question about them would read most
 //! heads. Every merge makes excerpts anew, and a reader that finds none, or a damaged one, reads the blocks.
+//!
+//! An excerpt is decoded in one piece, so a file's excerpts are bounded by their decoded bytes. Earlier versions
+//! wrote them of any size, and readers pass over those that are too large.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +17,7 @@ use super::contents::{decode_body, pack, split, unpack};
 use super::file::Extent;
 use super::keys::KeyList;
 use super::stamps::Stamp;
-use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
+use crate::base::wire::{Reader, Writer, compress, decompress, expanded_len, frame, unframe};
 use crate::skiptree::Levels;
 
 /// These keep a file's index small.
@@ -22,6 +25,8 @@ const MOST_EXCERPTS: usize = 32;
 const MOST_NAME_BYTES: usize = 1024;
 /// A kind may be this many times as large a share of the events' bytes as rare kinds may be of the nodes.
 const SIZE_SLACK: usize = 4;
+/// The most that a node takes beside its payload and its ancestry.
+const NODE_BYTES: usize = 48;
 
 /// A file's kinds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,6 +68,18 @@ impl Excerpt {
         self.ancestries.get(self.starts[node] as usize..end)
     }
 
+    /// No less than [`Self::decoded_bytes`] of its frame.
+    fn memory_bytes(&self) -> usize {
+        self.payloads.byte_len() + self.ancestries.len() + NODE_BYTES * self.ids.len()
+    }
+
+    /// What a verified frame expands to, without expanding it.
+    pub fn decoded_bytes(frame: &[u8]) -> Option<usize> {
+        let mut fields = Reader(frame.split_last_chunk::<{ size_of::<u32>() }>()?.0);
+        let parts = [fields.field()?, fields.field()?, fields.0];
+        parts.into_iter().map(expanded_len).sum::<Option<u64>>()?.try_into().ok()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let (mut numbers, mut before) = (Vec::new(), (0, Stamp::default(), 0));
         for ((&id, &stamp), &start) in self.ids.iter().zip(&self.stamps).zip(&self.starts) {
@@ -95,8 +112,32 @@ impl Excerpt {
     }
 }
 
-/// The rarest kinds of a file's blocks, up to one event for every `share` nodes, and the others unless they are many.
-pub fn rare_kinds(blocks: &[Block], share: usize) -> (BTreeSet<String>, Option<Vec<String>>) {
+/// The excerpts of a file's blocks by kind, of at most `most_bytes` together, and the other kinds unless they are
+/// many. `None` if a block is malformed.
+pub fn excerpts_of(
+    blocks: &[Block],
+    share: usize,
+    most_bytes: usize,
+    levels: Levels,
+) -> Option<(BTreeMap<String, Excerpt>, Option<Vec<String>>)> {
+    let (mut rare, mut others) = rare_kinds(blocks, share, most_bytes);
+    loop {
+        let mut excerpts = rare.iter().map(|_| Some(Excerpt::default())).collect_vec();
+        extend_excerpts(&mut excerpts, blocks, &rare, most_bytes, levels)?;
+        if excerpts.iter().all(Option::is_some) {
+            let are_few = others.iter().map(|kind| kind.len() + 1).sum::<usize>() <= MOST_NAME_BYTES;
+            let excerpts = rare.into_iter().zip(excerpts.into_iter().flatten()).collect();
+            return Some((excerpts, are_few.then_some(others)));
+        }
+        // The rest hold events of the kinds that were given up, so they are made again.
+        let mut excerpts = excerpts.into_iter();
+        others.extend(rare.extract_if(.., |_| excerpts.next().flatten().is_none()));
+    }
+}
+
+/// The rarest kinds, up to one event for every `share` nodes, and the others. No kind is rare that would have a
+/// body of over `most_bytes` decoded.
+fn rare_kinds(blocks: &[Block], share: usize, most_bytes: usize) -> (BTreeSet<String>, Vec<String>) {
     // The events of each kind, and the bytes of the bodies that must be decoded to get them.
     let mut kinds = BTreeMap::<&str, (u64, usize)>::new();
     let (mut nodes, mut bytes) = (0, 0);
@@ -105,7 +146,8 @@ pub fn rare_kinds(blocks: &[Block], share: usize) -> (BTreeSet<String>, Option<V
         for kind in head.contents.kinds() {
             let (events, bodies) = kinds.entry(kind.name).or_default();
             *events += kind.events;
-            *bodies += if kind.in_digest { 0 } else { head.contents.bytes };
+            let body = if head.contents.bytes > most_bytes { usize::MAX } else { head.contents.bytes };
+            *bodies = bodies.saturating_add(if kind.in_digest { 0 } else { body });
         }
     }
     let (mut events_left, mut bytes_left) = ((nodes / share) as u64, bytes / share * SIZE_SLACK);
@@ -115,20 +157,21 @@ pub fn rare_kinds(blocks: &[Block], share: usize) -> (BTreeSet<String>, Option<V
             (events_left, bytes_left) = (events_left - events, bytes_left - bodies);
             rare.insert(kind.to_owned());
         } else {
-            others.push(kind);
+            others.push(kind.to_owned());
         }
     }
-    let are_few = others.iter().map(|kind| kind.len() + 1).sum::<usize>() <= MOST_NAME_BYTES;
-    (rare, are_few.then(|| others.into_iter().map(str::to_owned).collect()))
+    (rare, others)
 }
 
-/// Adds blocks to the excerpts, of which there is one for each of `kinds`. `None` if a block is malformed.
+/// Adds blocks to the excerpts, of which there is one for each of `kinds`. While they pass `most_bytes` together,
+/// it gives the largest up. `None` if a block is malformed.
 pub fn extend_excerpts(
-    mut excerpts: Vec<Excerpt>,
+    excerpts: &mut [Option<Excerpt>],
     blocks: &[Block],
     kinds: &BTreeSet<String>,
+    most_bytes: usize,
     levels: Levels,
-) -> Option<Vec<Excerpt>> {
+) -> Option<()> {
     let names = kinds.iter().map(String::as_bytes).collect_vec();
     let position = |kind: &[u8]| names.iter().position(|name| *name == kind);
     for Block { head, body_frame, .. } in blocks {
@@ -146,8 +189,9 @@ pub fn extend_excerpts(
             for node in positions.filter(|&node| !payloads.get(node).as_bytes().is_empty()) {
                 let (id, payload) = (head.ids().start + node as u64, payloads.get(node));
                 for kind in payload.raw_events().filter_map(|event| position(event.kind)) {
-                    let excerpt = &mut excerpts[kind];
-                    if excerpt.ids.last() != Some(&id) {
+                    if let Some(excerpt) = &mut excerpts[kind]
+                        && excerpt.ids.last() != Some(&id)
+                    {
                         excerpt.ids.push(id);
                         excerpt.stamps.push(stamp);
                         let key = keys.as_ref().map_or(payload.key(), |keys| keys.get(node));
@@ -155,10 +199,18 @@ pub fn extend_excerpts(
                         excerpt.payloads.push(key, payload.events().filter(is_rare));
                         excerpt.starts.push(excerpt.ancestries.len() as u32);
                         head.topology.ancestry(id, levels)?.encode(id, &mut excerpt.ancestries);
+                        give_up_largest(excerpts, most_bytes);
                     }
                 }
             }
         }
     }
-    Some(excerpts)
+    Some(())
+}
+
+fn give_up_largest(excerpts: &mut [Option<Excerpt>], most_bytes: usize) {
+    let bytes = |excerpt: &Option<Excerpt>| excerpt.as_ref().map_or(0, Excerpt::memory_bytes);
+    while excerpts.iter().map(bytes).sum::<usize>() > most_bytes {
+        excerpts.iter_mut().max_by_key(|excerpt| bytes(excerpt)).and_then(Option::take);
+    }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::block::Block;
 use super::contents::{DIGEST_BYTES, frames_in, keys_len};
 use super::epoch::Epoch;
-use super::excerpt::{Excerpt, Excerpts, extend_excerpts, rare_kinds};
+use super::excerpt::{Excerpt, Excerpts, excerpts_of};
 use super::rows::{Row, encode_page, sum_row};
 use super::stamps::Stamp;
 use super::tally::{Sum, Tally};
@@ -325,12 +325,10 @@ impl FileWriter {
     }
 
     /// Last of all, given the blocks that were pushed. `share` is [`crate::Settings::rare_kinds_share`].
-    pub fn push_excerpts(&mut self, blocks: &[Block], share: usize, levels: Levels) {
-        let (kinds, other_kinds) = rare_kinds(blocks, share);
-        let empty = kinds.iter().map(|_| Excerpt::default()).collect();
-        let Some(excerpts) = extend_excerpts(empty, blocks, &kinds, levels) else { return };
-        let extents = excerpts.iter().map(|excerpt| self.pages.push(excerpt.encode().into()));
-        self.index.excerpts = Excerpts { extents: kinds.into_iter().zip(extents).collect(), other_kinds };
+    pub fn push_excerpts(&mut self, blocks: &[Block], share: usize, most_bytes: usize, levels: Levels) {
+        let Some((excerpts, other_kinds)) = excerpts_of(blocks, share, most_bytes, levels) else { return };
+        let push = |(kind, excerpt): (_, Excerpt)| (kind, self.pages.push(excerpt.encode().into()));
+        self.index.excerpts = Excerpts { extents: excerpts.into_iter().map(push).collect(), other_kinds };
     }
 
     pub fn finish(self, slot: Option<SlotHeader>, nonce: u64) -> File {

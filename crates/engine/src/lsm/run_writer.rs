@@ -104,8 +104,9 @@ impl RunWriter {
         let (storage, mut writer) = (self.storage.clone(), std::mem::take(&mut self.file));
         let (blocks, levels) = (std::mem::take(&mut self.blocks), self.levels);
         let (work, share) = (writer.byte_len() / 8, self.rare_kinds_share);
+        let excerpt_bytes = storage.settings.excerpt_bytes;
         let finish = move || {
-            writer.push_excerpts(&blocks, share, levels);
+            writer.push_excerpts(&blocks, share, excerpt_bytes, levels);
             writer.finish(None, 0)
         };
         let file = storage.runtime.compute(work, finish).await;

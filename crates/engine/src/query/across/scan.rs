@@ -32,7 +32,7 @@ const GROUP_BLOCKS: usize = 24;
 const COPIES: usize = 3;
 /// Hits are dense with one in this many blocks.
 const DENSE_BLOCKS: usize = 16;
-/// About how much larger heads and excerpts are in memory.
+/// Excerpts are read unless they are this many times as large as the heads.
 const EXPANSION: usize = 4;
 
 /// Which of a block's nodes a scan wants, before it looks at their events.
@@ -64,7 +64,8 @@ struct Group {
 }
 
 enum Events {
-    Excerpts(Vec<(String, Bytes)>),
+    /// With what they decode to.
+    Excerpts(Vec<(String, Bytes)>, usize),
     Blocks(Vec<StampedHead>),
 }
 
@@ -141,7 +142,15 @@ impl Scan {
             let (kinds, extents): (Vec<_>, _) = excerpts.into_iter().unzip();
             match blocks.frames(extents).await {
                 Ok(frames) => {
-                    return Ok(vec![group(Events::Excerpts(kinds.into_iter().zip(frames).collect()))]);
+                    let bytes =
+                        frames.iter().map(|frame| Excerpt::decoded_bytes(frame)).sum::<Option<usize>>();
+                    let most = self.survey.tree.storage.settings.excerpt_bytes;
+                    if let Some(bytes) = bytes.filter(|&bytes| bytes <= most) {
+                        return Ok(vec![group(Events::Excerpts(
+                            kinds.into_iter().zip(frames).collect(),
+                            bytes,
+                        ))]);
+                    }
                 }
                 Err(Fault::Other(error)) => return Err(error),
                 Err(Fault::Missing(_) | Fault::Damaged(_)) => {}
@@ -193,7 +202,7 @@ impl Scan {
         F: Future<Output = Result<T>>,
     {
         let bytes = match &mut group.events {
-            Events::Excerpts(frames) => frames.iter().map(|(_, frame)| EXPANSION * frame.len()).sum(),
+            Events::Excerpts(_, bytes) => *bytes,
             Events::Blocks(heads) => {
                 heads.retain(|block| block.head.ids().start < self.end.load(Relaxed));
                 heads.iter().map(|block| self.decoded_bytes(block)).sum()
@@ -209,7 +218,7 @@ impl Scan {
         let mut memory = self.survey.room_to_decode(COPIES * bytes).await?;
         let (scan, blocks, file) = (self.clone(), group.blocks.clone(), group.blocks);
         let mut hits = match group.events {
-            Events::Excerpts(frames) => {
+            Events::Excerpts(frames, _) => {
                 self.selector
                     .compute(&self.runtime(), bytes, move || scan.hits_of_excerpts(&blocks, &frames))
                     .await?
