@@ -103,7 +103,8 @@ impl Block {
     }
 
     /// Joins stamped blocks of consecutive ids into one. If they have `part_bytes` of payloads on average, their
-    /// bodies become its parts. Otherwise they are compressed anew, as one.
+    /// bodies become its parts. Otherwise they are compressed anew, as one. Either way its sum is made from its own
+    /// nodes, so that a merge balances only if those are the ones that it was given.
     pub fn join(blocks: &[Block], part_bytes: usize) -> Option<Block> {
         let heads = blocks.iter().map(|block| &block.head);
         let mut topology = Topology::starting_at(blocks.first()?.head.ids().start);
@@ -116,13 +117,12 @@ impl Block {
         let are_alike = heads.clone().map(|head| head.contents.has_keys_apart()).all_equal();
         let parents = topology.parents()?;
         let joined = if are_alike && bytes / blocks.len() >= part_bytes {
-            // The sum is not made anew, so it would not show a changed parent.
-            let before: Vec<_> = heads.clone().map(|head| head.topology.parents()).collect::<Option<_>>()?;
-            parents.iter().eq(before.iter().flatten()).then_some(())?;
             let bodies = blocks.iter().map(|block| (block.head.topology.len(), &block.body_frame[..]));
             let body = join_bodies(&bodies.collect_vec())?;
-            let contents = heads.clone().map(|head| (head.topology.len(), &head.contents)).collect_vec();
-            Block::of(topology, Contents::join(&contents, &body)?, heads.map(|head| head.sum).sum(), body)
+            let payloads = decode_body(&body).filter(|payloads| payloads.len() == parents.len())?;
+            let sum = sum_nodes(topology.ids(), &parents, &payloads, 0);
+            let contents = heads.map(|head| (head.topology.len(), &head.contents)).collect_vec();
+            Block::of(topology, Contents::join(&contents, &body)?, sum, body)
         } else {
             let mut payloads = Payloads::with_capacity(topology.len(), bytes);
             for block in blocks {
@@ -225,6 +225,18 @@ mod tests {
                 assert_eq!(decode_some(&body_frame, 400, wanted.iter().cloned()), Some(some));
                 assert_eq!(decode_some(&body_frame, 401, wanted.iter().cloned()), None);
             }
+        }
+    }
+
+    #[test]
+    fn a_joined_block_balances_only_if_it_has_the_nodes_that_its_parts_summed() {
+        for part_bytes in [0, usize::MAX] {
+            let (mut blocks, _) = blocks(&[1; 4], |_| false);
+            let before: Sum = blocks.iter().map(|block| block.head.sum).sum();
+            assert_eq!(Block::join(&blocks, part_bytes).unwrap().head.sum, before);
+            // Every checksum of a frame still holds.
+            blocks[1].body_frame = blocks[2].body_frame.clone();
+            assert_ne!(Block::join(&blocks, part_bytes).unwrap().head.sum, before);
         }
     }
 

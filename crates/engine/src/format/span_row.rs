@@ -87,6 +87,11 @@ impl SpanRow {
         self.copies.is_empty()
     }
 
+    /// Those name no job, even once a merge has rewritten them.
+    pub fn is_hole_of_format_3(&self) -> bool {
+        self.is_hole() && self.job == 0
+    }
+
     pub fn depths(&self) -> Range<u32> {
         self.links.last().map_or(0, |top| top.depth + 1)..self.key.node.depth + 1
     }

@@ -157,14 +157,23 @@ async fn compare_with_parts(tree: &Arc<Tree>, level: usize, rows: &[SpanRow]) ->
     let compare = |row: &SpanRow| {
         let parts = levels::parts_of(row, &below);
         if row.is_hole() {
-            let (mut filled, is_whole) = (row.clone(), parts.is_some());
-            filled.use_copies(parts.into_iter().flatten().flat_map(|part| &part.copies));
-            return (!is_whole || (1..=MOST_COPIES).contains(&filled.copies.len())).then_some(Flaw::Hole);
+            let largest = tree.storage.settings.largest_span_bytes;
+            return parts.is_none_or(|parts| lacks_copies(row, &parts, largest)).then_some(Flaw::Hole);
         }
         let sum = |part: &&SpanRow| Some(read_below.get(&part.key.node.id)?.as_ref().ok()?.sum);
         judge(row, &read, parts.and_then(|parts| parts.iter().map(sum).sum()))
     };
     Ok(rows.iter().map(compare).collect())
+}
+
+/// Whether the builder of this `hole` would have given it copies, had it seen these `parts`.
+fn lacks_copies(hole: &SpanRow, parts: &[&SpanRow], largest_span_bytes: u64) -> bool {
+    let mut filled = hole.clone();
+    filled.use_copies(parts.iter().flat_map(|part| &part.copies));
+    let weight: u64 = filled.copies.iter().map(|copy| u64::from(copy.weight)).sum();
+    // Format 3 could not list the parts of a span that was too large for one copy.
+    let was_too_large = hole.is_hole_of_format_3() && weight > largest_span_bytes;
+    (1..=MOST_COPIES).contains(&filled.copies.len()) && !was_too_large
 }
 
 fn judge(row: &SpanRow, read: &Read, expected: Option<Sum>) -> Option<Flaw> {
@@ -199,4 +208,28 @@ async fn rows_in_cells(tree: &Tree, level: usize, spans: &[SpanRow]) -> Result<F
         }
     }
     Ok(known)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::file::Extent;
+    use crate::format::table::Row;
+
+    /// As format 3 stored the span of these depths, with a copy of so many bytes or with none.
+    fn old_row(top: Option<u32>, end: u32, weight: Option<u32>) -> SpanRow {
+        let link = |depth| Link { depth, id: u64::from(depth) + 1 };
+        let copy = weight.map(|weight| (7u64, Extent::first(1), Extent::first(1), weight));
+        let row = (SpanKey { cell: 0, node: link(end) }, Vec::from_iter(top.map(link)), copy, None::<()>);
+        SpanRow::decode(&postcard::to_stdvec(&vec![row]).unwrap()).unwrap().remove(0)
+    }
+
+    #[test]
+    fn a_hole_that_format_3_left_for_a_large_span_is_no_flaw() {
+        let (hole, parts) =
+            (old_row(None, 9, None), [old_row(None, 4, Some(60)), old_row(Some(4), 9, Some(60))]);
+        assert!(!lacks_copies(&hole, &parts.each_ref(), 100));
+        assert!(lacks_copies(&hole, &parts.each_ref(), 120));
+        assert!(lacks_copies(&SpanRow { job: 1, ..hole }, &parts.each_ref(), 100));
+    }
 }
