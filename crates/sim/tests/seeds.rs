@@ -1,7 +1,7 @@
 //! The random simulation: a quick fixed set of seeds, and every seed that ever failed.
 //! `examples/sweep.rs` runs more.
 
-use rootline_sim::workload::{FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
+use rootline_sim::workload::{FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
 use rootline_sim::world::Ending;
 
 #[global_allocator]
@@ -46,6 +46,11 @@ fn the_second_hundred_seeds_keep_every_promise() {
 #[test]
 fn a_hundred_seeds_with_nodes_of_other_clusters_keep_every_promise() {
     run_hundred_from(FIRST_SEED_WITH_STRANGERS);
+}
+
+#[test]
+fn a_hundred_seeds_with_large_events_keep_every_promise() {
+    run_hundred_from(FIRST_SEED_WITH_LARGE_EVENTS);
 }
 
 #[test]

@@ -40,6 +40,17 @@ pub fn payload_with_long_keys(dice: &Dice) -> Payloads {
     payload
 }
 
+/// One event that is larger than a block, and often than a copy. Most compress to nothing.
+pub fn large_payload(dice: &Dice) -> Payloads {
+    let (bytes, mut payload) = (dice.pick(&[1500, 5000, 20_000]), Payloads::default());
+    let body = match dice.chance(0.7) {
+        true => dice.pick(&WORDS[1..]).iter().copied().cycle().take(bytes).collect::<Vec<u8>>(),
+        false => (0..bytes / 16).flat_map(|_| dice.roll(0..u128::MAX).to_le_bytes()).collect(),
+    };
+    payload.push(None, [Event { kind: dice.pick(&KINDS), time: None, body: &body }]);
+    payload
+}
+
 pub fn filter(dice: &Dice) -> EventFilter {
     let kind = |_| if dice.chance(0.1) { TYPO } else { dice.pick(&KINDS[3..]) }.to_owned();
     EventFilter {

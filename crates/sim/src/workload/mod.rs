@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rootline_engine::Settings;
 use tokio::time::{Instant, sleep_until};
 
 pub use audit::{assert_no_garbage, assert_verified, fall_silent, read_back};
@@ -40,6 +41,8 @@ pub struct Tally {
 
 /// Earlier seeds meet none, so that those which once failed keep their faults.
 pub const FIRST_SEED_WITH_STRANGERS: u64 = 100_000_000;
+/// The same for events that are larger than a block.
+pub const FIRST_SEED_WITH_LARGE_EVENTS: u64 = 1_000_000_000_000;
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
     simulate(seed, |world| story(world, seed))
@@ -83,11 +86,13 @@ impl Stage {
 }
 
 async fn story(world: Arc<World>, seed: u64) -> Tally {
-    let mut plan = Plan::draw(&world.dice);
+    let has_large_events = seed >= FIRST_SEED_WITH_LARGE_EVENTS;
+    let mut plan = Plan::draw(&world.dice, has_large_events);
     if seed >= FIRST_SEED_WITH_STRANGERS {
         plan.incidents.push(faults::Incident::Stranger);
     }
     let settings = random_settings(&world.dice);
+    let settings = if has_large_events { Settings { excerpt_bytes: 8 << 10, ..settings } } else { settings };
     world.note(format_args!("{plan:?} {settings:?}"));
     let cluster = Cluster::start(&world, settings, plan.node_counts).await;
     let trees = Mutex::new(vec![Tree::create(&cluster, "main", plan.partitions).await]);

@@ -20,6 +20,8 @@ pub struct Plan {
     /// The longest rest between a client's actions.
     pub think_ms: u64,
     pub batch_nodes: u64,
+    /// How often a node has a large event, if any does.
+    pub large_event_rate: Option<f64>,
     pub store: StoreFaults,
     pub network: NetworkFaults,
     /// The bytes a second of every node's link, between incidents.
@@ -29,7 +31,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(dice: &Dice) -> Self {
+    pub fn draw(dice: &Dice, has_large_events: bool) -> Self {
         use Mishap::{Clash, CorruptRead, Error, LandsLate, LostReply, SlowReply, SlowRequest, Throttle};
         let rate = || dice.maybe(0.4, || dice.skewed(100) as f64 / 1000.0);
         let mishaps = [Error, Throttle, Clash, LostReply, LandsLate, SlowRequest, SlowReply, CorruptRead];
@@ -43,6 +45,7 @@ impl Plan {
             length: Duration::from_millis(length_ms),
             think_ms: length_ms / dice.roll(1..6),
             batch_nodes: dice.pick(&[2, 4, 8, 24]),
+            large_event_rate: has_large_events.then(|| dice.pick(&[0.02, 0.1, 0.5])),
             store: StoreFaults {
                 latency_ms: dice.pick(&[2, 30, 150]),
                 rates: mishaps.into_iter().filter_map(|mishap| Some((mishap, rate()?))).collect(),

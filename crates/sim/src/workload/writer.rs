@@ -29,6 +29,7 @@ async fn write_stream(stage: &Stage, tree: &Tree) -> Result<()> {
         tree,
         first_id,
         batch_nodes: stage.plan.batch_nodes,
+        large_event_rate: stage.plan.large_event_rate,
         fork_rate: dice.pick(&[0.0, 0.05, 0.3, 1.0]),
         route: Mutex::new(tree.cluster.any()),
     };
@@ -57,6 +58,7 @@ struct Writer<'a> {
     tree: &'a Tree,
     first_id: NodeId,
     batch_nodes: u64,
+    large_event_rate: Option<f64>,
     /// How often a node's parent is not the node before it.
     fork_rate: f64,
     /// The owner that the last acknowledgement named, however stale by now.
@@ -156,7 +158,9 @@ impl Writer<'_> {
                 }
                 _ => model.deepest_saved(),
             };
-            model.add(self.first_id, parent, inputs::payload_with_long_keys(dice));
+            let large =
+                self.large_event_rate.and_then(|rate| dice.maybe(rate, || inputs::large_payload(dice)));
+            model.add(self.first_id, parent, large.unwrap_or_else(|| inputs::payload_with_long_keys(dice)));
         }
         start..model.next_id(self.first_id)
     }
