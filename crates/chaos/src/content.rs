@@ -12,6 +12,9 @@ pub type Id = u64;
 pub const KINDS: [&str; 5] = ["log", "metric", "état \"a+b\" &c=%", "fault", "crash"];
 /// A misspelling of `fault` that no event has.
 pub const UNUSED_KIND: &str = "fualt";
+/// In the name of a tree that has large events too, on its trunks and above its forks.
+pub const LARGE_EVENTS: &str = "-large";
+const NODES_PER_LARGE_EVENT: u64 = 1000;
 const WORDS: [&[u8]; 8] =
     [b"boot", b"disk full", b"a+b=c&d", "żółw".as_bytes(), b"\"\\\n\0", b"retry", b"ok", b"\xff\xfe raw"];
 
@@ -41,7 +44,11 @@ impl Content {
             _ => None,
         };
         let count = [0, 1, 1, 1, 1, 1, 2, 4][draw() as usize % 8];
-        Self { key, events: (0..count).map(|_| event(&mut draw)).collect() }
+        let mut events: Vec<_> = (0..count).map(|_| event(&mut draw)).collect();
+        if tree.contains(LARGE_EVENTS) && draw() % NODES_PER_LARGE_EVENT == 0 {
+            events.push(large_event(&mut draw));
+        }
+        Self { key, events }
     }
 }
 
@@ -75,6 +82,14 @@ fn event(draw: &mut impl FnMut() -> u64) -> Event {
         body.extend(format!(" {:x};", draw() >> 32).bytes());
     }
     Event { kind: KINDS[kind].into(), time, body }
+}
+
+/// From 128 KiB to the limit of 4 MiB. It compresses to almost nothing, so its stored size hides what it takes.
+fn large_event(draw: &mut impl FnMut() -> u64) -> Event {
+    let (mut event, bytes) = (event(draw), (4 << 20) >> (draw() % 6));
+    // A twist may add a byte.
+    event.body.resize(bytes - 1, b' ');
+    event
 }
 
 /// The one difference between a conflicting resend and what was saved.
@@ -146,6 +161,19 @@ impl Batch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_tree_that_is_named_so_has_large_events() {
+        let largest = |tree: &str| {
+            (0..50_000)
+                .flat_map(|id| Content::of(tree, id).events)
+                .map(|event| event.body.len())
+                .max()
+                .unwrap()
+        };
+        assert!(largest("t") < 96 << 10);
+        assert_eq!(largest(&format!("t{LARGE_EVENTS}")), (4 << 20) - 1);
+    }
 
     #[test]
     fn every_twist_changes_exactly_its_node() {

@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use rootline_local::{Cluster, Config, Role};
 use tokio::time::sleep;
 
+use crate::content::LARGE_EVENTS;
 use crate::faults::{Injector, Proxy};
 use crate::history::{Entry, Recorder};
 use crate::http::Api;
@@ -105,7 +106,8 @@ impl RunArgs {
         recorder.record(&Entry::Began { seed, unix_ms });
         let api = Api::new(urls, self.token.clone(), recorder.clone())?;
         // The checker knows only this run's nodes, so the tree must be new even if the cluster is not.
-        let tree = format!("chaos-{seed}-{unix_ms}");
+        let tree =
+            format!("chaos-{seed}-{unix_ms}{}", if self.load.large_events { LARGE_EVENTS } else { "" });
         eprintln!(
             "Seed {seed}: loading {tree} for {} s, recording to {}",
             self.seconds,

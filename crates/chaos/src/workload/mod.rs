@@ -32,6 +32,9 @@ pub struct Load {
     /// More writers on the main tree, which grow many thin branches from trunks of large batches
     #[arg(long, default_value_t = 0)]
     branchers: usize,
+    /// Gives one node in a thousand an event of up to 4 MiB, which compresses well
+    #[arg(long)]
+    pub large_events: bool,
     /// Clients that ask the questions across the main tree. As many follow a search in it
     #[arg(long, default_value_t = 2)]
     surveyors: usize,
