@@ -4,8 +4,6 @@ Expected: the compact node, and a query node that counts the cores, stay within 
 rare kind is built and decoded in one piece, and nothing bounds its decoded size.
 """
 
-# Open: Large sparse events of a rare kind take nodes to 3.4 times `--memory`.
-
 from rig_arrow import *
 
 MEMORY, DUMPS = 256, int(os.environ.get("DUMPS", 2200))

@@ -12,8 +12,6 @@ job guess that it must compress its chunks; base/wire.rs, decompress, refuses ov
 --control gives the root a small event.
 """
 
-# Open: One large event above a fork is copied for each branch.
-
 from rig_arrow import *
 
 BRANCHES, ROOT_BYTES = 200, 4 if "--control" in sys.argv else 4 << 20

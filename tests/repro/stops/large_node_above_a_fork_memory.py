@@ -12,8 +12,6 @@ Buckets::close looks at the room.
 --control gives the root a small event.
 """
 
-# Open: One large event above a fork is copied for each branch.
-
 from rig_arrow import *
 
 BRANCHES, ROOT_BYTES, MIB = (

@@ -13,8 +13,6 @@ whole draft, and Bucket::payloads copies it into one Payloads, which counts in 3
 --control: events of 4 KiB.
 """
 
-# Open: So does one chain of large compressible events, at twice `--memory`.
-
 from rig_arrow import *
 
 small, control = "--small" in sys.argv, "--control" in sys.argv

@@ -11,7 +11,6 @@ such hole whose parts have copies for damage, since 0.4.0 would have listed the 
 --control has events of 30 bytes.
 """
 
-# Open: `verify` calls a sound tree of 0.3.0 damaged after the upgrade.
 # Needs: OLD_ROOTLINE
 
 import rig
