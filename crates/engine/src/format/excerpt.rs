@@ -112,14 +112,16 @@ impl Excerpt {
     }
 }
 
-/// The excerpts of a file's blocks by kind, of at most `most_bytes` together, and the other kinds unless they are
+type ByKind = BTreeMap<String, Excerpt>;
+
+/// The excerpts of a file's blocks, of at most `most_bytes` together, and the other kinds unless they are
 /// many. `None` if a block is malformed.
 pub fn excerpts_of(
     blocks: &[Block],
     share: usize,
     most_bytes: usize,
     levels: Levels,
-) -> Option<(BTreeMap<String, Excerpt>, Option<Vec<String>>)> {
+) -> Option<(ByKind, Option<Vec<String>>)> {
     let (mut rare, mut others) = rare_kinds(blocks, share, most_bytes);
     loop {
         let mut excerpts = rare.iter().map(|_| Some(Excerpt::default())).collect_vec();
