@@ -26,3 +26,6 @@ These were also run on real processes. Each time the levels were built, and `ver
 | 300 nodes of 65,536 empty events | 256 MiB | 129 MiB |
 | 120 nodes of 20,000 new kinds each | 512 MiB | 290 MiB |
 | 480 branches under 60 events of 4 MiB, written by 0.4.0, whose compact node was then replaced | 1 GiB | 227 MiB |
+
+**On the way.** `buckets_that_do_not_fit_are_gathered_again` failed in its closing audit, whose random question happened to group 52 MB of distinct bodies. The query node
+refused that for its memory, which the checker does not allow. The audit's nodes now have room for the answer. The builder's memory, the workload and the seed are as they were.
