@@ -16,9 +16,12 @@ named two nodes, and counts doubled. Adding the day's reproductions to a tree of
 | all copies share one stream, and send one batch at a time | it ends the races, but still knows a node only by its look |
 | record the source ids in the target | they would be nodes or events, which every count and export shows |
 | record them in the object of a stream's name | they would be backed up and dropped with the target. But it changes the API and a stored format |
-| **record them in a tree of their own** | chosen. It needs nothing new of a server |
+| **record them in a tree of their own** | chosen. It needs no new call or format |
 
-The price is the tree `rootline-copies`, which shows in `trees`, is not in the target's backup, and keeps the records of dropped targets.
+The price is a tree beside each target, which shows in `trees`, is not in the target's backup, and stays if the target is dropped by another client.
+
+The first version had one such tree for the cluster. A token that is limited to some trees could not reach it, and one that could would reach every team's records. So the tree is named after the
+target, and a token for a tree covers its records.
 
 ## Turns
 

@@ -15,11 +15,20 @@ pub struct Options {
     pub deadline: Duration,
     /// How long a live node may send nothing of a reply. A frozen node is left much sooner.
     pub timeout: Duration,
+    /// The same for a query, if it is longer. A node may work on one for 120 s before it answers.
+    pub query_timeout: Duration,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let (deadline, timeout) = (Duration::from_secs(60), Duration::from_secs(30));
-        Options { token: None, caller: None, ca_file: None, deadline, timeout }
+        Options {
+            token: None,
+            caller: None,
+            ca_file: None,
+            deadline,
+            timeout,
+            query_timeout: Duration::from_secs(150),
+        }
     }
 }

@@ -140,6 +140,6 @@ impl Client {
             // Frees the connection for the next call.
             reply.bytes().await.map(|_| receipt)
         };
-        self.transport.call(&request, read).await
+        self.transport.call(&Request { is_query: false, ..request }, read).await
     }
 }

@@ -17,6 +17,11 @@ pub fn validate_tree_name(name: &str) -> Result<()> {
     )))
 }
 
+/// The tree in which `copy-paths` keeps its records for this one. Long names that begin alike share one.
+pub fn copies_tree(name: &str) -> String {
+    format!("{name:.46}--rootline-copies")
+}
+
 /// Reads a decimal id. An error's message starts with `place`.
 pub fn parse_id(place: &str, text: &str) -> Result<NodeId> {
     decimal_id(text).map_err(|error| error.at(place))

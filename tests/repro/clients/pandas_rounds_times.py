@@ -4,8 +4,6 @@ Expected: exact times. python.md warns of this for the flat column of `events()`
 export's `events`. Needs pandas and the client.
 """
 
-# Open: pandas rounds nested times.
-
 import pandas
 import rootline
 from rig import *

@@ -7,8 +7,6 @@ Expected: the nodes, or an error and exit code 1.
 --control: 100 of them.
 """
 
-# Open: `search --all` panics past 4 GiB. Python's export holds the whole tree.
-
 import rootline
 from rig import *
 

@@ -9,8 +9,6 @@ Expected: with `--retry-for 50` the command gives the answer.
 --control: the question takes about 10 s.
 """
 
-# Open: A question that takes over 30 s never answers in Rust or on the command line.
-
 import random
 from urllib.parse import quote
 

@@ -10,8 +10,6 @@ Expected: some nodes are saved within 100 s. One batch alone takes 7 s.
 --control: the link has 3 MB/s.
 """
 
-# Open: On an uplink of 300 KB/s, neither `import` nor Python saves a node.
-
 import asyncio
 import random
 import socket

@@ -76,7 +76,7 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
         write!(out, r#"{{"ancestor":{}"#, serde_json::to_string(&Ancestor::from(fork))?)?;
         for (label, side) in ["a", "b"].into_iter().zip(&sides) {
             write!(out, r#","{label}":"#)?;
-            write_json_nodes(&mut out, &side.rows)?;
+            write_json_nodes(&mut out, std::slice::from_ref(&side.rows))?;
         }
         writeln!(out, "}}")?;
         return Ok(out.flush()?);

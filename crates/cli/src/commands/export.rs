@@ -10,7 +10,6 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use futures::future::OptionFuture;
-use parquet::errors::ParquetError;
 use rootline_client::{Client, Export};
 use rootline_protocol::{Format, NodeId, Rows, reply};
 use tokio::task::block_in_place;
@@ -19,6 +18,7 @@ use crate::exit::interruption;
 use crate::import::Progress;
 use crate::nodes::{NumberArgs, with_ids};
 use crate::output::parquet::ParquetFile;
+use crate::output::samples::Samples;
 use crate::output::{Draft, NodeFormat, Shape, count, export, note, seconds};
 
 #[derive(clap::Args)]
@@ -55,7 +55,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let write = async {
         let mut draft = if args.is_piped() { Draft::of_stdout() } else { Draft::create(&args.output) }?;
         let nodes = match format {
-            NodeFormat::Parquet => write_parquet(export, &mut draft).await.map_err(with_io_cause)?,
+            NodeFormat::Parquet => write_parquet(export, &mut draft).await?,
             _ => write_text(export, format, &mut draft).await?,
         };
         draft.commit().map(|()| nodes)
@@ -89,20 +89,23 @@ impl Args {
 }
 
 async fn write_parquet(export: Export, out: &mut Draft) -> Result<u64> {
-    let mut file = ParquetFile::new(BufWriter::with_capacity(1 << 20, out), Shape::Forest)?;
+    let mut file = ParquetFile::new(tempfile::tempfile_in(out.folder())?, Shape::Forest)?;
     let columns = file.columns();
     let begin = move || Ok(columns.row_groups());
     let nodes =
         each_part(export, begin, |groups, rows| groups.write(rows), |groups| file.append(groups)).await?;
-    file.finish()?.flush()?;
+    block_in_place(|| file.finish(out))?;
     Ok(nodes)
 }
 
 /// A part in text is many times its stored size, so it waits on disk.
 async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Result<u64> {
-    let folder = out.folder().map_or_else(std::env::temp_dir, Path::to_owned);
-    let begin = move || Ok(BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&folder)?));
-    let add = move |part: &mut BufWriter<File>, rows: &Rows| match format {
+    let folder = out.folder();
+    let (is_own_file, mut samples) = (out.own_file().is_some(), Samples::default());
+    let begin =
+        move || Ok((BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&folder)?), Samples::default()));
+    let add = move |(part, samples): &mut (BufWriter<File>, Samples), rows: &Rows| match format {
+        NodeFormat::Jsonl if is_own_file => Ok(samples.write(part, rows)?),
         NodeFormat::Csv => Ok(export::write_csv_rows(part, rows, Shape::Forest, false)?),
         NodeFormat::Jsonl => Ok(export::write_json_lines(part, rows)?),
         _ => Ok(part
@@ -110,14 +113,15 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
     };
     let (mut skipped, mut closing) = (0, Vec::new());
     match format {
-        NodeFormat::Csv => export::write_csv_heading(out, Shape::Forest)?,
+        NodeFormat::Csv => export::write_quoted_csv_heading(out, Shape::Forest)?,
         NodeFormat::Json => {
             out.write_all(&reply::opening(Format::Json))?;
             (skipped, closing) = (reply::separator(Format::Json).len(), reply::closing(Format::Json).into());
         }
         _ => {}
     }
-    let copy = |part: BufWriter<File>| {
+    let copy = |(mut part, of_part): (BufWriter<File>, Samples)| {
+        samples.write(&mut part, of_part.rows())?;
         let mut part = part.into_inner()?;
         // The first node has no separator before it.
         part.seek(io::SeekFrom::Start(std::mem::take(&mut skipped) as u64))?;
@@ -125,6 +129,7 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
     };
     let nodes = each_part(export, begin, add, copy).await?;
     out.write_all(&closing)?;
+    out.own_file().map(|file| samples.put_first(file)).transpose()?;
     Ok(nodes)
 }
 
@@ -163,16 +168,5 @@ impl<T, Add: Fn(&mut T, &Rows) -> Result<()>> Extend<Rows> for Part<T, Add> {
                 self.encoded = Err(error);
             }
         }
-    }
-}
-
-/// A closed pipe is told by its `io::Error`, which the Parquet writer wraps.
-fn with_io_cause(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast() {
-        Ok(ParquetError::External(cause)) => {
-            cause.downcast::<io::Error>().map_or_else(anyhow::Error::from_boxed, |cause| (*cause).into())
-        }
-        Ok(other) => other.into(),
-        Err(error) => error,
     }
 }

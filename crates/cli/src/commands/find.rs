@@ -3,14 +3,17 @@
 use anyhow::Result;
 use rootline_client::Client;
 use rootline_protocol::json::{Id, KeyMatches};
-use rootline_protocol::{ChildrenQuery, NodeId, SearchPage, SearchQuery, limits};
+use rootline_protocol::{ChildrenQuery, Format, NodeId, Rows, SearchPage, SearchQuery, limits, reply};
 
 use super::follow::follow;
 use crate::filter::{FilterArgs, SelectionArgs, warn_of_kinds};
 use crate::nodes::{NumberArgs, with_ids, with_key};
+use crate::output::export::write_json_items;
 use crate::output::{NodeFormat, OutputArgs, ReportFormat, Shape, note, print, print_json};
 
 const DEFAULT_LIMIT: u32 = 100;
+/// Pages are joined up to this size, so that their text lines up. One table cannot pass 4 GiB.
+const PIECE_BYTES: usize = 256 << 20;
 
 #[derive(clap::Args)]
 pub struct SearchArgs {
@@ -44,35 +47,53 @@ struct PageArgs {
     output: OutputArgs,
 }
 
+struct Found {
+    pieces: Vec<Rows>,
+    /// Without its rows.
+    last: SearchPage,
+}
+
 impl PageArgs {
     /// Joins pages, which `ask` gets by their limit and cursor.
     async fn gather(
         &self,
         ask: impl AsyncFn(usize, Option<String>) -> rootline_protocol::Result<SearchPage>,
-    ) -> Result<SearchPage> {
-        let most = if self.all { usize::MAX } else { self.limit.unwrap_or(DEFAULT_LIMIT) as usize };
-        let mut found = SearchPage { cursor: self.cursor.clone(), ..SearchPage::default() };
+    ) -> Result<Found> {
+        let mut left = if self.all { usize::MAX } else { self.limit.unwrap_or(DEFAULT_LIMIT) as usize };
+        let (mut pieces, mut cursor) = (Vec::<Rows>::new(), self.cursor.clone());
         loop {
-            let page = ask(limits::SEARCH_PAGE_NODES.min(most - found.rows.len()), found.cursor).await?;
-            found.rows.extend_from(&page.rows, 0..page.rows.len());
-            found = SearchPage { rows: found.rows, ..page };
-            if found.cursor.is_none() || found.rows.len() >= most {
-                return Ok(found);
+            let mut last = ask(limits::SEARCH_PAGE_NODES.min(left), cursor).await?;
+            let rows = std::mem::take(&mut last.rows);
+            left = left.saturating_sub(rows.len());
+            match pieces.last_mut() {
+                Some(piece) if piece.payloads.byte_len() + rows.payloads.byte_len() <= PIECE_BYTES => {
+                    piece.extend_from(&rows, 0..rows.len());
+                }
+                _ if rows.is_empty() => {}
+                _ => pieces.push(rows),
             }
+            if last.cursor.is_none() || left == 0 {
+                return Ok(Found { pieces, last });
+            }
+            cursor = last.cursor;
         }
     }
 
-    fn write(&self, tree: &str, found: &SearchPage, if_none: &str) -> Result<()> {
-        warn_of_kinds(tree, &found.unknown_kinds);
+    fn write(&self, tree: &str, Found { pieces, last }: &Found, if_none: &str) -> Result<()> {
+        warn_of_kinds(tree, &last.unknown_kinds);
         if self.output.format() == NodeFormat::Json {
-            return self
-                .output
-                .write(|out| Ok(out.write_all(&found.to_json()).and_then(|()| writeln!(out))?));
+            let without_nodes = last.to_json();
+            let (opening, rest) = without_nodes.split_at(reply::opening(Format::Json).len());
+            return self.output.write(|out| {
+                out.write_all(opening)?;
+                write_json_items(out, pieces)?;
+                Ok(out.write_all(rest).and_then(|()| writeln!(out))?)
+            });
         }
-        self.output.write_nodes(&found.rows, Shape::Forest, true)?;
-        match &found.cursor {
+        self.output.write_nodes(pieces, Shape::Forest, true)?;
+        match &last.cursor {
             Some(cursor) => note(format!("There may be more: say --all, or go on with --cursor {cursor}")),
-            None if found.rows.is_empty() => note(if_none),
+            None if pieces.is_empty() => note(if_none),
             None => {}
         }
         Ok(())
@@ -95,7 +116,9 @@ pub async fn search(client: Client, args: SearchArgs) -> Result<()> {
     };
     let found = args.selection.with(&client, &tree, &[], gather).await?;
     pages.write(&tree, &found, "No event matches.")?;
-    if let Some(since) = query.since.and(found.since).filter(|_| pages.output.format() != NodeFormat::Json) {
+    if let Some(since) =
+        query.since.and(found.last.since).filter(|_| pages.output.format() != NodeFormat::Json)
+    {
         note(format!("Go on from here with --since {since}"));
     }
     Ok(())

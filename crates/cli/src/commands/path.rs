@@ -112,7 +112,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let read = async |ids: &[NodeId]| Ok(client.path(&tree, ids[0], &query).await?);
     let path = with_ids(&client, &tree, &[leaf], numbers, read).await?;
     check_kinds(&client, &tree, &query.filter, &[&path.rows]).await?;
-    output.write_nodes(&path.rows, Shape::Path, shows_names)?;
+    output.write_nodes(std::slice::from_ref(&path.rows), Shape::Path, shows_names)?;
     if is_text && (output.is_terminal() || path.rows.is_empty()) {
         let events = path.rows.payloads.iter().flat_map(|payload| payload.events()).count();
         note(format!(
@@ -134,5 +134,5 @@ pub async fn union(client: Client, UnionArgs { tree, leaves, narrowing, output }
         }
     };
     check_kinds(&client, &tree, &path.filter, &[&rows]).await?;
-    output.write_nodes(&rows, Shape::Forest, true)
+    output.write_nodes(&[rows], Shape::Forest, true)
 }

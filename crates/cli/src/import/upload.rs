@@ -4,9 +4,11 @@
 //! at any time, sends the same content under the same ids, which the server saves once. No other file gets that stream.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
+use futures::stream::FuturesOrdered;
 use rootline_client::Client;
 use rootline_protocol::{Code, Error, NodeId};
 
@@ -14,6 +16,9 @@ use super::{Plan, Progress};
 use crate::nodes::exists;
 
 const BATCHES_IN_FLIGHT: usize = 8;
+/// Batches that share a narrow link may all be too slow for the node. So one goes first, and each that is saved within
+/// this time lets one more go.
+const PROMPT: Duration = Duration::from_secs(4);
 /// Fewer batches are in flight where single nodes would make them more than this.
 const BYTES_IN_FLIGHT: usize = 32 << 20;
 
@@ -110,13 +115,24 @@ impl Upload<'_> {
 
     pub async fn send(&self, first_id: NodeId, positions: Range<u32>) -> Result<()> {
         let Upload { client, tree, plan, progress } = self;
-        let appends = stream::iter(plan.batches(first_id, positions)?).map(async |batch| {
-            let batch = batch?;
-            client.append(tree, &batch).await?;
-            progress.bar.inc(batch.len() as u64);
-            Ok(())
-        });
-        let in_flight = (BYTES_IN_FLIGHT / plan.largest_node.max(1)).clamp(1, BATCHES_IN_FLIGHT);
-        appends.buffered(in_flight).try_collect().await
+        let most = (BYTES_IN_FLIGHT / plan.largest_node.max(1)).clamp(1, BATCHES_IN_FLIGHT);
+        let (mut batches, mut appends, mut at_once) =
+            (plan.batches(first_id, positions)?, FuturesOrdered::new(), 1);
+        loop {
+            for batch in batches.by_ref().take(at_once - appends.len().min(at_once)) {
+                appends.push_back(async move {
+                    let (batch, sent) = (batch?, Instant::now());
+                    client.append(tree, &batch).await?;
+                    progress.bar.inc(batch.len() as u64);
+                    anyhow::Ok(sent.elapsed())
+                });
+            }
+            at_once = match appends.try_next().await? {
+                Some(took) if took < PROMPT => most.min(at_once + 1),
+                Some(took) if took > 2 * PROMPT => (at_once - 1).max(1),
+                Some(_) => at_once,
+                None => return Ok(()),
+            };
+        }
     }
 }

@@ -31,30 +31,36 @@ impl OutputArgs {
     }
 
     /// `ids`: text also shows each node's id and key.
-    pub fn write_nodes(&self, rows: &Rows, shape: Shape, ids: bool) -> Result<()> {
+    pub fn write_nodes(&self, pieces: &[Rows], shape: Shape, ids: bool) -> Result<()> {
         let is_garbled = self.format() == NodeFormat::Parquet && self.is_terminal();
         ensure!(!is_garbled, "Parquet is not for a terminal; add --output FILE");
         let lines = if self.file().is_none() { EventLines::for_stdout() } else { EventLines::default() };
         self.write(|out| match self.format() {
-            NodeFormat::Text => Ok(EventLines { ids, ..lines }.write(out, rows)?),
-            NodeFormat::Json => Ok(export::write_json_nodes(out, rows).and_then(|()| writeln!(out))?),
-            NodeFormat::Jsonl => Ok(export::write_json_lines(out, rows)?),
+            NodeFormat::Text => {
+                Ok(pieces.iter().try_for_each(|rows| EventLines { ids, ..lines }.write(out, rows))?)
+            }
+            NodeFormat::Json => Ok(export::write_json_nodes(out, pieces).and_then(|()| writeln!(out))?),
+            NodeFormat::Jsonl => {
+                Ok(pieces.iter().try_for_each(|rows| export::write_json_lines(out, rows))?)
+            }
             NodeFormat::Csv => {
                 export::write_csv_heading(out, shape)?;
-                Ok(export::write_csv_rows(out, rows, shape, self.is_terminal())?)
+                Ok(pieces
+                    .iter()
+                    .try_for_each(|rows| export::write_csv_rows(out, rows, shape, self.is_terminal()))?)
             }
-            NodeFormat::Parquet => parquet::write_parquet(out, rows, shape),
+            NodeFormat::Parquet => parquet::write_parquet(out, pieces, shape),
         })
     }
 
-    pub fn write(&self, content: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
-        let buffered = |out: &mut dyn Write| {
+    pub fn write(&self, content: impl FnOnce(&mut (dyn Write + Send)) -> Result<()>) -> Result<()> {
+        let buffered = |out: &mut (dyn Write + Send)| {
             let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
             content(&mut out)?;
             Ok(out.flush()?)
         };
         match self.file() {
-            None => buffered(&mut io::stdout().lock()),
+            None => buffered(&mut io::stdout()),
             Some(path) => replace(path, buffered).with_context(|| format!("cannot write {}", path.display())),
         }
     }
@@ -64,7 +70,7 @@ impl OutputArgs {
     }
 }
 
-fn replace(path: &Path, content: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+fn replace(path: &Path, content: impl FnOnce(&mut (dyn Write + Send)) -> Result<()>) -> Result<()> {
     // The content is in memory, so the rest is brief. Letting it finish leaves no draft behind. A pipe has no draft.
     let _held_back = path.metadata().ok().is_none_or(|old| old.is_file()).then(interruption).transpose()?;
     let mut draft = Draft::create(path)?;

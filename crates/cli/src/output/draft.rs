@@ -39,8 +39,16 @@ impl Draft {
     }
 
     /// Where other temporary files of the same size have room.
-    pub fn folder(&self) -> Option<&Path> {
-        self.names.as_ref()?.1.parent()
+    pub fn folder(&self) -> PathBuf {
+        self.names
+            .as_ref()
+            .and_then(|(_, path)| path.parent())
+            .map_or_else(std::env::temp_dir, Path::to_owned)
+    }
+
+    /// Unless it is a descriptor, a device or a pipe, it can be read and changed until the commit.
+    pub fn own_file(&self) -> Option<&File> {
+        self.names.as_ref().map(|_| &self.file)
     }
 
     pub fn commit(self) -> Result<()> {

@@ -54,15 +54,21 @@ impl Shape {
 }
 
 /// `{"nodes": [...]}`, from the encoder that servers use.
-pub fn write_json_nodes(out: &mut dyn Write, rows: &Rows) -> io::Result<()> {
+pub fn write_json_nodes(out: &mut dyn Write, pieces: &[Rows]) -> io::Result<()> {
     out.write_all(&reply::opening(Format::Json))?;
-    for (index, part) in parts(rows, PART_NODES).enumerate() {
+    write_json_items(out, pieces)?;
+    out.write_all(&reply::closing(Format::Json))
+}
+
+/// What stands between the brackets.
+pub fn write_json_items(out: &mut dyn Write, pieces: &[Rows]) -> io::Result<()> {
+    for (index, part) in pieces.iter().flat_map(|rows| parts(rows, PART_NODES)).enumerate() {
         if index > 0 {
             out.write_all(&reply::separator(Format::Json))?;
         }
         out.write_all(&reply::encode_part(Format::Json, &part))?;
     }
-    out.write_all(&reply::closing(Format::Json))
+    Ok(())
 }
 
 pub fn write_json_lines(out: &mut dyn Write, rows: &Rows) -> io::Result<()> {
@@ -79,6 +85,13 @@ pub fn write_csv_heading(out: &mut dyn Write, shape: Shape) -> io::Result<()> {
         "depth,id,key,kind,time,body,body_base64{}",
         if shape == Shape::Forest { ",parent" } else { "" }
     )
+}
+
+/// Readers that guess the quoting from the first rows find it here, however late the first quoted cell comes.
+pub fn write_quoted_csv_heading(out: &mut dyn Write, shape: Shape) -> io::Result<()> {
+    let mut plain = Vec::new();
+    write_csv_heading(&mut plain, shape)?;
+    writeln!(out, "\"{}\"", String::from_utf8_lossy(&plain).trim_end().replace(',', "\",\""))
 }
 
 pub fn write_csv_rows(out: &mut dyn Write, rows: &Rows, shape: Shape, is_terminal: bool) -> io::Result<()> {
@@ -109,7 +122,8 @@ pub fn write_csv_rows(out: &mut dyn Write, rows: &Rows, shape: Shape, is_termina
                 Ok(text) => (text, String::new()),
                 Err(_) => ("", BASE64_STANDARD.encode(event.body)),
             };
-            let [kind, text, encoded] = [event.kind, text, &encoded].map(spreadsheet_text);
+            // Base64 may begin with `+`, but has none of the marks that make a formula call anything.
+            let [kind, text] = [event.kind, text].map(spreadsheet_text);
             write([&depth, &id, &key, &kind, &time, &text, &encoded, &parent])?;
         }
     }

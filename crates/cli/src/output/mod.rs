@@ -5,7 +5,9 @@ mod draft;
 mod escape;
 pub mod export;
 pub mod parquet;
+pub mod samples;
 mod text;
+mod times;
 
 use std::fmt::Display;
 use std::io::{self, Write};

@@ -1,6 +1,7 @@
 //! A Parquet file of nodes, whose row groups can be encoded on several threads.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Seek, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -9,19 +10,23 @@ use parquet::arrow::arrow_writer::{
     ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves,
 };
 use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::errors::ParquetError;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 use rootline_protocol::Rows;
 
 use super::export::{PART_NODES, Shape, parts};
+use super::times::{Times, rewrite_as_decimals};
 
 /// Readers share a file out among their threads by row groups.
 const GROUP_NODES: usize = 512 << 10;
 const GROUP_BYTES: usize = 128 << 20;
 
-pub struct ParquetFile<W: Write + Send> {
-    file: SerializedFileWriter<W>,
+/// It waits in a temporary file, since the type of its times is known only at its end.
+pub struct ParquetFile {
+    file: SerializedFileWriter<File>,
+    times: Times,
     columns: Columns,
 }
 
@@ -38,16 +43,17 @@ pub struct RowGroups {
     closed: Vec<Vec<ArrowColumnChunk>>,
     /// Empty between groups.
     open: Vec<ArrowColumnWriter>,
+    times: Times,
     nodes: usize,
     bytes: usize,
 }
 
-impl<W: Write + Send> ParquetFile<W> {
-    pub fn new(out: W, shape: Shape) -> Result<Self> {
+impl ParquetFile {
+    pub fn new(temporary: File, shape: Shape) -> Result<Self> {
         let schema = shape.record_batch(&Rows::default()).schema();
         let (file, factory) =
-            ArrowWriter::try_new(out, schema, Some(properties()))?.into_serialized_writer()?;
-        Ok(ParquetFile { file, columns: Columns { factory: factory.into(), shape } })
+            ArrowWriter::try_new(temporary, schema, Some(properties()))?.into_serialized_writer()?;
+        Ok(ParquetFile { file, times: Times::default(), columns: Columns { factory: factory.into(), shape } })
     }
 
     pub fn columns(&self) -> Columns {
@@ -55,6 +61,7 @@ impl<W: Write + Send> ParquetFile<W> {
     }
 
     pub fn append(&mut self, groups: RowGroups) -> Result<()> {
+        self.times.add(groups.times);
         for chunks in groups.finish()? {
             let mut group = self.file.next_row_group()?;
             chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
@@ -63,8 +70,14 @@ impl<W: Write + Send> ParquetFile<W> {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<W> {
-        Ok(self.file.into_inner()?)
+    pub fn finish(self, out: impl Write + Send) -> Result<()> {
+        let (mut file, mut out) = (self.file.into_inner()?, BufWriter::with_capacity(1 << 20, out));
+        if self.times.need_decimals() {
+            return rewrite_as_decimals(&file, out, properties()).map_err(with_io_cause);
+        }
+        file.rewind()?;
+        io::copy(&mut BufReader::with_capacity(1 << 20, file), &mut out)?;
+        Ok(out.flush()?)
     }
 }
 
@@ -85,12 +98,20 @@ fn properties() -> WriterProperties {
 
 impl Columns {
     pub fn row_groups(&self) -> RowGroups {
-        RowGroups { columns: self.clone(), closed: Vec::new(), open: Vec::new(), nodes: 0, bytes: 0 }
+        RowGroups {
+            columns: self.clone(),
+            closed: Vec::new(),
+            open: Vec::new(),
+            times: Times::default(),
+            nodes: 0,
+            bytes: 0,
+        }
     }
 }
 
 impl RowGroups {
     pub fn write(&mut self, rows: &Rows) -> Result<()> {
+        self.times.note(rows);
         for part in parts(rows, PART_NODES) {
             if self.open.is_empty() {
                 // The group's number matters only to encrypted files.
@@ -122,10 +143,21 @@ impl RowGroups {
     }
 }
 
-pub fn write_parquet(out: &mut dyn Write, rows: &Rows, shape: Shape) -> Result<()> {
-    let mut file = ParquetFile::new(Vec::new(), shape)?;
+pub fn write_parquet(out: impl Write + Send, pieces: &[Rows], shape: Shape) -> Result<()> {
+    let mut file = ParquetFile::new(tempfile::tempfile()?, shape)?;
     let mut groups = file.columns().row_groups();
-    groups.write(rows)?;
+    pieces.iter().try_for_each(|rows| groups.write(rows))?;
     file.append(groups)?;
-    Ok(out.write_all(&file.finish()?)?)
+    file.finish(out)
+}
+
+/// A closed pipe is told by its `io::Error`, which the Parquet writer wraps.
+fn with_io_cause(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast() {
+        Ok(ParquetError::External(cause)) => {
+            cause.downcast::<io::Error>().map_or_else(anyhow::Error::from_boxed, |cause| (*cause).into())
+        }
+        Ok(other) => other.into(),
+        Err(error) => error,
+    }
 }

@@ -107,3 +107,18 @@ async fn a_killed_copy_is_continued_by_any_other_while_its_batches_land() {
     copy(&world, "t", "kept", &leaves[..1]).await;
     assert_eq!(size(&world, "kept").await, TRUNK + 2);
 }
+
+#[tokio::test]
+async fn the_records_go_with_their_target_for_a_token_and_for_a_drop() {
+    let long = "k".repeat(63);
+    let tokens = format!("root\nteam trees=t,kept,{long}");
+    let world = World::with(|config| _ = config.node_env.insert("ROOTLINE_ADMIN_TOKEN".into(), tokens)).await;
+    let as_team = async |args: &[&str]| world.program().ok(&[&["--token", "team"], args].concat()).await;
+    world.write("file", "key,parent_key\nz,\n");
+    as_team(&["import", "t", "file"]).await;
+    as_team(&["copy-paths", "t", "kept", "z"]).await;
+    assert_eq!(as_team(&["trees"]).await, "kept\nkept--rootline-copies\nt\n");
+    as_team(&["drop", "kept"]).await;
+    assert_eq!(as_team(&["trees"]).await, "t\n");
+    as_team(&["copy-paths", "t", &long, "z"]).await;
+}

@@ -28,6 +28,8 @@ use crate::Options;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// Low, so that service resumes promptly after a takeover. A node can ask for more.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+/// A batch that fails after this long may have shared too narrow a link with the others.
+const SLOW_FAILURE: Duration = Duration::from_secs(5);
 /// A request's body adds to its timeout as if it moved this slowly.
 const SLOW_UPLOAD_BYTES_PER_S: u64 = 256 << 10;
 
@@ -40,6 +42,8 @@ pub(crate) struct Request {
     /// Of the reply.
     pub accepted: Format,
     pub body: Bytes,
+    /// A node may think long about it.
+    pub is_query: bool,
     /// Goes to the stream's owner, if one is known.
     pub follows_hint: bool,
     /// Unset by a caller that will know better than a timer when a `sequence_gap` has closed.
@@ -51,6 +55,7 @@ pub(crate) struct Request {
 impl Request {
     pub fn new(method: Method, target: impl Into<String>) -> Request {
         Request {
+            is_query: matches!(method, Method::GET | Method::POST),
             method,
             target: target.into(),
             format: Format::Json,
@@ -93,6 +98,7 @@ pub(crate) struct Transport {
     headers: Arc<HeaderMap>,
     pub deadline: Duration,
     timeout: Duration,
+    query_timeout: Duration,
     pub on_retry: Option<RetryObserver>,
 }
 
@@ -113,6 +119,7 @@ impl Transport {
             headers: headers.into(),
             deadline: options.deadline,
             timeout: options.timeout,
+            query_timeout: options.query_timeout.max(options.timeout),
             on_retry: None,
         };
         options.caller.iter().try_for_each(|caller| transport.set_caller(caller))?;
@@ -145,19 +152,24 @@ impl Transport {
     where
         F: Future<Output = Result<T>>,
     {
-        let started = Instant::now();
+        let mut started = Instant::now();
         let (mut retries, place) = (0, request.first_id.map(|first_id| self.window.enter(first_id)));
         let held = || place.as_ref().filter(|place| place.is_held());
         loop {
-            if let Some(place) = held() {
+            while let Some(place) = held() {
                 let time_left = self.deadline.saturating_sub(started.elapsed());
                 let _or_one_last_try = timeout(time_left, place.until_free()).await;
+                // To wait behind batches that are being saved is not to fail.
+                match self.window.last_saved().filter(|&saved| saved > started && !self.deadline.is_zero()) {
+                    Some(saved) => started = saved,
+                    None => break,
+                }
             }
             let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
             let error = match async { read(self.send(&node, request).await?).await }.await {
                 Err(error) if request.is_retried_after(&error) => error,
                 result => {
-                    place.iter().for_each(|_| self.window.widen(sent.elapsed()));
+                    place.iter().filter(|_| result.is_ok()).for_each(|_| self.window.widen(sent.elapsed()));
                     return Outcome { result, retries };
                 }
             };
@@ -170,7 +182,7 @@ impl Transport {
                 return Outcome { result: Err(error), retries };
             }
             self.on_retry.iter().for_each(|observe| observe(&error, sent.elapsed()));
-            if error.code == Code::Overloaded && place.is_some() {
+            if (error.code == Code::Overloaded || sent.elapsed() >= SLOW_FAILURE) && place.is_some() {
                 self.window.narrow();
             }
             if held().is_none() {
@@ -214,14 +226,15 @@ impl Transport {
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);
         let response = if node.is_given() { self.pool.request(sent) } else { self.proven_pool.request(sent) };
-        let began = Instant::now();
-        let response = reply::wait(node, self.timeout.saturating_add(upload), response).await?;
+        let (began, timeout) =
+            (Instant::now(), if request.is_query { self.query_timeout } else { self.timeout });
+        let response = reply::wait(node, timeout.saturating_add(upload), response).await?;
         // Refusals are quick however busy the node is.
         if response.status() == StatusCode::OK {
             node.replied_in(began.elapsed());
         }
         let (head, body) = response.into_parts();
-        let reply = Reply { head, body, node: node.clone(), timeout: self.timeout };
+        let reply = Reply { head, body, node: node.clone(), timeout };
         if reply.head.status == StatusCode::OK { Ok(reply) } else { Err(reply.into_error().await) }
     }
 }

@@ -1,4 +1,4 @@
-//! How many of a stream's batches may be on their way: all, until a node is overloaded. Then only the oldest,
+//! How many of a stream's batches may be on their way: all, until a node is overloaded or a batch fails slowly. Then only the oldest,
 //! and more as they are saved: quickly once replies are prompt again.
 //!
 //! None can be saved before a refused one. Were each to retry by itself, the node would spend its time on their
@@ -10,6 +10,7 @@ use std::time::Duration;
 use rootline_protocol::NodeId;
 use rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 /// A call that takes longer has waited among many.
 const SLOW: Duration = Duration::from_millis(600);
@@ -25,6 +26,7 @@ struct State {
     unsaved: BTreeSet<NodeId>,
     /// `None` while there is no limit.
     size: Option<f64>,
+    last_saved: Option<Instant>,
 }
 
 /// One batch, until it is dropped.
@@ -54,7 +56,13 @@ impl Window {
     pub fn widen(&self, took: Duration) {
         let step = if took < SLOW { 1.0 } else { 0.125 };
         let wider = |size: f64| Some(size + step).filter(|&size| size < STREAM_BATCHES_IN_FLIGHT as f64);
-        self.0.send_modify(|state| state.size = state.size.and_then(wider));
+        self.0.send_modify(|state| {
+            (state.size, state.last_saved) = (state.size.and_then(wider), Some(Instant::now()))
+        });
+    }
+
+    pub fn last_saved(&self) -> Option<Instant> {
+        self.0.borrow().last_saved
     }
 }
 

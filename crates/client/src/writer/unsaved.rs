@@ -5,28 +5,38 @@
 
 use std::io::{Write, stderr};
 use std::sync::Once;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-static WRITERS: AtomicUsize = AtomicUsize::new(0);
-/// A forked child inherits the count, but not the duty.
-static PROCESS: AtomicU32 = AtomicU32::new(0);
+/// A process's id in the upper half, and how many such writers it has. A forked child inherits the count, but not the duty.
+static WRITERS: AtomicU64 = AtomicU64::new(0);
 
 /// Counts one writer as holding such nodes.
-pub(super) struct Unsaved(());
+pub(super) struct Unsaved {
+    process: u32,
+}
+
+fn own_writers(writers: u64) -> u32 {
+    if (writers >> 32) as u32 == std::process::id() { writers as u32 } else { 0 }
+}
+
+fn count(change: i32) {
+    let process = u64::from(std::process::id()) << 32;
+    let changed = |writers| Some(process | u64::from(own_writers(writers).saturating_add_signed(change)));
+    _ = WRITERS.fetch_update(Ordering::SeqCst, Ordering::SeqCst, changed);
+}
 
 impl Unsaved {
     pub fn new() -> Unsaved {
         static HOOK: Once = Once::new();
         HOOK.call_once(|| {
-            PROCESS.store(std::process::id(), Ordering::SeqCst);
             #[expect(unsafe_code, reason = "the standard library has no hook at exit")]
             // SAFETY: the function takes nothing, lives as long as the program and does not unwind.
             unsafe {
                 libc::atexit(fail_if_any)
             };
         });
-        WRITERS.fetch_add(1, Ordering::SeqCst);
-        Unsaved(())
+        count(1);
+        Unsaved { process: std::process::id() }
     }
 
     /// The writer is gone, so it stays counted.
@@ -38,17 +48,37 @@ impl Unsaved {
 
 impl Drop for Unsaved {
     fn drop(&mut self) {
-        WRITERS.fetch_sub(1, Ordering::SeqCst);
+        if self.process == std::process::id() {
+            count(-1);
+        }
     }
 }
 
 extern "C" fn fail_if_any() {
-    if WRITERS.load(Ordering::SeqCst) > 0 && PROCESS.load(Ordering::SeqCst) == std::process::id() {
+    if own_writers(WRITERS.load(Ordering::SeqCst)) > 0 {
         _ = writeln!(stderr(), "rootline: a writer was not closed, and nodes may be lost; await its close()");
         #[expect(unsafe_code, reason = "`exit` must not be called again from its own hook")]
         // SAFETY: it only ends the process.
         unsafe {
             libc::_exit(1)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forked_child_answers_for_its_own_writers_only() {
+        let parent = std::process::id() + 1;
+        WRITERS.store(u64::from(parent) << 32 | 1, Ordering::SeqCst);
+        let counted = || own_writers(WRITERS.load(Ordering::SeqCst));
+        assert_eq!(counted(), 0);
+        let own = Unsaved::new();
+        drop(Unsaved { process: parent });
+        assert_eq!(counted(), 1);
+        drop(own);
+        assert_eq!(counted(), 0);
     }
 }

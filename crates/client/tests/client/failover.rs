@@ -97,3 +97,16 @@ async fn a_slow_node_that_is_alive_is_waited_for_until_the_timeout() {
     let error = append(&Client::with_options(&node.url, hasty).unwrap()).await.unwrap_err();
     assert!(error.is_retryable() && error.message.contains("no reply"), "{error}");
 }
+
+#[tokio::test]
+async fn a_query_is_waited_for_longer_than_an_append() {
+    let node = Mock::start(|_| async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        saved(BATCH)
+    })
+    .await;
+    let hasty =
+        Options { timeout: Duration::from_millis(50), deadline: Duration::ZERO, ..Options::default() };
+    assert!(Options::default().query_timeout > Duration::from_secs(120));
+    assert_eq!(Client::with_options(&node.url, hasty).unwrap().list_trees().await, Ok(Vec::new()));
+}

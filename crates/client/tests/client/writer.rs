@@ -271,3 +271,29 @@ async fn a_durability_future_lets_its_batch_fill_outlives_the_writer_and_gives_i
     let outcomes = futures::future::try_join_all(futures).await.unwrap();
     assert_eq!(outcomes, [Ok(FIRST), Ok(FIRST + 1), Err(Code::Conflict.error("no"))]);
 }
+
+#[tokio::test]
+async fn batches_that_fail_together_on_a_narrow_link_go_one_by_one() {
+    const ROOM: usize = 100;
+    let (stream, link) = (Stream::default(), Arc::new(Semaphore::new(ROOM)));
+    // The link carries two batches in time. With more on it, the node gives up on each after a while.
+    let over_the_link = move |stream: Stream, seen: Seen| {
+        let link = link.clone();
+        async move {
+            let _on_its_way = link.acquire().await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            if link.available_permits() >= ROOM - 2 {
+                return stream.save(&seen);
+            }
+            sleep(Duration::from_secs(5)).await;
+            refuse(Code::Unavailable.error("the body is too slow"))
+        }
+    };
+    let client = stream.serve(over_the_link).await.client().with_deadline(Duration::from_secs(10));
+    let options = WriterOptions { batch_nodes: 1, ..WriterOptions::default() };
+    let writer = client.writer_with("t", options).await.unwrap();
+    for _ in 0..8 {
+        writer.append(None, None, &[]).await.unwrap();
+    }
+    assert_eq!(writer.close().await, Ok(FIRST + 8));
+}

@@ -58,9 +58,11 @@ impl Trees {
         *self == Trees::All
     }
 
+    /// The records of copies into a tree go with it.
     pub fn includes(&self, tree: &str) -> bool {
         let matches = |pattern: &String| {
             pattern.strip_suffix('*').map_or(pattern == tree, |prefix| tree.starts_with(prefix))
+                || tree == rootline_protocol::copies_tree(pattern.trim_end_matches('*'))
         };
         match self {
             Trees::All => true,

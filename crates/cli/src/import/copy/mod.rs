@@ -44,12 +44,12 @@ pub struct Added {
 
 pub async fn copy_into(client: &Client, tree: &str, paths: &Paths, progress: &Progress) -> Result<Added> {
     client.create_tree(tree, None).await?;
-    let records = Records::open(client, client.incarnation(tree).await?).await?;
+    let records = Records::open(client, tree).await?;
     let (mut patience, mut known_turns) = (FIRST_PATIENCE, 0);
     loop {
         let earlier = records.read().await?;
         let turn = earlier.len();
-        ensure!(turn >= known_turns, "the tree {} has lost records of earlier copies", records::TREE);
+        ensure!(turn >= known_turns, "the tree {} has lost records of earlier copies", records.tree);
         if let Some((first_id, nodes)) = earlier.last().and_then(|last| last.stream) {
             settle(client, tree, first_id, nodes, patience, progress).await?;
         }

@@ -1,16 +1,15 @@
 //! What each copy set out to add to a tree, and from where.
 //!
-//! A node has no room for that beside its key and events, so the records of all targets are nodes of a tree of their
-//! own. A target's are one named stream: the server takes one content for each id, so each turn has one winner.
+//! A node has no room for that beside its key and events, so the records are nodes of a tree beside the target. They
+//! are one named stream: the server takes one content for each id, so each turn has one winner.
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
-use rootline_protocol::{Batch, Event, NodeId, PathQuery};
+use rootline_protocol::{Batch, Event, NodeId, PathQuery, copies_tree};
 use serde::{Deserialize, Serialize};
 
-pub const TREE: &str = "rootline-copies";
 /// It names the encoding too: a [`Record`] in postcard, in zstd.
 const KIND: &str = "copy-1";
 /// A longer record begins in its node's ancestors.
@@ -73,27 +72,28 @@ impl Origins {
 /// Those of one target.
 pub struct Records<'a> {
     client: &'a Client,
+    pub tree: String,
     /// The target's incarnation: the stream's name, and each record's key.
     name: String,
     first_id: NodeId,
 }
 
 impl<'a> Records<'a> {
-    pub async fn open(client: &'a Client, target: Incarnation) -> Result<Records<'a>> {
-        let name = target.to_string();
-        client.create_tree(TREE, None).await?;
-        Ok(Records { client, first_id: client.open_named_stream(TREE, &name).await?, name })
+    pub async fn open(client: &'a Client, target: &str) -> Result<Records<'a>> {
+        let (tree, name) = (copies_tree(target), client.incarnation(target).await?.to_string());
+        client.create_tree(&tree, None).await?;
+        Ok(Records { client, first_id: client.open_named_stream(&tree, &name).await?, tree, name })
     }
 
     /// Oldest first.
     pub async fn read(&self) -> Result<Vec<Record>> {
-        let turns = self.client.find_key(TREE, &self.name).await?.len() as u64;
+        let turns = self.client.find_key(&self.tree, &self.name).await?.len() as u64;
         let read = async |id: NodeId| {
-            let pieces = self.client.path(TREE, id, &PathQuery::default()).await?.rows.payloads;
+            let pieces = self.client.path(&self.tree, id, &PathQuery::default()).await?.rows.payloads;
             let events = pieces.iter().flat_map(|piece| piece.events()).filter(|event| event.kind == KIND);
             let bytes = Vec::from_iter(events.map(|event| event.body)).concat();
             let decode = || anyhow::Ok(postcard::from_bytes(&zstd::decode_all(&bytes[..])?)?);
-            decode().with_context(|| format!("node {id} of {TREE} is not the record of a copy"))
+            decode().with_context(|| format!("node {id} of {} is not the record of a copy", self.tree))
         };
         stream::iter(self.first_id..self.first_id + turns)
             .map(read)
@@ -110,7 +110,7 @@ impl<'a> Records<'a> {
         for piece in ancestors.chunks(PIECE_BYTES) {
             let id = match parent {
                 Some(parent) => parent + 1,
-                None => self.client.open_stream(TREE).await?,
+                None => self.client.open_stream(&self.tree).await?,
             };
             self.append(id, parent.replace(id), None, piece).await?;
         }
@@ -120,6 +120,6 @@ impl<'a> Records<'a> {
     async fn append(&self, id: NodeId, parent: Option<NodeId>, key: Option<&str>, body: &[u8]) -> Result<()> {
         let mut batch = Batch { first_id: id, parents: vec![parent], ..Batch::default() };
         batch.payloads.push(key, [Event { kind: KIND, time: None, body }]);
-        Ok(self.client.append(TREE, &batch).await.map(drop)?)
+        Ok(self.client.append(&self.tree, &batch).await.map(drop)?)
     }
 }
