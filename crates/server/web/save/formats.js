@@ -15,7 +15,7 @@ const csvLine = (cells) => `${cells.join(",")}\n`;
 
 function nodeLines({ depth, id, key, events }, ...last) {
   const line = ({ kind, time, body, body_base64 }) =>
-    csvLine([depth, id, text(key), text(kind), time, text(body), text(body_base64), ...last]);
+    csvLine([depth, id, text(key), text(kind), time, text(body), body_base64, ...last]);
   return (events.length > 0 ? events : [{}]).map(line).join("");
 }
 
@@ -23,7 +23,7 @@ function groupLine({ kind, body, body_base64, count, shallowest, shallowest_dept
   return csvLine([
     text(kind),
     text(body),
-    text(body_base64),
+    body_base64,
     count,
     shallowest,
     shallowest_depth,
