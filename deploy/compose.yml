@@ -15,7 +15,7 @@ x-container: &container
 x-node: &node
   <<: *container
   depends_on: [store]
-  mem_limit: 2g
+  mem_limit: 3g
   stop_grace_period: 30s
   healthcheck:
     test: [CMD, curl, --fail, --silent, "http://127.0.0.1:7401/healthz"]

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import pytest
 
 HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parents[1]
+BUILT = PROJECT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/rootline"
 SCRIPTS = sorted(HERE.glob("*/*.py"))
 GIVE_UP_S = 900
 
@@ -32,13 +34,14 @@ def case(script: Path):
     if why := mark(script, "By hand"):
         marks.append(pytest.mark.skipif(not os.environ.get("BY_HAND"), reason=why))
     if needed := mark(script, "Needs"):
-        marks.append(pytest.mark.skipif(not os.environ.get(needed), reason=f"{needed} is not set"))
+        is_there = os.environ.get(needed) or shutil.which(needed)
+        marks.append(pytest.mark.skipif(not is_there, reason=f"it needs {needed}"))
     return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")
 
 
 @pytest.mark.parametrize("script", [case(script) for script in SCRIPTS])
 def test_script(script: Path, tmp_path: Path) -> None:
-    program = Path(os.environ.get("ROOTLINE", PROJECT / "target/debug/rootline")).resolve()
+    program = Path(os.environ.get("ROOTLINE", BUILT)).resolve()
     env = {**os.environ, "ROOTLINE": str(program), "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
     log = tmp_path / "output"
     with log.open("w") as output:
@@ -60,9 +63,11 @@ def test_script(script: Path, tmp_path: Path) -> None:
         said = log.read_text(errors="replace")
         print(said[-8000:])
 
-    verdicts = re.findall(r"^(DEFECT|OK): (.*)", said, re.MULTILINE)
+    verdicts = re.findall(r"^(DEFECT|OK|SKIPPED): (.*)", said, re.MULTILINE)
     assert verdicts, f"the script ended with {status} and no verdict"
     verdict, what = verdicts[-1]
+    if (status, verdict) == (0, "SKIPPED"):
+        pytest.skip(what)
     if (status, verdict) == (1, "DEFECT"):
         raise Defect(what)
     assert (status, verdict) == (0, "OK")

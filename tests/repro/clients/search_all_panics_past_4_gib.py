@@ -7,6 +7,8 @@ Expected: the nodes, or an error and exit code 1.
 --control: 100 of them.
 """
 
+# By hand: it takes 10 GB of memory.
+
 import rootline
 from rig import *
 

@@ -4,6 +4,8 @@ Merging the log takes about 25 MB/s each way, and all else can wait. Expected: t
 and no append is refused. Wants 8 free cores, 15 GB of disk and four minutes. LINK_MB and RUN_S change the link and the length.
 """
 
+# By hand: it measures a rate.
+
 import asyncio
 
 from rig_store import *

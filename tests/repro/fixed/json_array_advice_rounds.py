@@ -3,6 +3,8 @@
 Expected: the array imports exactly, or the advice changes no value. Shows only with jq 1.6, which Debian 12 and Ubuntu 22.04 have.
 """
 
+# Needs: jq
+
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT)

@@ -4,6 +4,8 @@ Expected (CHANGELOG.md: files "that all compact nodes build"; operating.md: "Add
 share the building, so that none writes over 90% of the spans' bytes. With PARTITIONS=8 they do.
 """
 
+# By hand: it measures a rate.
+
 from rig_arrow import *
 
 PARTITIONS, STREAMS, ROUNDS, N, WIDTH = int(os.environ.get("PARTITIONS", 1)), 8, 15, 50_000, 25

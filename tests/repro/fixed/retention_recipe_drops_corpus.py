@@ -4,6 +4,8 @@ Expected: the whole corpus is carried over, or the recipe stops before its `drop
 folder. Needs jq.
 """
 
+# Needs: jq
+
 import re
 
 from rig_arrow import *

@@ -8,7 +8,6 @@ The ten reads follow one another with no pause (store/mod.rs, read_in), so a bur
 Expected: errors while it lasts, and nodes that serve afterwards.
 --control has an outage of the same length."""
 
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

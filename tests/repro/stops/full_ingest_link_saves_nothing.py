@@ -13,6 +13,8 @@ same happens again. It sets in once a node's slots in flight exceed about 7.7 s 
 Expected: batches are saved at about the link's rate, and the excess waits or gets 429.
 --control has 16 writers on the same link, which is then just as full."""
 
+# By hand: it measures a rate.
+
 import random
 from collections import Counter
 

@@ -9,6 +9,7 @@ Expected: the store never runs out of files, and the run ends with every answer 
 --control has six nodes.
 """
 
+# By hand: it takes the whole machine.
 # Open: A hundred nodes under the user's load use up the store's 20,000 open files, and appends fail for two minutes.
 
 from rig import *

@@ -9,6 +9,8 @@ Cause: server/src/transport/tls.rs, `peer_roots`, gives an empty list of authori
 Expected: appends go on. --control names the same authority with --tls-ca. Needs openssl.
 """
 
+# Needs: openssl
+
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "256MiB")

@@ -9,6 +9,7 @@ commits, not two. After each such wait the log counts as silent, and for a secon
 Expected: at least four fifths of the older program's rate.
 --control has no slow keys."""
 
+# By hand: it measures a rate.
 # Open: With slow keys, appends run at about 70% of 0.3.0's rate.
 # Needs: OLD_ROOTLINE
 

@@ -9,6 +9,8 @@ Cause: server/src/transport/tls.rs, `TlsArgs::acceptor`, checks only that the ke
 Expected: the nodes keep the old certificate and raise the metric. --control renews with a good one. Needs openssl.
 """
 
+# Needs: openssl
+
 import ssl
 
 from rig import *

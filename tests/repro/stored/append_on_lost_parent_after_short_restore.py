@@ -10,7 +10,6 @@ last slots, which were spared, and at the witness, which is raised only every 4 
 Expected: the append fails, or its path can be read after the restart.
 --control waits 5 s before the store goes back, so that the witness shows the loss."""
 
-
 from rig import *
 
 control = "--control" in sys.argv

@@ -13,7 +13,6 @@ first attempt. Until the node notices the restore, seconds later, it deletes wha
 Expected: every node that was acknowledged before the copy was taken is served after the restart.
 --control stops the compact node before the store goes back."""
 
-
 from rig import *
 
 control, TREES = "--control" in sys.argv, 12

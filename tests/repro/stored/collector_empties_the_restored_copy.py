@@ -9,7 +9,6 @@ Expected: the restarted nodes serve every tree of the copy.
 --control goes back 1 s after the last drop, so that the nodes have exited before the grace period ends.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -8,7 +8,6 @@ Expected: the grown tree answers and is sound.
 --control leaves out the restore that fails.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

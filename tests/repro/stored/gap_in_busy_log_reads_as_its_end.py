@@ -8,7 +8,6 @@ Cause: lsm/holes.rs, first_that_is_no_stray, takes up to two slots without a vou
 Expected: every acknowledged node or an error, and every node once the lost slot has been put back.
 --control deletes nothing."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -9,7 +9,6 @@ Cause: `catalog/NAME` is the only record that a name was used, so catalog/lifecy
 Expected: the node's path, or an error other than `unknown_node`.
 --control deletes nothing."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

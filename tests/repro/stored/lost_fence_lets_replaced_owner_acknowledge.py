@@ -9,7 +9,6 @@ Cause: ingest/log.rs, Log::commit, takes a won slot for a commit however long ag
 Expected: whatever is acknowledged can be read.
 --control deletes nothing."""
 
-
 from rig_gateway import *
 
 

@@ -6,7 +6,6 @@ The loss therefore reads as a restore. Expected: the follower's token and the ne
 fence. They must not be told that the tree has lost appends.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -8,7 +8,6 @@ Cause: lsm/holes.rs proves a hole only by a later slot. Until a merge, nothing e
 Expected: all six nodes, or an error.
 --control deletes nothing."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

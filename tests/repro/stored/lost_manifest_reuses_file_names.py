@@ -12,7 +12,6 @@ is higher (lsm/continuity.rs, continues).
 Expected: the path, `corrupt`, a retryable error, or a node that stops. Never `unknown_node`.
 --control leaves the manifest alone."""
 
-
 from rig_store import *
 
 control = "--control" in sys.argv

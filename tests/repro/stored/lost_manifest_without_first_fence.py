@@ -6,7 +6,6 @@ Cause: `is_uncollected` (lsm/lost_manifest.rs) takes a missing slot 0 for a log 
 Expected: `corrupt`, never a smaller tree or `unknown_node` for a node that was acknowledged.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -10,7 +10,6 @@ Partition::continues takes the sound manifest for another history, so read_manif
 Expected: the token gives the two later nodes, and no node stops.
 --control deletes nothing."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

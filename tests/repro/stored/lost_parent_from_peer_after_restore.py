@@ -9,7 +9,6 @@ Cause: node.rs, Node::answer, Request::Ancestries, answers from the cache on a l
 Expected: the append fails, or its path can be read after the restart.
 --control sends the append 4 s later."""
 
-
 from rig import *
 
 

@@ -9,7 +9,6 @@ crates/cli/src/import/upload.rs finds an earlier import by its content only if t
 Expected: no node twice, whether the second import succeeds or fails.
 --control deletes nothing."""
 
-
 from rig_store import *
 
 N, c = 150_000, Cluster(*SMALL, "--memory", "1GiB")

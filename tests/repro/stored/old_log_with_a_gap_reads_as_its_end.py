@@ -9,7 +9,6 @@ so lsm/holes.rs takes its slots for strays.
 Expected: all six nodes, or an error.
 --control lets no week pass, which gives `corrupt`."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -9,7 +9,6 @@ Expected: the later file is kept, so that the newest manifest brings its nodes b
 --control appends nothing in between.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

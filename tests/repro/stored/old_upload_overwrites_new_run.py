@@ -7,7 +7,6 @@ between" can do harm. Cause: the restored manifest gives its job numbers out aga
 Expected: the woken node exits and changes nothing, so what was acknowledged after the restore can still be read.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

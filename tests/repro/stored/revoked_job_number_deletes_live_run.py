@@ -7,7 +7,6 @@ collector deletes every file of that number without asking whether the manifest 
 Expected: the run's files stay, and the nodes, all of which were in the copy, can be read.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -10,7 +10,6 @@ Expected: the late restore fails, and the live tree keeps every acknowledged app
 --control kills the first restore before the second begins.
 """
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -11,7 +11,6 @@ same names, to other files. The witness (store/witness.rs) is not in the tree's 
 Expected: the lost node is unknown and the new one is found, or the query node stops.
 --control restarts the query node too."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

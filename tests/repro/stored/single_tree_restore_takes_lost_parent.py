@@ -10,7 +10,6 @@ Cause: ingest/parents.rs takes the parent from the node's cache. Log::commit loo
 Expected: the append fails, or its path can be read.
 --control puts the whole store back."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

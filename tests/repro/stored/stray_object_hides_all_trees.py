@@ -5,7 +5,6 @@ Cause: `live_names` in engine/src/catalog/directory.rs loads every listed key as
 Expected: the tree is listed.
 """
 
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT)

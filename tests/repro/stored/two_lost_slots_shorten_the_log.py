@@ -8,7 +8,6 @@ Cause: lsm/holes.rs, Holes::Watched. A reader lists the log only every 10 s, and
 Expected: the whole count, or an error.
 --control deletes only one slot, which gives `corrupt`."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

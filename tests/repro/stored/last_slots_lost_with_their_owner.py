@@ -1,0 +1,28 @@
+"""All nodes are killed just after three acknowledgements, and those slots are lost. The rest reads as the whole log.
+
+Promise: a loss gives `corrupt`, never a shorter log.
+Cause: the record of a log's end lags by about 3 s.
+
+Expected: all six nodes, or an error. --control deletes nothing.
+"""
+
+# Open: If a log's last 3 s are lost together with its owner, the rest reads as the whole log.
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
+c.stop("compact0")
+must(ingest, "PUT", "/v1/trees/t?partitions=1")
+a, slots = stream(ingest, "t"), lambda: {key for key in objects(store, "trees/") if "/log/" in key}
+for n in range(6):
+    if n == 3:
+        time.sleep(5)
+        kept = slots()
+    append(ingest, "t", [node(a + n, None, ("log", "step"))])
+c.stop("ingest0"), c.stop("query0")
+for key in [] if "--control" in sys.argv else slots() - kept:
+    call(store, "DELETE", "/rootline/" + key)
+c.start("ingest0"), c.start("query0")
+total = json.loads(call(query, "GET", "/v1/trees/t/counts")[1]).get("total")
+verdict(total not in (None, 6), f"counts give {total} of 6 acknowledged nodes with no error")
