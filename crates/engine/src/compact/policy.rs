@@ -106,7 +106,9 @@ fn since_full_run(
     settings: &Settings,
 ) -> Option<(Duration, Duration)> {
     manifest.runs.last().filter(|run| run.bytes() >= settings.full_run_bytes)?;
-    Some((runtime.age(manifest.floor_ms()), last_fill(manifest).min(settings.light_merge_interval)))
+    // After the store's clock is set back, a time far ahead must not read as just now.
+    let age = Duration::from_millis(runtime.unix_ms().abs_diff(manifest.floor_ms()));
+    Some((age, last_fill(manifest).min(settings.light_merge_interval)))
 }
 
 /// How long the log took to gather the last run.
