@@ -97,6 +97,10 @@ def test_the_retention_recipe_drops_a_tree_only_when_all_is_carried_over(
     subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=True)
     assert "monday" not in client.trees()
     assert client.tree("tuesday").describe().events_by_kind == {"corpus": 10_050, "crash": 1}
+    assert subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=False).returncode == 1
+    assert [len((tmp_path / name).read_text().split()) for name in ("keep.txt", "new-ids.txt")] == [
+        10_051
+    ] * 2
 
 
 def test_the_manual_runs_from_top_to_bottom(cluster: Cluster) -> None:
