@@ -11,7 +11,6 @@ policy.rs, log_merge, starts no merge while one is claimed. So the owner, which 
 Expected: the owner takes the merge over, and appends go on.
 --control kills the compact node at the moment that it loses the store."""
 
-# Open: The only compact node loses the store in mid-merge, and appends get 429 for as long as it lives.
 
 from rig_store import *
 

@@ -177,7 +177,7 @@ impl Compactor {
     /// For an owner with the memory to merge its own logs.
     pub fn look_at_own_log(self: &Arc<Self>, tree: &Tree, number: u16) {
         let partition = tree.partition(number);
-        if policy::is_filling(&partition.known(), &self.storage.settings) {
+        if policy::needs_its_owner(&partition.known(), &self.storage.settings) {
             // Its tree may have been dropped.
             partition.renew_manifest(&Trace::default());
             self.request(Chore::partition(tree, number));

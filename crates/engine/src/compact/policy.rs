@@ -41,8 +41,7 @@ pub fn upkeep(manifest: &Manifest, held_from: u64, settings: &Settings) -> Optio
         runs.iter().map(Run::bytes).sum::<u64>() >= settings.recent_run_bytes || runs.len() >= RECENT_RUNS
     });
     // With this, no mix of runs stops the appends for good.
-    let is_stuck =
-        || manifest.backlog_percent(settings) >= CROWDED && !manifest.is_claimed(&(0..manifest.floor));
+    let is_stuck = || is_crowded(manifest, settings) && !manifest.is_claimed(&(0..manifest.floor));
     if manifest.closed {
         return None;
     }
@@ -64,6 +63,33 @@ pub fn is_settled(view: &View, settings: &Settings) -> bool {
 /// Whether the compact nodes are not keeping up with [`upkeep`].
 pub fn is_behind(manifest: &Manifest, settings: &Settings) -> bool {
     manifest.backlog_percent(settings) >= CROWDED / 2
+}
+
+/// How long an owner waits for others to do what its appends will wait for.
+pub fn patience(settings: &Settings) -> Duration {
+    2 * settings.store_deadline
+}
+
+/// Whether appends will soon wait for this job.
+pub fn holds_up_appends(view: &View, work: &Work, settings: &Settings) -> bool {
+    if is_log_merge(&view.manifest, work) {
+        is_filling(view, settings)
+    } else {
+        is_crowded(&view.manifest, settings)
+    }
+}
+
+/// Whether they will soon wait for any.
+pub fn needs_its_owner(view: &View, settings: &Settings) -> bool {
+    is_filling(view, settings) || !view.is_closed() && is_crowded(&view.manifest, settings)
+}
+
+pub fn is_log_merge(manifest: &Manifest, work: &Work) -> bool {
+    matches!(work, Work::Merge(slots) if slots.start == manifest.floor)
+}
+
+fn is_crowded(manifest: &Manifest, settings: &Settings) -> bool {
+    manifest.backlog_percent(settings) >= CROWDED
 }
 
 /// Whether the job is worth offering to a node with less to do. `view` has the log.
@@ -174,7 +200,7 @@ pub fn run_merge(manifest: &Manifest, held_from: u64, settings: &Settings) -> Op
         0 => 0,
         multiple => 1 + multiple.ilog(settings.merge_fan_in as u64),
     };
-    let is_crowded = manifest.backlog_percent(settings) >= CROWDED;
+    let is_crowded = is_crowded(manifest, settings);
     let is_free = |run: &Run| {
         !run.is_full(settings)
             && (run.slots.end <= held_from || is_crowded && run.slots.start > held_from)

@@ -11,7 +11,11 @@ const BUSY: f64 = 0.5;
 /// A rest doubles with each slow merge in a row, since each such try holds the log up again.
 const RESTS: std::ops::Range<Duration> = Duration::from_secs(30)..Duration::from_secs(480);
 
+/// An owner that the compact nodes have left waiting does without them for this long.
+const STANDS_IN_FOR: Duration = Duration::from_secs(120);
+
 pub struct Stamina {
+    stands_in_until: Instant,
     rests_until: Instant,
     next_rest: Duration,
     /// When it last read its CPU time.
@@ -21,11 +25,24 @@ pub struct Stamina {
 impl Stamina {
     pub fn new(storage: &Storage) -> Self {
         let now = Instant::now();
-        Stamina { rests_until: now, next_rest: RESTS.start, cpu: (now, storage.runtime.busy_time()) }
+        Stamina {
+            stands_in_until: now,
+            rests_until: now,
+            next_rest: RESTS.start,
+            cpu: (now, storage.runtime.busy_time()),
+        }
     }
 
     pub fn is_resting(&self) -> bool {
         Instant::now() < self.rests_until
+    }
+
+    pub fn stand_in(&mut self) {
+        self.stands_in_until = Instant::now() + STANDS_IN_FOR;
+    }
+
+    pub fn stands_in(&self) -> bool {
+        Instant::now() < self.stands_in_until
     }
 
     /// For an owner, whose appends need the CPU more.

@@ -2,7 +2,7 @@
 //!
 //! | duty | takes | stays |
 //! |---|---|---|
-//! | the owner | a busy log's merge, from its memory. All else only if its appends would soon wait for that | while the log is busy |
+//! | the owner | a busy log's merge, from its memory. All else only if its appends would soon wait for that, and then also what others have claimed and do not finish | while the log is busy |
 //! | the keeper | all that is left. It also collects garbage | until the partition has settled |
 //! | a helper | a large job that the keeper has offered, being busier | until that is published |
 
@@ -46,6 +46,8 @@ struct Visit<'a> {
     /// The log's floor, and when another node last moved it. Its end, and since when that has been so.
     floor: (u64, Instant),
     end: (u64, Instant),
+    /// The floor, and since when an owner has left it to others.
+    waiting: (u64, Instant),
     /// How many merges of the log this node has claimed, and the floor and the time of the last.
     log_merges: u32,
     log_merge: Option<(u64, Instant)>,
@@ -72,6 +74,7 @@ pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) ->
         partition,
         floor: (0, now),
         end: (0, now),
+        waiting: (0, now),
         log_merges: 0,
         log_merge: None,
         chore: is_keeper.then(|| Chore::partition(tree, number)),
@@ -145,7 +148,10 @@ impl Visit<'_> {
         }
 
         let interval = self.log_interval(&view);
-        let is_alone = compactor.membership.roster().count(Role::Compact) == 0;
+        if duty == Duty::Owner && self.is_left_waiting(&view) {
+            self.stamina.stand_in();
+        }
+        let is_alone = compactor.membership.roster().count(Role::Compact) == 0 || self.stamina.stands_in();
         let takes_log =
             follows_log || duty == Duty::Owner && (!self.stamina.watch_cpu(storage).is_resting() || is_alone);
         let log_merge = policy::log_merge(&view, self.last_merged().elapsed() >= interval, settings);
@@ -161,7 +167,7 @@ impl Visit<'_> {
                     self.worker.collect(manifest);
                 }
                 is_idle
-                    && !policy::is_filling(&known, settings)
+                    && !policy::needs_its_owner(&known, settings)
                     && !policy::is_busy(manifest, &storage.runtime, settings)
             }
             Duty::Keeper => {
@@ -236,9 +242,18 @@ impl Visit<'_> {
             let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.levels(), claim);
             async move { (job.await, counted).0 }
         };
-        // A new member may be in the manifest before it is in the roster.
-        let is_lost =
-            |claim: &Claim<Work>, seen| seen >= settings.housekeeping_interval && !is_serving(claim.holder);
+        let is_lost = |claim: &Claim<Work>, seen| {
+            // A compact node may serve, and yet be unable to finish: the store may refuse it, or only its uploads.
+            let is_stuck = duty == Duty::Owner
+                && seen >= policy::patience(settings)
+                && roster
+                    .serving()
+                    .iter()
+                    .any(|member| member.id == claim.holder && member.role == Role::Compact)
+                && policy::holds_up_appends(view, &claim.work, settings);
+            // A new member may be in the manifest before it is in the roster.
+            is_stuck || seen >= settings.housekeeping_interval && !is_serving(claim.holder)
+        };
         if let Some(manifest) = self.worker.update(&*view.manifest, is_lost, next, start).await? {
             let is_log_merge =
                 |claim: &Claim<Work>| claim.holder == me && Some(&claim.work) == log_merge.as_ref();
@@ -277,6 +292,19 @@ impl Visit<'_> {
         if self.compactor.membership.me.role == Role::Compact {
             self.compactor.request(Chore::Levels { tree: self.tree.name.clone(), id: self.tree.id });
         }
+    }
+
+    /// Whether a log that is full enough has waited too long for others to merge it.
+    fn is_left_waiting(&mut self, view: &View) -> bool {
+        let (settings, floor) = (&self.tree.storage.settings, view.manifest.floor);
+        let is_own = |claim: &Claim<Work>| {
+            claim.holder == self.compactor.membership.me.id
+                && policy::is_log_merge(&view.manifest, &claim.work)
+        };
+        if self.waiting.0 != floor || view.manifest.jobs.claims.iter().any(is_own) {
+            self.waiting = (floor, Instant::now());
+        }
+        policy::is_filling(view, settings) && self.waiting.1.elapsed() >= policy::patience(settings)
     }
 
     fn last_merged(&self) -> Instant {

@@ -8,6 +8,7 @@ mod archive;
 mod backups;
 mod collection;
 mod commits;
+mod cut_off_compactors;
 mod damage;
 mod fencing;
 mod freshness;

@@ -1,0 +1,62 @@
+//! Compact nodes that answer their peers, and can finish no job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::Settings;
+use rootline_sim::Tree;
+use rootline_sim::layout::Object;
+use rootline_sim::world::{Mishap, Request, World};
+
+use crate::kit::*;
+use crate::merging::{busy_logs, keep_writing};
+
+/// Appends go on for four minutes while the store refuses these requests of every compact node, from the middle of a merge on.
+async fn assert_appends_go_on(
+    world: &Arc<World>,
+    compact_nodes: usize,
+    is_refused: fn(&Request) -> bool,
+    is_busy: bool,
+) {
+    let settings = Settings { backlog_slots: 256, ..busy_logs() };
+    let (_, tree) = scene_with(world, [1, 1, compact_nodes], settings).await;
+    let is_compact = |request: &Request| request.caller.starts_with("compact");
+    let upload = world
+        .store
+        .trap_next(Mishap::Error, move |request| is_compact(request) && request.writes(Object::Data));
+    let mut pen = Pen::start(&tree, 5).await;
+    upload.sprung().await;
+    let cut = world.store.trap_all(Mishap::Error, move |request| is_compact(request) && is_refused(request));
+    write(&tree, &mut pen, is_busy).await;
+    cut.release();
+    assert_intact(&tree).await;
+}
+
+async fn write(tree: &Tree, pen: &mut Pen, is_busy: bool) {
+    for _ in 0..240 {
+        tree.cluster.process("ingest-0").add_busy_time(Duration::from_millis(900) * is_busy.into());
+        keep_writing(tree, pen, 1).await;
+    }
+}
+
+#[test]
+fn appends_go_on_when_every_compact_node_loses_the_store_in_a_merge() {
+    for compact_nodes in [1, 3] {
+        stories(
+            0..2,
+            |world| async move { assert_appends_go_on(&world, compact_nodes, |_| true, false).await },
+        );
+    }
+}
+
+#[test]
+fn appends_go_on_when_only_the_uploads_of_compact_nodes_fail() {
+    stories(0..2, |world| async move {
+        assert_appends_go_on(&world, 1, |request| request.writes(Object::Data), false).await
+    });
+}
+
+#[test]
+fn an_owner_whose_cpu_is_full_stands_in_for_compact_nodes_that_are_cut_off() {
+    stories(0..2, |world| async move { assert_appends_go_on(&world, 1, |_| true, true).await });
+}
