@@ -139,32 +139,35 @@ class Batch:
         self.first_id, self.ends_stream = first_id, ends_stream
         #: For each node the batch's size so far, parent, key and events' fields. The garbage collector
         #: soon stops looking at such a flat tuple.
-        self._slots: dict[int, tuple[Any, ...] | Batch] = {}
+        self._slots: dict[int, tuple[Any, ...] | Batch | None] = {}
 
-    def tail(self) -> "Tail":
-        """The first free slot of this batch or a later one."""
+    def tail(self) -> "Tail | None":
+        """The first free slot of this batch or a later one, unless one on the way is unlinked."""
         batch = self
         while count := len(batch._slots):
             last = batch._slots[count - 1]
+            if last is None:
+                return None
             if not isinstance(last, Batch):
                 return batch, count, last[0]
             batch = last
         return batch, 0, 0
 
-    def end_of_stream(self) -> int:
-        """The id that the next node gets."""
-        batch, slot, _ = self.tail()
-        return batch.first_id + slot
-
     def put(self, slot: int, content: "tuple[Any, ...] | Batch") -> bool:
         """Fails if the slot has been filled since `tail` gave it."""
         return self._slots.setdefault(slot, content) is content
 
-    def cut(self) -> "Batch":
-        """Returns the batch that follows."""
-        while (tail := self.tail())[0] is self:
+    def cut(self) -> None:
+        while (tail := self.tail()) and tail[0] is self:
             self.put(tail[1], Batch(self.first_id + tail[1]))
+
+    def following(self) -> "Batch":
+        """Of a batch that is cut and still linked."""
         return cast(Batch, self._slots[len(self._slots) - 1])
+
+    def unlink(self) -> None:
+        """Or whatever keeps this batch, such as a traceback, would keep all later ones."""
+        self._slots[len(self._slots) - 1] = None
 
     def encode(self) -> EncodedBatch:
         """Of a batch that is cut."""

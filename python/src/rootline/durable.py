@@ -9,6 +9,8 @@ from collections.abc import Callable, Generator
 from concurrent.futures import CancelledError, Future
 from typing import TYPE_CHECKING, Any
 
+from rootline import exits
+from rootline.errors import is_same
 from rootline.senders import Senders
 
 if TYPE_CHECKING:
@@ -16,7 +18,7 @@ if TYPE_CHECKING:
 
 
 class Agenda:
-    """A thread that makes each call once its node is saved or its writer has ended, in id order."""
+    """A thread that makes each call once its node is saved or is waited for no more, in id order."""
 
     def __init__(self, senders: Senders, name: str) -> None:
         self._senders = senders
@@ -24,7 +26,6 @@ class Agenda:
         self._heap: list[tuple[int, int, list[Callable[[], None]]]] = []
         self._asked = itertools.count()
         self._is_calling = False
-        self.calls_made = 0
         self.thread = threading.Thread(target=self._run, name=name, daemon=True)
 
     def add(self, node: int, call: Callable[[], None]) -> None:
@@ -36,7 +37,8 @@ class Agenda:
             _call_once(once)
 
     def is_due(self, node: int) -> bool:
-        return node < self._senders.durable_until or self._senders.has_ended()
+        senders = self._senders
+        return node < senders.durable_until or senders.has_ended() or senders.given_up is not None
 
     def is_idle(self) -> bool:
         return not (self._has_due_call() or self._is_calling)
@@ -51,7 +53,6 @@ class Agenda:
             has_ended, self._is_calling = self._senders.has_ended(), True
             while self._has_due_call():
                 _call_once(heapq.heappop(self._heap)[2])
-                self.calls_made += 1
             self._is_calling = False
             self._senders.bell.ring()
 
@@ -65,7 +66,7 @@ def _call_once(once: list[Callable[[], None]]) -> None:
 
 
 class Durable(Future[int]):
-    """Gives the node's id once it is saved, or the error that ended its writer. It can also be awaited.
+    """Gives the node's id once it is saved, or the error that ended its writer or its `close`.
 
     Waiting for it, by `result` or `await`, sends the node's batch at once. A callback lets the batch fill.
     What a callback raises fails the writer's `close`, or else the process.
@@ -108,19 +109,23 @@ class Durable(Future[int]):
 
     def result(self, timeout: float | None = None) -> int:
         if error := self.exception(timeout):
+            self._outbox.tell(error)
             raise error
         return self._node
 
     def add_done_callback(self, fn: Callable[[Future[int]], object]) -> None:
         def call() -> None:
+            was_told = self._outbox.is_told
             try:
                 fn(self)
             except BaseException as error:
-                # That the node is not saved is for the writer to tell.
-                if error is not self._outcome.get(self._node):
-                    self._outbox.callback_failed(error)
+                if not self._outbox.is_in_callback():  # What was raised here has not reached the caller.
+                    self._outbox.is_told = was_told
+                self._outbox.callback_failed(error, is_echo=is_same(error, self._outcome.get(self._node)))
                 if isinstance(error, KeyboardInterrupt) and not self._outbox.is_in_callback():
                     raise
+            finally:
+                exits.count_callback_step()
 
         if self.done():
             call()
@@ -132,7 +137,11 @@ class Durable(Future[int]):
             self.exception()
         if not self.done():
             self._outbox.hurry(self._node + 1)
-        return asyncio.wrap_future(self).__await__()
+        try:
+            return (yield from asyncio.wrap_future(self).__await__())
+        except Exception as error:
+            self._outbox.tell(error)
+            raise
 
     def _complete(self) -> None:
         if self.done() and self.cancelled():

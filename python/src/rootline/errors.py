@@ -1,10 +1,13 @@
 """The errors, sorted by the caller's next move: repeat the call, or change something first."""
 
+import copy
 import json
 from collections.abc import Mapping, Sequence
-from typing import ClassVar
+from typing import ClassVar, TypeVar
 
 import urllib3
+
+E = TypeVar("E", bound=BaseException)
 
 
 class RootlineError(Exception):
@@ -150,6 +153,19 @@ def from_reply(url: str, status: int, headers: Mapping[str, str], body: bytes) -
     if isinstance(error, UnknownParent) and fields.get("parent"):
         error.parent = int(fields["parent"])
     return error
+
+
+def fresh(error: E) -> E:
+    """A copy to raise. An error that is kept must not be: its traceback would keep the callers' variables."""
+    if not isinstance(error, RootlineError):
+        return error
+    twin = copy.copy(error)
+    twin.__cause__ = error.__cause__
+    return twin
+
+
+def is_same(error: BaseException, other: BaseException | None) -> bool:
+    return other is not None and type(error) is type(other) and error.args == other.args
 
 
 def _retry_after(headers: Mapping[str, str]) -> float:

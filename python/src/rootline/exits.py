@@ -23,9 +23,12 @@ from typing import Any
 
 from rootline import workers
 
-#: For each open writer, a call that returns once its nodes are saved or their loss is reported. It says
-#: whether a callback ran meanwhile.
-_savers: set[Callable[[], bool]] = set()
+CALLBACK_THREAD = "rootline-callbacks"
+#: Grows whenever a callback on such a thread returns, or appends while the process ends.
+callback_steps = 0
+
+#: For each open writer, a call that returns once its nodes are saved or their loss is reported.
+_savers: set[Callable[[], None]] = set()
 _losses: set[str] = set()
 #: Two threads that find one loss print it once, and neither ends the process before it is printed.
 _reporting = threading.RLock()
@@ -42,15 +45,25 @@ def is_ending() -> bool:
     return bool(_endings)
 
 
-def watch(save: Callable[[], bool]) -> None:
+def count_callback_step() -> None:
+    global callback_steps
+    if threading.current_thread().name == CALLBACK_THREAD:
+        callback_steps += 1
+
+
+def will_save_again() -> bool:
+    """Whether the saving that is under way will come back for a node that this thread appends now."""
+    return threading.current_thread().name == CALLBACK_THREAD and not _is_saving_over
+
+
+def watch(save: Callable[[], None]) -> bool:
+    """Says whether it is called even if a pool ends the process."""
     _savers.add(save)
-    if workers.is_worker() and not _sigterm.catch():
-        workers.leave_note(str(hash(save)))  # In case SIGTERM comes, and nothing can save them.
+    return not workers.is_worker() or _sigterm.catch()
 
 
-def unwatch(save: Callable[[], bool]) -> None:
+def unwatch(save: Callable[[], None]) -> None:
     _savers.discard(save)
-    workers.withdraw_note(str(hash(save)))
     if not _savers:
         _sigterm.let_go()
         if _savers and workers.is_worker():  # Another thread has just opened one.
@@ -83,18 +96,27 @@ def _ending() -> Iterator[None]:
 
 
 def _save() -> bool:
+    """Goes round until the callbacks rest, since they may append to any writer. Says whether one ran."""
+    before, seen = callback_steps, None
     try:
-        have_callbacks_run = [save() for save in _savers.copy()]
+        while seen != callback_steps:
+            seen = callback_steps
+            for save in _savers.copy():
+                save()
     except BaseException as interruption:
         if _savers:
             report_loss(f"nodes may be lost, since saving them was interrupted by {interruption!r}")
         return False
-    return any(have_callbacks_run)
+    return callback_steps != before
+
+
+def _report_workers() -> None:
+    for pid in workers.take_notes():
+        report_loss(f"the worker {pid} has ended, and may have lost nodes or their hand-overs")
 
 
 def _fail_if_lost() -> None:
-    for pid in workers.take_notes():
-        report_loss(f"the worker {pid} has ended, and may have lost nodes or their hand-overs")
+    _report_workers()
     if _losses:
         for output in (sys.stdout, sys.stderr):
             with suppress(Exception):
@@ -102,26 +124,37 @@ def _fail_if_lost() -> None:
         _unwrapped[0](1)
 
 
-def _save_or_fail(*, is_abrupt: bool = True) -> None:
-    if _save() and is_abrupt and workers.is_worker() and not workers.flush_queues():
-        report_loss("what the last callbacks put into a queue may be lost, since nobody reads it")
-    for save in _savers.copy():
-        workers.withdraw_note(str(hash(save)))
-    _fail_if_lost()
-
-
-def _end_for_good(*, is_abrupt: bool = True) -> None:
+def _save_for_good() -> bool:
     global _is_saving_over
     _endings.add(object())
-    _save_or_fail(is_abrupt=is_abrupt)
+    have_callbacks_run = _save()
     _is_saving_over = True
+    return have_callbacks_run
+
+
+def _at_exit() -> None:
+    _save_for_good()
+    _report_workers()
+    try:
+        if _losses:
+            workers.end_helpers()
+    finally:
+        _fail_if_lost()
+
+
+def _at_sigterm() -> None:
+    if _save_for_good():
+        workers.flush_queues()  # What nobody reads from a worker that was told to stop is not wanted.
+    _fail_if_lost()
 
 
 def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(end)
     def wrapper(*arguments: Any, **named: Any) -> Any:
         with _ending():  # An `exec` that fails comes back.
-            _save_or_fail(is_abrupt=end is _unwrapped[0])
+            if _save() and not workers.flush_queues() and workers.is_worker():
+                report_loss("what the last callbacks put into a queue may be lost, since nobody reads it")
+            _fail_if_lost()
             return end(*arguments, **named)
 
     return wrapper
@@ -163,8 +196,8 @@ def _forget_parent() -> None:
 
 
 # On import and not with the first writer: `os._exit(work())` looks the function up before the work.
-_sigterm = workers.Sigterm(_end_for_good, _unwrapped[0])
-atexit.register(_end_for_good, is_abrupt=False)
+_sigterm = workers.Sigterm(_at_sigterm, _unwrapped[0])
+atexit.register(_at_exit)
 _wrap_everywhere(os._exit, os.execv, os.execve)
 _add_finalizers()
 multiprocessing.util.register_after_fork(_sigterm, _add_finalizers)  # A worker starts without finalizers.

@@ -14,12 +14,18 @@ import pyarrow as pa
 #: with this metadata also opens where the client is not imported.
 _EVENTS_DTYPE = "V7400"
 
-_DTYPES = (("parent", "uint64", "UInt64"), ("time", "int64", "Int64"), ("events", "object", _EVENTS_DTYPE))
-_COLUMNS = [
-    {"name": name, "field_name": name, "pandas_type": kind, "numpy_type": dtype, "metadata": None}
-    for name, kind, dtype in _DTYPES
-]
-FOR_PANDAS = {b"pandas": json.dumps({"index_columns": [], "columns": _COLUMNS}).encode()}
+_DTYPES = {"parent": ("uint64", "UInt64"), "time": ("int64", "Int64"), "events": ("object", _EVENTS_DTYPE)}
+
+
+def for_pandas(*names: str) -> dict[bytes, bytes]:
+    """Names only these columns, since a caller may add any other, of any type."""
+    columns = [
+        {"name": name, "field_name": name, "pandas_type": kind, "numpy_type": dtype, "metadata": None}
+        for name, (kind, dtype) in _DTYPES.items()
+        if name in names
+    ]
+    return {b"pandas": json.dumps({"index_columns": [], "columns": columns}).encode()}
+
 
 with suppress(ImportError):
     from pandas.api.extensions import ExtensionDtype, register_extension_dtype

@@ -36,6 +36,8 @@ class RecentKeys:
         #: By number, each with `RECENT_KEYS` keys. `None` stands for a key that came more than once.
         self._generations: dict[int, dict[str, int | None]] = {}
         self._added = itertools.count()
+        #: The keys of appends that are under way or were interrupted, whose nodes may be in.
+        self.unsure: dict[object, str] = {}
         #: No forgotten node comes after this one.
         self.forgotten_until: int | None = None
 
@@ -51,4 +53,6 @@ class RecentKeys:
 
     def look_up(self, key: str) -> list[int | None]:
         """One id if exactly one recent node has this key, and nothing if none has."""
+        if key in self.unsure.copy().values():
+            return [None]
         return [keys[key] for keys in self._generations.copy().values() if key in keys]

@@ -21,7 +21,7 @@ from collections.abc import Callable
 from rootline import exits, limits
 from rootline.batch import Batch, EventFields
 from rootline.durable import Agenda, Durable
-from rootline.errors import BadRequest, CallbackFailed, RetryableError, TooLarge, Unavailable
+from rootline.errors import BadRequest, CallbackFailed, RetryableError, TooLarge, Unavailable, fresh, is_same
 from rootline.keys import RecentKeys
 from rootline.senders import Senders
 from rootline.streams import Stream
@@ -38,13 +38,15 @@ class Outbox:
         self._keys = RecentKeys()
         #: Two threads, so that a callback may take its time, append, and wait for another future.
         self.completions = Agenda(self._senders, "rootline-futures")
-        self.callbacks = Agenda(self._senders, "rootline-callbacks")
+        self.callbacks = Agenda(self._senders, exits.CALLBACK_THREAD)
         self._keeper = threading.Thread(target=self._finish_if_abandoned, name="rootline-keeper", daemon=True)
         #: The first that a callback raised, until `close` raises it or it is reported.
         self._callback_error: BaseException | None = None
+        #: What a callback raised since `close` had given its node up. It counts if a later `close` succeeds.
+        self._missed_hand_over: BaseException | None = None
         self._is_closing = self._is_abandoned = False
         #: The caller knows that nodes are unsaved: a call has raised the failure, or `close` has timed out.
-        self._is_told = False
+        self.is_told = False
         #: The loss of nodes, or a callback that does not return, is printed.
         self._is_reported = self._is_stuck = False
 
@@ -52,20 +54,16 @@ class Outbox:
     def durable_until(self) -> int:
         return self._senders.durable_until
 
-    @property
-    def failure(self) -> BaseException | None:
-        return self._senders.failure
-
     def start(self) -> None:
         for thread in (self.callbacks.thread, self._keeper, self.completions.thread, *self._senders.threads):
             thread.start()
-        exits.watch(self._save_at_exit)
+        self._senders.notes.are_needed = not exits.watch(self._save_at_exit)
 
     def add(self, parent: int | None, key: str | None, events: EventFields, size: int) -> int:
         self._check_process()
         senders, stream_end = self._senders, self.first_id + limits.STREAM_IDS
         while True:
-            batch, slot, used = senders.unsent.tail()
+            batch, slot, used = senders.tail()
             node = batch.first_id + slot
             if senders.failure or batch.ends_stream or (self._is_closing and not self.is_in_callback()):
                 raise self._tell_failure() or BadRequest("the writer is closed")
@@ -78,14 +76,17 @@ class Outbox:
             elif slot == limits.BATCH_NODES or used + size > senders.batch_bytes:
                 self._make_room(batch, node)
                 continue
-            if batch.put(slot, (used + size, parent, key, *events)):
+            content = (used + size, parent, key, *events)
+            note = None if slot else senders.notes.leave(node)
+            if batch.put(slot, content) if key is None else self._put_with_key(batch, slot, content, key):
                 break
+            senders.notes.withdraw(note)
         if not slot:
             senders.bell.ring()
-        if key is not None:
-            self._keys.add(key, node)
-        if exits.is_ending() and not self._is_on_sender():  # The last saving may have passed this node.
-            self._save_late(node)
+        if exits.is_ending() and not self._is_on_sender():
+            exits.count_callback_step()
+            if not exits.will_save_again():
+                self._save_late(node)
         return node
 
     def recent_node(self, key: str) -> int | None:
@@ -110,18 +111,25 @@ class Outbox:
 
     def close(self) -> None:
         self._check_process()
-        self._is_closing, self._is_told = True, False
+        self._is_closing = True
+        if self._can_tell():
+            self.is_told = False
         try:
             self._finish(None)
-        except RetryableError:
-            self._is_told = self._can_tell()
+        except RetryableError as error:
+            self._senders.given_up = fresh(error)
+            self._senders.bell.ring()
+            self.tell(error)
             raise
         if self.is_in_callback():
             return
         self.wait_for(self.completions.is_idle, COMPLETION_WAIT_S)
-        if error := self._callback_error:
+        self._callback_error, self._missed_hand_over = self._callback_error or self._missed_hand_over, None
+        if failed := self._callback_error:
+            if not self._can_tell():
+                self._report_callback_error()
             self._callback_error = None
-            raise CallbackFailed(f"a callback raised {error!r}") from error
+            raise CallbackFailed(f"a callback raised {failed!r}") from failed
         exits.unwatch(self._save_at_exit)
 
     def abandon(self) -> None:
@@ -142,17 +150,36 @@ class Outbox:
     def why_unsaved(self, node: int) -> BaseException | None:
         if node < self.durable_until:
             return None
-        return self.failure or BadRequest("the writer was given up before this was saved")
+        cause = self._senders.failure or self._senders.given_up
+        return fresh(cause) if cause else BadRequest("the writer was given up before this was saved")
+
+    def tell(self, error: BaseException) -> None:
+        """For an error that is being raised. If it is the writer's, unsaved nodes are the caller's care."""
+        if is_same(error, self._senders.failure or self._senders.given_up) and self._can_tell():
+            self.is_told = True
+            self._senders.notes.withdraw_before(math.inf)
 
     def is_in_callback(self) -> bool:
         return threading.current_thread() is self.callbacks.thread
 
-    def callback_failed(self, error: BaseException) -> None:
+    def callback_failed(self, error: BaseException, *, is_echo: bool) -> None:
+        if is_echo:  # Of its future's error. That the node is not saved is for the writer to tell.
+            if isinstance(error, RetryableError):
+                self._missed_hand_over = fresh(error)
+            return
         self._callback_error = self._callback_error or error
         # At once, since someone may wait for ever for the node that the callback was to hand over.
         traceback.print_exception(error)
         if self._senders.is_stopped or exits.is_ending():
             self._report_callback_error()
+
+    def _put_with_key(self, batch: Batch, slot: int, content: tuple[object, ...], key: str) -> bool:
+        attempt = object()
+        self._keys.unsure[attempt] = key
+        if is_put := batch.put(slot, content):
+            self._keys.add(key, batch.first_id + slot)
+        del self._keys.unsure[attempt]
+        return is_put
 
     def _make_room(self, full: Batch, end: int) -> None:
         if self._is_on_sender():
@@ -163,21 +190,25 @@ class Outbox:
     def _finish(self, timeout: float | None) -> None:
         """Waits for every node, for the callbacks and the nodes that those append, and ends the stream."""
         while True:
-            batch, slot, _ = self._senders.unsent.tail()
+            batch, slot, _ = self._senders.tail()
             end = batch.first_id + slot
             self._wait_until(end, timeout)
             if not self.is_in_callback():
-                self.wait_for(self.callbacks.is_idle, math.inf)
+                self._wait_for_callbacks_or_more_than(end)
             if batch.ends_stream or batch.put(slot, Batch(end, ends_stream=True)):
                 break
         self._senders.is_stopped = True
         self._senders.bell.ring()
 
+    def _wait_for_callbacks_or_more_than(self, end: int) -> None:
+        """A callback may wait for a node that it has appended, and only a wait for nodes times out."""
+        self.wait_for(lambda: self.callbacks.is_idle() or self._senders.end_of_stream() > end, math.inf)
+
     def _finish_if_abandoned(self) -> None:
         senders = self._senders
         self.wait_for(lambda: self._is_abandoned or senders.is_stopped, math.inf)
         try:
-            if not self._is_told:
+            if not self.is_told:
                 self._finish(math.inf)
         except Exception as error:
             self._report_loss(error)
@@ -189,23 +220,21 @@ class Outbox:
         self._report_callback_error()
         exits.unwatch(self._save_at_exit)
 
-    def _save_at_exit(self) -> bool:
-        """Later nodes are not waited for: from now on `add` does that. Says whether a callback ran."""
-        patience, before = self._stream.transport.retry_for, self.callbacks.calls_made
+    def _save_at_exit(self) -> None:
+        """Later nodes are not waited for: from now on `add` does that, or `exits` calls this again."""
         try:
-            if not (self._is_told or self._is_reported):
+            if not (self.is_told or self._is_reported):
                 self.wait_durable()
         except Exception as error:
             self._report_loss(error)
         while not (self._is_stuck or self.is_in_callback()):
-            made = self.callbacks.calls_made
-            if self.wait_for(self.callbacks.is_idle, max(patience, 1)):
+            steps = exits.callback_steps
+            if self.wait_for(self.callbacks.is_idle, max(self._stream.transport.retry_for, 1)):
                 break
-            if made == self.callbacks.calls_made:
+            if steps == exits.callback_steps:
                 exits.report_loss(f"a callback of a writer of {self._stream.tree} has not returned")
                 self._is_stuck = True
         self._report_callback_error()
-        return self.callbacks.calls_made != before
 
     def _save_late(self, node: int) -> None:
         try:
@@ -229,13 +258,15 @@ class Outbox:
             self._is_reported = True
 
     def _tell_failure(self) -> BaseException | None:
-        if self.failure and self._can_tell():
-            self._is_told = True
-        return self.failure
+        if failure := self._senders.failure:
+            self.tell(failure)
+        return failure and fresh(failure)
 
     def _can_tell(self) -> bool:
         """What is raised on a writer's thread, or while the process ends, cannot reach the exit status."""
-        return not (exits.is_ending() or threading.current_thread().name.startswith("rootline-"))
+        thread = threading.current_thread()
+        is_in_exit_hook = thread is threading.main_thread() and not thread.is_alive()
+        return not (exits.is_ending() or is_in_exit_hook or thread.name.startswith("rootline-"))
 
     def _is_on_sender(self) -> bool:
         """The garbage collector runs destructors on any thread."""
@@ -247,7 +278,7 @@ class Outbox:
 
     def _end_of(self, node: int | None) -> int:
         self._check_process()
-        end = self._senders.unsent.end_of_stream()
+        end = self._senders.end_of_stream()
         if node is not None and not self.first_id <= node < end:
             raise BadRequest(f"the node {node} was not appended by this writer")
         return end if node is None else node + 1

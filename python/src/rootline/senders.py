@@ -11,10 +11,11 @@ import threading
 import time
 from collections import deque
 
-from rootline.batch import Batch, EncodedBatch
+from rootline.batch import Batch, EncodedBatch, Tail
 from rootline.bell import Bell
 from rootline.errors import Overloaded, RetryableError, SequenceGap, TooLarge, Unavailable
 from rootline.streams import Stream
+from rootline.workers import UnsavedNotes
 
 #: A batch that took longer may have filled the link, so no more are let in beside it.
 BRISK_S = 10.0
@@ -34,6 +35,9 @@ class Senders:
         self.failure: BaseException | None = None
         self.last_setback: RetryableError | None = None
         self.is_stopped = False
+        #: Why `close` has timed out. Sending goes on, but no future waits for it.
+        self.given_up: RetryableError | None = None
+        self.notes = UnsavedNotes()
         #: When the first node of the open batch came.
         self.opened_at = 0.0
 
@@ -54,11 +58,21 @@ class Senders:
     def has_ended(self) -> bool:
         return self.is_stopped or self.failure is not None
 
+    def tail(self) -> Tail:
+        while not (tail := self.unsent.tail()):
+            pass  # A sender has just taken that batch.
+        return tail
+
+    def end_of_stream(self) -> int:
+        """The id that the next node gets."""
+        batch, slot, _ = self.tail()
+        return batch.first_id + slot
+
     def hurry(self, end: int) -> None:
         """The nodes before `end` are sent without lingering."""
-        if (first_id := self.unsent.tail()[0].first_id) < end:
+        if (first_id := self.tail()[0].first_id) < end and first_id not in self._hurried:
             self._hurried.add(first_id)
-        self.bell.ring()
+            self.bell.ring()
 
     def _send_batches(self) -> None:
         try:
@@ -78,17 +92,19 @@ class Senders:
             batch = self.unsent
 
             def can_go() -> bool:
-                return batch.end_of_stream() > batch.first_id and len(self._window) < self._in_flight
+                return self.end_of_stream() > batch.first_id and len(self._window) < self._in_flight
 
             def is_urgent() -> bool:
-                return batch.first_id in self._hurried or batch.tail()[0] is not batch
+                return batch.first_id in self._hurried or self.tail()[0] is not batch
 
             self.bell.wait_for(lambda: self.has_ended() or can_go())
             lingering = self.opened_at + self._linger - time.monotonic()
             self.bell.wait_for(lambda: self.has_ended() or is_urgent(), lingering)
             if self.has_ended():
                 return None
-            self.unsent = batch.cut()
+            batch.cut()
+            self.unsent = batch.following()
+            batch.unlink()
             self._hurried.discard(batch.first_id)
             self._window.append(self.unsent.first_id)
             self.bell.ring()
@@ -133,6 +149,7 @@ class Senders:
         with self._recording:
             self._acknowledged.add(end)
             while self._window and self._window[0] in self._acknowledged:
+                self.notes.withdraw_before(self._window[0])
                 self.durable_until = self._window.popleft()
                 self._acknowledged.remove(self.durable_until)
                 self.last_setback = None

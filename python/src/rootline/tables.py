@@ -10,15 +10,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rootline.errors import BadRequest
-from rootline.frames import FOR_PANDAS
+from rootline.frames import for_pandas
 from rootline.reports import PathSummary
 
 EVENTS = pa.list_(pa.struct({"kind": pa.string(), "time": pa.int64(), "body": pa.binary()}))
 #: One row for each node, in paths and diffs.
 NODE_SCHEMA = pa.schema({"depth": pa.uint32(), "id": pa.uint64(), "key": pa.string(), "events": EVENTS})
 
+_FOR_FORESTS = for_pandas("parent", "time", "events")
 #: The same for nodes that are not one path. A root's parent is null.
-FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64())).with_metadata(FOR_PANDAS)
+FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64())).with_metadata(_FOR_FORESTS)
 
 _SUMMARY = b"rootline.summary"
 _SINCE = b"rootline.since"
@@ -34,7 +35,7 @@ def events(nodes: pa.Table, *, text: bool = False) -> pa.Table:
     kind, time, body = (pc.struct_field(flat, name) for name in ("kind", "time", "body"))
     table = owners.append_column("kind", kind).append_column("time", time.cast(pa.int64()))
     table = table.append_column("body", _as_text(body) if text else body)
-    return table.replace_schema_metadata({**(nodes.schema.metadata or {}), **FOR_PANDAS})
+    return table.replace_schema_metadata({**(nodes.schema.metadata or {}), **for_pandas("parent", "time")})
 
 
 def summary(path: pa.Table) -> PathSummary:
@@ -54,7 +55,7 @@ def since(nodes: pa.Table | pa.RecordBatchReader) -> str:
 
 
 def schema_with_since(token: str) -> pa.Schema:
-    return FOREST_SCHEMA.with_metadata({**FOR_PANDAS, _SINCE: token.encode()})
+    return FOREST_SCHEMA.with_metadata({**_FOR_FORESTS, _SINCE: token.encode()})
 
 
 def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
@@ -63,7 +64,7 @@ def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
 
 def with_summary(path: pa.Table, summary: PathSummary) -> pa.Table:
     return path.replace_schema_metadata(
-        {**FOR_PANDAS, _SUMMARY: json.dumps(dataclasses.asdict(summary)).encode()}
+        {**for_pandas("events"), _SUMMARY: json.dumps(dataclasses.asdict(summary)).encode()}
     )
 
 

@@ -7,6 +7,7 @@ from typing import NoReturn, Self
 
 from rootline.batch import EventLike, check_id, check_node, exact_text
 from rootline.durable import Durable
+from rootline.errors import is_same
 from rootline.keys import NodeName, resolve
 from rootline.outbox import Outbox
 
@@ -65,6 +66,7 @@ class Writer:
         """Takes no more nodes, and returns once all are saved and their callbacks have run.
 
         After a retryable error or an interrupt the writer goes on sending, and this can be called again.
+        The futures of unsaved nodes give that retryable error.
         """
         self._outbox.close()
 
@@ -75,8 +77,11 @@ class Writer:
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         # A search that crashed still wants its last nodes saved.
-        if error is None or error is not self._outbox.failure:
+        try:
             self._outbox.close()
+        except Exception as failure:
+            if not is_same(failure, error):
+                raise
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a writer belongs to one process; pass its tree, and open a writer there")

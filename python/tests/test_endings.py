@@ -1,0 +1,304 @@
+"""A program that has saved its nodes and handled its errors ends with 0, and any other with 1."""
+
+import gc
+import threading
+import weakref
+from collections.abc import Callable
+from concurrent.futures import wait
+from contextlib import suppress
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from proxy import Proxy
+from test_exits import refuse_appends
+from test_interrupts import interrupt, without_hanging
+from test_workers import Program, program  # noqa: F401
+
+import rootline
+from rootline import Client, Tree
+from rootline.batch import Batch
+from rootline.bell import Bell
+from rootline.keys import RecentKeys
+
+# ruff: noqa: F811
+
+
+def eventually(is_met: Callable[[], object]) -> bool:
+    gc.collect()
+    return Bell().wait_for(lambda: gc.collect() >= 0 and is_met(), 60)
+
+
+def impatient_writer(tree: Tree, proxy: Proxy, **options: Any) -> rootline.Writer:
+    """Its appends meet an outage."""
+    w = Client(proxy.url, retry_for=1).tree(tree.name).writer(**options)
+    refuse_appends(proxy, 503, "unavailable")
+    return w
+
+
+def test_a_kept_error_keeps_no_later_batch(tree: Tree, proxy: Proxy) -> None:
+    def batches() -> int:
+        return sum(type(each) is Batch and each.first_id in ids for each in gc.get_objects())
+
+    w = impatient_writer(tree, proxy, batch_bytes=1, in_flight=1)
+    ids = range(w.first_id, w.first_id + 100)
+    with pytest.raises(rootline.Unavailable) as kept:
+        [w.append(None) for _ in range(3)]
+    proxy.rule = lambda call: call.forward()
+    for _ in range(10):
+        w.wait_durable(timeout=60)
+        w.append(None)
+    w.wait_durable(timeout=60)
+    w.close()
+    gc.collect()
+    assert batches() <= 4, kept
+
+
+def test_a_refused_writer_is_freed(tree: Tree) -> None:
+    def job() -> None:
+        with tree.writer() as w:
+            writers.add(w)
+            w.append(w.first_id - 1)
+
+    writers, before = weakref.WeakSet[rootline.Writer](), set(threading.enumerate())
+    with suppress(rootline.FinalError):
+        job()
+    threads = [thread for thread in set(threading.enumerate()) - before if thread.name == "rootline-keeper"]
+    assert eventually(lambda: not writers and not any(thread.is_alive() for thread in threads))
+
+
+def test_futures_end_when_close_gives_up_and_a_missed_hand_over_is_not_forgotten(
+    tree: Tree, proxy: Proxy
+) -> None:
+    w, has_run = impatient_writer(tree, proxy), threading.Event()
+    future = w.durable(w.append(None))
+    future.add_done_callback(lambda saved: saved.result())
+    future.add_done_callback(lambda _: has_run.set())
+    with pytest.raises(rootline.Unavailable):
+        w.close()
+    assert wait([future], 30).done
+    assert has_run.wait(30)
+    assert isinstance(future.exception(), rootline.Unavailable)
+    proxy.rule = lambda call: call.forward()
+    w.wait_durable(timeout=60)
+    with pytest.raises(rootline.CallbackFailed):
+        w.close()
+
+
+def test_close_gives_up_on_a_node_that_a_callback_waits_for(program: Program, tree: Tree) -> None:
+    text = """
+    import rootline.streams
+    def append_in_an_outage(_):
+        time.sleep(0.5)
+        rootline.streams.Stream.append = lambda *_: time.sleep(3600)
+        w._outbox._stream.transport.retry_for = 1
+        w.durable(w.append(None)).exception()
+    w = tree.writer(linger=3600)
+    w.durable(w.append(None)).add_done_callback(append_in_an_outage)
+    try:
+        w.close()
+    except rootline.Unavailable:
+        sys.exit(7)
+    """
+    assert (program.run(text)[0], tree.describe().nodes) == (7, 1)
+
+
+def test_an_interrupted_append_leaves_no_unknown_key(tree: Tree, monkeypatch: pytest.MonkeyPatch) -> None:
+    with tree.writer(linger=3600) as w:
+        with monkeypatch.context() as patch, suppress(BaseException):
+            patch.setattr(RecentKeys, "add", lambda *_: interrupt())
+            w.append(None, key="root")
+        leaf = w.append("root")
+    assert tree.path(leaf).num_rows == 2
+
+
+def test_waiting_for_a_batch_again_wakes_nobody(tree: Tree, proxy: Proxy) -> None:
+    rings, may_answer = list[threading.Thread](), threading.Event()
+
+    def wait_often() -> None:
+        futures = [w.durable(w.append(None)) for _ in range(50)]
+        for future in futures:
+            with suppress(TimeoutError):
+                future.result(0)
+        assert rings.count(threading.current_thread()) <= 4
+
+    def ring() -> None:
+        rings.append(threading.current_thread())
+        Bell.ring(w._outbox._senders.bell)
+
+    with Client(proxy.url).tree(tree.name).writer(in_flight=1, linger=3600) as w:
+        proxy.rule = lambda call: call.forward() if may_answer.wait(60) else None
+        vars(w._outbox._senders.bell)["ring"] = ring
+        try:
+            without_hanging(wait_often)
+        finally:
+            may_answer.set()
+
+
+def test_a_path_takes_any_added_column_into_pandas(tree: Tree) -> None:
+    with tree.writer() as w:
+        leaf = w.append(None)
+    path = tree.path(leaf).append_column("time", pa.array([0.5])).append_column("parent", pa.array(["run"]))
+    assert path.to_pandas()[["time", "parent"]].to_numpy().tolist() == [[0.5, "run"]]
+
+
+@pytest.mark.parametrize("block", ["w", "contextlib.nullcontext()"])
+@pytest.mark.parametrize("waiting", ["future.result()", "asyncio.run(saved(future))"])
+def test_a_refusal_that_a_future_raised_is_the_callers_to_judge(
+    program: Program, proxy: Proxy, waiting: str, block: str
+) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    text = f"""
+    import asyncio, contextlib
+    async def saved(future):
+        await future
+    ids = work()
+    with contextlib.suppress(rootline.Conflict), {block}:
+        future = w.durable(ids[0])
+        {waiting}
+    """
+    assert program.run(text) == (0, "")
+
+
+def test_a_refusal_that_only_a_callback_saw_fails_the_program(program: Program, proxy: Proxy) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    text = """
+    ids = work()
+    future = w.durable(ids[0])
+    future.exception()
+    future.add_done_callback(lambda saved: saved.result())
+    """
+    assert program.run(text)[0] == 1
+
+
+@pytest.mark.parametrize(("before", "status"), [("pass", 1), ("w.close()", 0)])
+def test_an_error_in_an_exit_hook_tells_nobody(
+    program: Program, proxy: Proxy, before: str, status: int
+) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    text = f"""
+    import atexit, contextlib
+    work()
+    atexit.register(w.close)
+    with contextlib.suppress(rootline.Conflict):
+        {before}
+    """
+    assert program.run(text)[0] == status
+
+
+@pytest.mark.parametrize("target", ["w", "tree.writer(linger=3600)"])
+def test_what_a_callback_appends_at_exit_goes_in_one_batch(
+    program: Program, tree: Tree, proxy: Proxy, target: str
+) -> None:
+    text = f"""
+    ids = work()
+    target = {target}
+    w.durable(ids[0]).add_done_callback(lambda saved: [target.append(None) for _ in range(400)])
+    """
+    assert (program.run(text), tree.describe().nodes) == ((0, ""), 500)
+    assert len({call.body for call in proxy.calls if call.target.endswith("/nodes")}) <= 3
+
+
+def test_a_chain_of_callbacks_at_exit_does_not_recurse(program: Program, tree: Tree) -> None:
+    text = """
+    import traceback
+    depths = []
+    def extend(_):
+        depths.append(len(traceback.extract_stack()))
+        assert depths[-1] == depths[0]
+        if len(depths) < 4:
+            w.durable(w.append(None)).add_done_callback(extend)
+    w = tree.writer(linger=3600)
+    w.durable(w.append(None)).add_done_callback(extend)
+    """
+    assert (program.run(text), tree.describe().nodes) == ((0, ""), 4)
+
+
+def test_a_pool_whose_threads_have_saved_everything_ends_with_0(program: Program) -> None:
+    text = """
+    def work_on_a_thread():
+        thread = threading.Thread(target=lambda: (work(), w.wait_durable()))
+        thread.start(), thread.join()
+    with context.Pool(1) as pool:
+        pool.apply(work_on_a_thread)
+    """
+    assert program.run(text) == (0, "")
+
+
+def test_a_program_that_fails_for_a_loss_leaves_no_manager(program: Program, proxy: Proxy) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    text = """
+    manager = context.Manager()
+    context.Process(target=time.sleep, args=[3600], daemon=True).start()
+    work()
+    """
+    assert program.run(text)[0] == 1
+
+
+HAND_OVER = """
+    states, has_begun = context.Queue(), context.RawValue("b")
+    def hand_over():
+        for node in work():
+            w.durable(node).add_done_callback(lambda saved: states.put((saved.result(), bytes(5000))))
+"""
+
+
+def test_a_stopped_worker_may_leave_hand_overs_that_nobody_reads(program: Program, tree: Tree) -> None:
+    text = """
+    with context.Pool(1) as pool:
+        pool.apply(hand_over)
+    """
+    assert (program.run(HAND_OVER + text), tree.describe().nodes) == ((0, ""), 100)
+
+
+def test_a_queue_that_is_not_to_be_joined_is_not_waited_for(program: Program) -> None:
+    text = """
+    worker = context.Process(target=lambda: (states.cancel_join_thread(), hand_over(), os._exit(0)))
+    worker.start(), worker.join()
+    """
+    assert program.run(HAND_OVER + text) == (0, "")
+
+
+def test_hand_overs_survive_an_exec_and_queues_survive_one_that_fails(program: Program) -> None:
+    text = """
+    def replace():
+        hand_over()
+        try:
+            os.execv("/", ["/"])
+        except OSError:
+            hand_over()
+        os.execlp("true", "true")
+    context.Process(target=replace).start()
+    assert len({states.get(timeout=20) for _ in range(200)}) == 200
+    """
+    assert program.run(HAND_OVER + text) == (0, "")
+
+
+def test_a_callback_gets_a_lock_that_sigterm_finds_held(program: Program) -> None:
+    text = """
+    lock, handed_over = threading.Lock(), context.RawValue("b")
+    def hand_over(_):
+        with lock:
+            handed_over.value = 1
+    def search():
+        ids = work()
+        w.durable(ids[0]).add_done_callback(hand_over)
+        with lock:
+            signal.raise_signal(signal.SIGTERM)
+        time.sleep(3600)
+    worker = context.Process(target=search)
+    worker.start(), worker.join()
+    assert handed_over.value
+    """
+    assert program.run(text) == (0, "")
+
+
+def test_a_plain_fork_leaves_a_workers_loss_to_the_program(program: Program, proxy: Proxy) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    text = """
+    with context.Pool(1) as pool:
+        pool.apply(work)
+    print("command:", os.spawnlp(os.P_WAIT, "true", "true"), file=sys.stderr)
+    """
+    status, said = program.run(text)
+    assert (status, "command: 0" in said) == (1, True), said
