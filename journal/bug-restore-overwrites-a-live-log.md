@@ -9,6 +9,6 @@
 **Fix.** A restore first claims the incarnation for its snapshot, with a conditional write. Another snapshot takes the next one, so only restores that write the same bytes share a folder. Every copy is created conditionally.
 The descriptor is swapped only from the version under which the incarnation was last seen unused: otherwise a slow restore published a tree that its twin had restored and somebody had dropped.
 
-**Cost.** One small object. A restore that is repeated with a later snapshot copies everything again, into an incarnation in which old tokens do not hold, and the first attempt's files stay.
+**Cost.** One small object. A restore that was repeated with a later snapshot copied everything again, until [that could take the claim over](bug-resumed-restore-voids-tokens.md).
 
 **Tests.** `a_slow_restore_replaces_nothing_in_the_tree_of_another` and `a_slow_restore_does_not_publish_what_was_restored_and_dropped_meanwhile`; the script `second_restore_overwrites_live_log`.

@@ -46,5 +46,5 @@ pub use ingest::Routed;
 pub use node::Node;
 pub use query::PathReply;
 pub use query::across::Chunks;
-pub use store::{REWRITE_INTERVAL, Throttling, is_copy_of_slow_request};
+pub use store::{REWRITE_INTERVAL, Throttling, is_copy_of_slow_request, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

@@ -48,7 +48,7 @@ fn report(tree: &str, found: &Verification, levels_only: bool) -> String {
     report.extend(level_problems.iter().map(|problem| format!("damaged level: {problem}\n")));
     report.extend(problems.iter().map(|problem| format!("damaged: {problem}\n")));
     if *waits_for_cluster {
-        report += "note: no compact node could be told; they finish the repair at the next append, or when a node starts\n";
+        report += "note: no compact node could be told; they finish the repair in a few seconds, or when one starts\n";
     }
     let is_sound = problems.is_empty() && level_problems.is_empty();
     let verdict = if is_sound { "sound" } else { "DAMAGED" };

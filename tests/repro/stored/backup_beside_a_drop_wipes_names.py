@@ -11,8 +11,6 @@ Expected: the restored tree has all its names, whether the second backup fails o
 --control drops the tree after the second backup.
 """
 
-# Open: A backup that overlaps a drop wipes the stream names that the backup held.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
@@ -45,7 +43,7 @@ at_names = threading.Event()
 
 
 def slow(method, path, _):
-    if method == "PUT" and "/streams/" in path:
+    if "/streams/" in path:
         at_names.set()
         time.sleep(1)
 

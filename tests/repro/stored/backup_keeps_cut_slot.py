@@ -7,8 +7,6 @@ Expected: the next backup copies the file again, or fails. One that exits with 0
 --control cuts a data file instead.
 """
 
-# Open: Backups exit with 0 over a cut log file, and cannot be restored.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -8,8 +8,6 @@ Expected: the bucket is refused, or the backup can be restored.
 --control has a bucket that heeds conditions.
 """
 
-# Open: `backup` trusts a bucket that ignores conditions.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -10,8 +10,6 @@ Expected: the drop and the restore work, and the backup's nodes are served again
 --control deletes the manifest instead of damaging it.
 """
 
-# Open: A damaged tree sticks half dropped: it cannot be read, dropped, created or restored.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

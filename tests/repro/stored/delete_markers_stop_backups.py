@@ -13,8 +13,6 @@ from a token's slot to the next fence, and jobs/collect.rs delete_listed lists f
 Expected: each takes longer, and succeeds.
 --control has 50,000 markers."""
 
-# Open: In a versioned bucket, half a day's delete markers stop backups, old tokens and the emptying of dropped trees.
-
 from rig_store import *
 
 PAGES = 5 if "--control" in sys.argv else 100

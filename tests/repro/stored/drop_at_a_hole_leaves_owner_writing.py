@@ -8,8 +8,6 @@ Expected: no append that is sent after DELETE's reply gets 200.
 --control loses no slot.
 """
 
-# Open: A drop at a log's hole leaves the owner acknowledging.
-
 from rig_store import *
 
 c = Cluster("--ingest", "1", "--query", "1", "--compact", "0", *INSTANT, "--memory", "512MiB")

@@ -9,8 +9,6 @@ Expected: the backup that exited with 0 can be restored.
 --control runs the two backups one after the other.
 """
 
-# Open: A backup that loses a race overwrites the one that won.
-
 from rig_store import *
 
 c = Cluster("--ingest", "1", "--query", "1", "--compact", "0", *INSTANT, "--memory", "512MiB")

@@ -9,8 +9,6 @@ Expected: the next backup succeeds, and can be restored.
 --control flips the file's last bit, and not its first.
 """
 
-# Open: One damaged file that no snapshot needs stops every later backup.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -9,8 +9,6 @@ Expected: the restore succeeds, or exits with 75.
 --control runs the second backup after the restore.
 """
 
-# Open: A restore beside the next backup fails, and calls the backup damaged.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

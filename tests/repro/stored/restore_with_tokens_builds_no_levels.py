@@ -8,8 +8,6 @@ Expected: the levels are built within a minute, or the restore says that no comp
 --control has no token.
 """
 
-# Open: With tokens, a restored tree gets no levels, and its lag shows as 0.
-
 from rig_store import *
 
 token = {"Authorization": "Bearer " + "a" * 64}

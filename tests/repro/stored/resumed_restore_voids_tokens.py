@@ -9,8 +9,6 @@ Expected: the token holds.
 --control leaves out the backup in between.
 """
 
-# Open: A restore that is run again after the next backup voids all tokens.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -9,8 +9,6 @@ Expected: the second restored tree judges both tokens as the first does: it take
 --control leaves out the backup that dies.
 """
 
-# Open: A token for lost appends is valid again after a killed backup and two restores, and its follower skips nodes.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

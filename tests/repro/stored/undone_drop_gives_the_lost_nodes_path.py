@@ -10,8 +10,6 @@ Expected: the new node's path, or a refused append.
 --control asks the query node nothing before the drop.
 """
 
-# Open: After a drop is undone, an acknowledged node's path is that of a lost node.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -8,8 +8,6 @@ Expected: whenever `backup` or a call fails on a damaged object of the tree, `ve
 --control flips the bits in data files instead.
 """
 
-# Open: `verify` says sound over a damaged stream name or fence that stops every backup.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -1,5 +1,6 @@
 //! What a backup holds: a [`Snapshot`] of a tree, as the manifests and the slots that make it up.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -23,6 +24,10 @@ pub struct Image {
     pub descriptor: Descriptor,
     pub history: History,
     pub partitions: Vec<PartitionImage>,
+    /// Format 4 did not, and any fence in its folder counts.
+    pub lists_fences: bool,
+    /// As in [`BackupRecord`].
+    pub displaced: BTreeMap<String, String>,
 }
 
 #[derive(Clone)]
@@ -32,11 +37,29 @@ pub struct PartitionImage {
     pub manifest: Arc<Manifest>,
     /// Of the slots from the floor on.
     pub nonces: Vec<u64>,
+    /// The nonce of each by its number. They say whether a token or a backup from before is of this history.
+    pub fences: BTreeMap<u64, u64>,
 }
 
 impl PartitionImage {
     pub fn end(&self) -> u64 {
         self.manifest.floor + self.nonces.len() as u64
+    }
+
+    /// Of a slot from the floor on.
+    pub fn nonce(&self, number: u64) -> Option<u64> {
+        self.nonces.get(number.checked_sub(self.manifest.floor)? as usize).copied()
+    }
+
+    pub fn merged_fences(&self) -> BTreeMap<u64, u64> {
+        self.fences.range(..self.manifest.floor).map(|(&number, &nonce)| (number, nonce)).collect()
+    }
+
+    /// Two histories of a log part at a fence.
+    fn continues(&self, earlier: &PartitionImage) -> bool {
+        self.end() >= earlier.end()
+            && self.fences.range(..earlier.end()).eq(&earlier.fences)
+            && (self.manifest.version > earlier.manifest.version || self.manifest == earlier.manifest)
     }
 
     /// The same, in another incarnation's folder.
@@ -60,12 +83,12 @@ impl PartitionImage {
         let nonces = try_join_all((earlier.manifest.floor..end).map(nonce).collect_vec()).await?;
         let mut manifest = Manifest::clone(&earlier.manifest);
         manifest.jobs.forget_garbage_before(u64::MAX);
-        Ok(PartitionImage { key: earlier.key, manifest: manifest.into(), nonces })
+        Ok(PartitionImage { key: earlier.key, manifest: manifest.into(), nonces, fences: BTreeMap::new() })
     }
 }
 
 impl Image {
-    /// `None` if the tree grew meanwhile.
+    /// `None` if the tree grew meanwhile. The fences are still to be listed.
     pub async fn take(tree: &Tree) -> Outcome<Option<Image>> {
         let (storage, trace) = (&tree.storage, &Trace::default());
         let (unix_ms, banks) = (storage.runtime.unix_ms(), tree.bank_count());
@@ -82,7 +105,15 @@ impl Image {
         let partitions = izip!(&earlier, &views)
             .map(|(earlier, later)| PartitionImage::up_to(tree, earlier, later, cut.end(earlier.key.number)));
         let partitions = try_join_all(partitions.collect_vec()).await?;
-        Ok(Some(Image { unix_ms, nodes, descriptor, history, partitions }))
+        let (lists_fences, displaced) = (true, BTreeMap::new());
+        Ok(Some(Image { unix_ms, nodes, descriptor, history, partitions, lists_fences, displaced }))
+    }
+
+    /// Whether this is the `earlier` one, or has grown out of it.
+    pub fn continues(&self, earlier: &Image) -> bool {
+        self.descriptor.salt == earlier.descriptor.salt
+            && self.partitions.len() >= earlier.partitions.len()
+            && izip!(&self.partitions, &earlier.partitions).all(|(part, earlier)| part.continues(earlier))
     }
 
     /// The committed one, and the version of its record, which is 0 if there is none.
@@ -104,17 +135,34 @@ impl Image {
             descriptor: self.descriptor.encode(),
             partitions: self.partitions.iter().map(encode).collect(),
             history: self.history.0,
+            fences: self.partitions.iter().map(|partition| partition.fences.clone()).collect(),
+            displaced: self.displaced.clone(),
         }
     }
 
-    fn decode(record: &BackupRecord) -> Option<Image> {
+    pub fn decode(record: &BackupRecord) -> Option<Image> {
         let (descriptor, mut partitions) = (Descriptor::decode(&record.descriptor)?, Vec::new());
         for (number, (manifest, nonces)) in (0..).zip(&record.partitions) {
             let (key, manifest) =
                 (PartitionKey { tree: descriptor.salt, number }, Manifest::decode(manifest)?);
-            partitions.push(PartitionImage { key, manifest: manifest.into(), nonces: nonces.clone() });
+            let fences = record.fences.get(usize::from(number)).cloned().unwrap_or_default();
+            partitions.push(PartitionImage {
+                key,
+                manifest: manifest.into(),
+                nonces: nonces.clone(),
+                fences,
+            });
         }
         let BackupRecord { unix_ms, nodes, history, .. } = *record;
-        Some(Image { unix_ms, nodes, descriptor, history: History(history), partitions })
+        let (lists_fences, displaced) = (!record.fences.is_empty(), record.displaced.clone());
+        Some(Image {
+            unix_ms,
+            nodes,
+            descriptor,
+            history: History(history),
+            partitions,
+            lists_fences,
+            displaced,
+        })
     }
 }

@@ -2,25 +2,55 @@
 
 use std::sync::Arc;
 
-use object_store::ObjectMeta;
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::Result;
 use rustc_hash::FxHashSet;
 
 use super::files;
 use super::image::PartitionImage;
+use crate::base::fault::Outcome;
+use crate::compact::is_archived;
 use crate::format::names::{FileKey, FileName};
-use crate::jobs::orphans_among;
+use crate::jobs::collect::is_fence;
 use crate::lsm::{Partition, Storage};
 use crate::store::PAGE_OBJECTS;
+
+const CHECKS_IN_FLIGHT: usize = 128;
 
 /// The files that no later image can need either, so another backup may be at work meanwhile. `None` if a file
 /// that this one needs is missing, or has another size.
 pub async fn replaced_files(backup: &Arc<Storage>, image: &PartitionImage) -> Result<Option<Vec<FileKey>>> {
-    let recent: FxHashSet<_> = match files::recent(backup, std::slice::from_ref(image)).await {
-        Err(fault) if fault.is_damage() => return Ok(None),
-        recent => recent?.into_iter().map(|listed| listed.file).collect(),
-    };
+    match compare(backup, image).await {
+        Err(fault) if fault.is_damage() => Ok(None),
+        replaced => Ok(replaced?),
+    }
+}
+
+enum Verdict {
+    Needed,
+    Replaced,
+    /// A later image may need it.
+    Spared,
+}
+
+async fn compare(backup: &Arc<Storage>, image: &PartitionImage) -> Outcome<Option<Vec<FileKey>>> {
+    let recent = files::recent(backup, std::slice::from_ref(image)).await?;
+    let recent: FxHashSet<_> = recent.into_iter().map(|listed| listed.file).collect();
     let (manifest, files) = (&*image.manifest, Partition::new(backup.clone(), image.key).files());
+    // It reads no data file that it judges, since one that is not needed may be damaged.
+    let judge = async |(file, bytes): (FileKey, u64)| {
+        let verdict = match file.name {
+            _ if recent.contains(&file) => Verdict::Needed,
+            FileName::Slot(number) if number >= manifest.floor || image.fences.contains_key(&number) => {
+                Verdict::Spared
+            }
+            FileName::Slot(_) if is_fence(backup, file, bytes).await? => Verdict::Spared,
+            FileName::Data(_) if manifest.jobs.accounts_for(file.name) => Verdict::Spared,
+            FileName::Data(name) if is_archived(&manifest.archive, &files, name).await? => Verdict::Needed,
+            _ => Verdict::Replaced,
+        };
+        Outcome::Ok((file, bytes, verdict))
+    };
     // The archive's files are too many to keep their names, so they are counted.
     let (mut slots, mut data, mut replaced) = (0, (0, 0), Vec::new());
     let folder = image.key.folder().path();
@@ -28,16 +58,15 @@ pub async fn replaced_files(backup: &Arc<Storage>, image: &PartitionImage) -> Re
     while let Some(start) = after {
         let page = backup.store.list_page(&folder, &start, PAGE_OBJECTS).await?;
         after = page.get(PAGE_OBJECTS - 1).map(|last| last.location.clone());
-        let file_of = |object: &ObjectMeta| files.folder.file_at(&object.location);
-        let is_recent = |object: &ObjectMeta| file_of(object).is_some_and(|file| recent.contains(&file));
-        let others: Vec<_> = page.iter().filter(|object| !is_recent(object)).cloned().collect();
-        let orphans: FxHashSet<_> = orphans_among(&files, &others, manifest).await?.into_iter().collect();
-        for (file, bytes) in page.iter().filter_map(|object| Some((file_of(object)?, object.size))) {
-            match file.name {
-                _ if orphans.contains(&file) => replaced.push(file),
-                FileName::Slot(_) => slots += usize::from(recent.contains(&file)),
-                FileName::Data(_) if manifest.jobs.accounts_for(file.name) => {}
-                FileName::Data(_) => data = (data.0 + 1, data.1 + bytes),
+        let found =
+            page.iter().filter_map(|object| Some((files.folder.file_at(&object.location)?, object.size)));
+        let mut verdicts = stream::iter(Vec::from_iter(found)).map(&judge).buffered(CHECKS_IN_FLIGHT);
+        while let Some((file, bytes, verdict)) = verdicts.try_next().await? {
+            match (verdict, file.name) {
+                (Verdict::Needed, FileName::Slot(_)) => slots += 1,
+                (Verdict::Needed, FileName::Data(_)) => data = (data.0 + 1, data.1 + bytes),
+                (Verdict::Replaced, _) => replaced.push(file),
+                (Verdict::Spared, _) => {}
             }
         }
     }

@@ -1,29 +1,33 @@
 //! Copies one committed snapshot of a tree to another bucket while appends go on, and puts it back.
 //!
 //! A backup is the tree's immutable files under their own names, and one record with its descriptor, its
-//! manifests and where each log ends. That is an `image`. `files` says what one needs and copies it,
-//! `inventory` sees that all is there, `save` commits the record, and `restore` turns it into a tree again. The
-//! levels are left out. Files are kept under the tree's salt, which every restored copy shares.
+//! manifests, its fences and where each log ends. That is an `image`. `files` says what one needs, and the `copier`
+//! takes that to the backup's `shelf`. `inventory` sees that all is there, and `save` commits the record. `restore`
+//! turns it into a tree again, in an incarnation that it has a `claim` on. The levels are left out. Files are kept
+//! under the tree's salt, which every restored copy shares.
 //!
 //! What always holds:
 //! - The tree's store is only read, and nothing in it is pinned. If compaction collects a file before it is
 //!   copied, a later snapshot is taken, for which only what is new has to be copied.
-//! - The record is swapped once all that it names is there, and only then is anything deleted. So a backup
-//!   that dies leaves the one before it whole.
+//! - The record is swapped once all that it names is there, and only then is anything sound deleted or replaced.
+//!   So a backup that dies, or loses a race, leaves the committed one whole.
 //! - A restored tree appears with its descriptor, which is written last.
 
+mod claim;
+mod copier;
 mod files;
 mod image;
 mod inventory;
 mod restore;
 mod save;
+mod shelf;
 
 use std::sync::Arc;
 
 use object_store::ObjectStore;
 use object_store::prefix::PrefixStore;
 pub use restore::restore;
-use rootline_protocol::{Result, Role, validate_tree_name};
+use rootline_protocol::{Code, Error, Result, Role, validate_tree_name};
 pub use save::back_up;
 
 use crate::base::{Environment, Settings};
@@ -31,6 +35,8 @@ use crate::format::names;
 use crate::lsm::Storage;
 
 const MEMORY_BYTES: u64 = 1 << 30;
+/// Each needs only what was written during the one before, so they get shorter if copying is the faster.
+const MOST_SNAPSHOTS: usize = 64;
 
 /// What a backup or a restore has done.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -53,4 +59,16 @@ fn storages(
     let store = Arc::new(PrefixStore::new(backups, names::backup_folder(tree)));
     let both = [environment, &Environment { store, stripes: 1, ..environment.clone() }];
     Ok(both.map(|environment| Storage::new(environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest)))
+}
+
+fn outrun() -> Error {
+    Code::Overloaded
+        .error("files are replaced faster than they are copied; what was copied is kept for the next run")
+}
+
+fn another_history() -> Error {
+    Code::Conflict.error(
+        "the backup there holds another tree of this name, or appends that this tree has lost; \
+         it is left as it is, so back up to another prefix",
+    )
 }

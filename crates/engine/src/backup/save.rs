@@ -1,53 +1,66 @@
 //! Brings a backup up to date.
 
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use futures::future::ready;
 use itertools::Itertools;
 use object_store::ObjectStore;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Error, Result};
 
-use super::files::{self, Copier, Side, another_history};
-use super::image::Image;
+use super::copier::{Copier, Destination, Origin};
+use super::files;
+use super::image::{Image, PartitionImage};
 use super::inventory::replaced_files;
-use super::{Copied, storages};
+use super::shelf::Shelf;
+use super::{Copied, MOST_SNAPSHOTS, another_history, outrun, storages};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Environment, Trace};
-use crate::catalog::{Catalog, Tree};
+use crate::catalog::{Catalog, Tree, unknown_tree};
 use crate::format::backup::BackupRecord;
+use crate::format::file::Prelude;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey};
+use crate::format::soundness::if_sound;
 use crate::lsm::Storage;
-
-/// Each needs only what was written during the one before, so they get shorter if copying is the faster.
-const MOST_SNAPSHOTS: usize = 64;
 
 /// The backup then holds every append that was acknowledged before the call.
 pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Copied> {
     let [source, backup] = storages(&environment, backups, tree)?;
     let tree = Catalog::new(source.clone()).open(tree, &Trace::default()).await?;
+    backup.store.probe_conditional_writes().await?;
     let (version, previous) = Image::load(&backup).await?;
     let (mut there, mut archived_to) = (Vec::new(), Vec::new());
-    if let Some(previous) = previous {
-        check_history(&tree, &backup, &previous).await?;
+    if let Some(previous) = &previous {
+        check_history(&tree, &backup, previous).await?;
         there = unless_damaged(files::recent(&backup, &previous.partitions).await)?.unwrap_or_default();
         archived_to = previous.partitions.iter().map(|part| part.manifest.archive.end).collect();
     }
-    let copier = Copier::new(source.clone(), (Side::Backup(backup.clone()), tree.salt), there);
-    let (image, replaced) = match copy_all(&tree, &backup, &copier, archived_to).await? {
-        Some(whole) => whole,
-        None => {
-            tracing::warn!("the backup has lost files; looking for each, and copying what is missing");
-            copier.forget_what_is_there();
-            let whole = copy_all(&tree, &backup, &copier, Vec::new()).await?;
-            whole.ok_or_else(|| {
-                Error::unavailable("something deletes the backup's files as they are copied")
-            })?
-        }
+    let shelf = Shelf::new(backup.clone(), version + 1);
+    let from = Origin { storage: source, displaced: Default::default() };
+    let copier = Copier::new(from, (Destination::Backup(shelf.clone()), tree.salt), there);
+    let copy = async {
+        let whole = match copy_all(&tree, &backup, &copier, previous.as_ref(), archived_to).await? {
+            Some(whole) => whole,
+            None => {
+                tracing::warn!("the backup has lost files; looking for each, and copying what is missing");
+                copier.doubt_what_is_there();
+                let whole = copy_all(&tree, &backup, &copier, previous.as_ref(), Vec::new()).await?;
+                whole.ok_or_else(|| {
+                    Error::unavailable("something deletes the backup's files as they are copied")
+                })?
+            }
+        };
+        // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
+        copier.copy_names(tree.id, |_| ready(Ok(true))).await.map(|()| whole)
     };
-    // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
-    files::copy_names((&source, tree.id), (&Side::Backup(backup.clone()), tree.salt), |_| ready(Ok(true)))
-        .await?;
+    let copied = copy.await;
+    // A dropped tree's objects vanish, also from listings.
+    if !copied.as_ref().is_err_and(Error::is_retryable) && !tree.is_still_live().await? {
+        return Err(unknown_tree(&tree.name));
+    }
+    let (mut image, replaced) = copied?;
+    image.displaced = shelf.displaced();
 
     let (record, committed) = (image.record(version), image.record(version + 1));
     let commit = |stored: &mut BackupRecord| {
@@ -59,6 +72,7 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
         Ok(())
     };
     backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
+    shelf.settle().await?;
     backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
     Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copier.copied() })
 }
@@ -105,15 +119,39 @@ async fn copy_all(
     tree: &Tree,
     backup: &Arc<Storage>,
     copier: &Arc<Copier>,
+    previous: Option<&Image>,
     archived_to: Vec<u64>,
 ) -> Result<Option<(Image, Vec<FileKey>)>> {
-    let (image, mut replaced) = (copy_a_snapshot(tree, copier, archived_to).await?, Vec::new());
-    for part in &image.partitions {
-        copier.copy_fences(part).await?;
+    let (mut image, mut replaced) = (copy_a_snapshot(tree, copier, archived_to).await?, Vec::new());
+    for part in &mut image.partitions {
+        part.fences = files::fences(&tree.storage, part).await?;
+        copier.copy_fences(part.key, &part.merged_fences()).await?;
+        if let Some(earlier) =
+            previous.and_then(|previous| previous.partitions.get(usize::from(part.key.number)))
+        {
+            keep_lost_fences(backup, earlier, part).await?;
+        }
         let Some(files) = replaced_files(backup, &part.under(tree.salt)).await? else { return Ok(None) };
         replaced.extend(files);
     }
     Ok(Some((image, replaced)))
+}
+
+/// The backup may have the only copy of one that the tree has lost.
+async fn keep_lost_fences(
+    backup: &Storage,
+    earlier: &PartitionImage,
+    part: &mut PartitionImage,
+) -> Result<()> {
+    for (&number, &nonce) in &earlier.fences {
+        if let Entry::Vacant(lost) = part.fences.entry(number) {
+            let kept = backup.store.examine(&earlier.key.slot(number).path(), if_sound).await?.content.ok();
+            if kept.and_then(|kept| Prelude::decode(&kept)).is_some_and(|prelude| prelude.nonce == nonce) {
+                lost.insert(nonce);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// `archived_to` is the slot of each partition below which the backup has the archived runs.
@@ -131,8 +169,7 @@ async fn copy_a_snapshot(tree: &Tree, copier: &Arc<Copier>, mut archived_to: Vec
             Err(fault) => return Err(fault.into()),
         }
     }
-    Err(Code::Overloaded
-        .error("files are replaced faster than they are copied; what was copied is kept for the next run"))
+    Err(outrun())
 }
 
 async fn try_a_snapshot(

@@ -10,16 +10,18 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use rootline_protocol::{Code, Result, limits};
+use tokio::time::sleep;
 
+use super::closing::close;
 use super::used_names::load_descriptor;
-use super::{Tree, fence, note_name, unknown_tree};
+use super::{Tree, note_name, unknown_tree};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
-use crate::format::file::SlotKind;
 use crate::format::names;
-use crate::lsm::{Partition, Storage, lost_manifest};
+use crate::format::record::Record;
+use crate::lsm::Storage;
 
 /// Creates the tree with `default` partitions, unless it exists. Either way it ends with at least `wanted`.
 pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, default: u16) -> Result<()> {
@@ -99,7 +101,14 @@ async fn change_live(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()
 /// Step 1. Returns the descriptor for [`finish_drop`]. With `only`, any other incarnation is as good as absent.
 pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<Descriptor> {
     let path = names::descriptor(name);
-    let found = load_descriptor(&storage.store, name, &Trace::default()).await?;
+    let found = match load_descriptor(&storage.store, name, &Trace::default()).await {
+        Err(error)
+            if error.code == Code::Corrupt && only.is_none() && give_up_if_damaged(storage, name).await? =>
+        {
+            return Ok(Descriptor::default());
+        }
+        found => found?,
+    };
     if found.state == State::Absent || only.is_some_and(|only| only != found.current.id) {
         return Err(unknown_tree(name));
     }
@@ -131,12 +140,16 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
     storage.store.swap(&names::descriptor(name), change).await.map(drop)
 }
 
-/// Returns how many streams formats 1 and 2 have counted in it.
-async fn close(partition: Arc<Partition>) -> Result<u32> {
-    let mut closed = fence(&partition, SlotKind::Close).await;
-    if closed.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
-        lost_manifest::close_if_lost(&partition.storage, partition.key).await?;
-        closed = fence(&partition, SlotKind::Close).await;
+/// Nothing says which files were the tree's, so they stay. No node can renew the descriptor, and the wait outlasts
+/// what any remembers of it. Versions rise more slowly than the clock, so the new one is above theirs.
+async fn give_up_if_damaged(storage: &Storage, name: &str) -> Result<bool> {
+    let path = names::descriptor(name);
+    let found = storage.store.examine(&path, |bytes| Descriptor::decode(&bytes)).await?;
+    if !matches!(found.content, Err(Fault::Damaged(_))) {
+        return Ok(false);
     }
-    Ok(closed?.0.streams())
+    sleep(storage.settings.descriptor_lifetime).await;
+    let mut absent = Descriptor { version: storage.runtime.unix_ms(), ..Descriptor::default() };
+    absent.banks.first = storage.runtime.random() as u16 % BANKS;
+    storage.store.replace(&path, found, absent.encode()).await
 }

@@ -2,6 +2,7 @@
 //! ends the writing of a partition's log by whoever wrote it before. A `snapshot` is a whole tree at one moment.
 
 mod bulk;
+mod closing;
 mod directory;
 mod fence;
 mod latest;

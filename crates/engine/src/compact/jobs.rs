@@ -100,7 +100,7 @@ impl Root for Manifest {
 }
 
 /// Whether the file belongs to an archived run.
-async fn is_archived(archive: &Archive, files: &Files, name: u64) -> Outcome<bool> {
+pub async fn is_archived(archive: &Archive, files: &Files, name: u64) -> Outcome<bool> {
     let job = names::job_of(name);
     let found = archive.pointers.get(files, &[(Target::Job(job), None)], &Trace::default()).await?;
     Ok(found.iter().flatten().any(|kept| name < names::data_file(job, kept.len as usize)))

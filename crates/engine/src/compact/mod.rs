@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+pub use jobs::is_archived;
 use merge::Budgets;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;

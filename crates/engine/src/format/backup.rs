@@ -1,5 +1,7 @@
 //! The record of a tree's backup. Replacing it is the backup's commit.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,14 +21,18 @@ pub struct BackupRecord {
     pub partitions: Vec<(Bytes, Vec<u64>)>,
     /// The sum of the ids of the epochs in which the logs end.
     pub history: u64,
+    /// Of each partition: the nonce of each fence by its number. The folder may also have other histories' fences.
+    pub fences: Vec<BTreeMap<u64, u64>>,
+    /// For an object whose key another history had taken, the key under which it is.
+    pub displaced: BTreeMap<String, String>,
 }
 
 impl Record for BackupRecord {
     const MAGIC: [u8; 4] = *b"RLBK";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 5;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        upgrade::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, 0u64)
+        upgrade::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, [0u8; 3])
     }
 }
 
@@ -36,12 +42,12 @@ impl Versioned for BackupRecord {
     }
 }
 
-/// Gives an incarnation to the restores of one snapshot, which all write the same bytes there.
+/// Gives an incarnation to the restores of one history, which write the same bytes under the same keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RestoreClaim {
     pub version: u64,
-    /// A hash of the backup's record. Set once.
-    pub snapshot: Option<u64>,
+    /// The latest, which alone may be published.
+    pub snapshot: Option<BackupRecord>,
 }
 
 impl Record for RestoreClaim {

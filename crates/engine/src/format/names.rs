@@ -14,6 +14,7 @@ const FILE_NUMBER_BITS: u32 = 20;
 pub const FILES_IN_FLIGHT: usize = 8;
 
 pub const BACKUP_RECORD: &str = "snapshot";
+pub const DISPLACED: &str = "displaced";
 pub const CATALOG: &str = "catalog";
 pub const ROSTER: &str = "members/roster";
 pub const PROBES: &str = "probes";
@@ -66,6 +67,11 @@ pub fn restore_claim(tree: u64) -> Path {
 /// It holds the backup's record, and the tree's files under their own keys.
 pub fn backup_folder(tree: &str) -> Path {
     Path::from_iter(["backups", tree])
+}
+
+/// In a backup's folder: a copy for the record of this `version`, by the hash of its content.
+pub fn displaced(version: u64, hash: u128) -> Path {
+    format!("{DISPLACED}/{version:016x}-{hash:032x}").into()
 }
 
 /// One partition of one incarnation of a tree.

@@ -22,7 +22,7 @@ pub struct Member {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoredRoster {
     pub version: u64,
-    /// Rises whenever a member starts or stops serving.
+    /// Rises whenever a member starts or stops serving, and to have the compact nodes look at every tree.
     pub epoch: u64,
     /// Has a seat. `None` once the last member has left.
     pub coordinator: Option<MemberId>,

@@ -330,6 +330,10 @@ impl Log {
             // There has been time for a takeover, and for the loss of its fence.
             partition.confirm_in_log(number, self.epoch).await?;
         }
+        // The drop of a damaged partition may not have found where its log ends.
+        if partition.known().manifest.closed {
+            return Err(Error::unavailable("the tree was dropped"));
+        }
         Ok(())
     }
 }

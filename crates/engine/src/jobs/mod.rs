@@ -18,5 +18,5 @@ mod worker;
 pub use chores::Chores;
 pub use load::Load;
 pub use nudger::{Nudger, Outbox, nudge_from_outside};
-pub use orphans::{Search, orphans_among};
+pub use orphans::Search;
 pub use worker::{Root, Worker};

@@ -16,7 +16,7 @@ use crate::base::sync::Mutex;
 use crate::base::{Backoff, Peers, Runtime};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Nudge, Reply, Request, Roster, ask_from_outside};
-use crate::format::roster::{Member, MemberId};
+use crate::format::roster::{Member, MemberId, StoredRoster};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
@@ -156,8 +156,12 @@ impl Outbox {
 }
 
 /// Nudges about all partitions from a program that is no member, and says whether a compact node accepted.
+///
+/// It may have no token, or no way to them. Then it raises the roster's epoch, and they look at every tree.
 pub async fn nudge_from_outside(tree: &Tree, peers: &dyn Peers) -> Result<bool> {
-    let roster = Roster::new(&tree.storage.store.load_roster().await?);
+    let store = &tree.storage.store;
+    let mut stored = store.load_roster().await?;
+    let (roster, epoch) = (Roster::new(&stored), stored.epoch);
     let nudge = |number| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(number) };
     let compact = roster.serving().iter().filter(|member| member.role == Role::Compact).collect_vec();
     // Any compact node passes them on to the partitions' keepers.
@@ -171,5 +175,12 @@ pub async fn nudge_from_outside(tree: &Tree, peers: &dyn Peers) -> Result<bool> 
         }
         false
     };
-    Ok(roster.count(Role::Compact) > 0 && tree.storage.witness.visit(tell_one).await?)
+    if roster.count(Role::Compact) == 0 {
+        return Ok(false);
+    }
+    let was_told = tree.storage.witness.visit(tell_one).await?;
+    while !was_told && stored.epoch == epoch && stored.version > 0 {
+        stored = store.replace_roster(StoredRoster { epoch: epoch + 1, ..stored }).await?;
+    }
+    Ok(was_told)
 }

@@ -105,7 +105,7 @@ async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
 }
 
 /// The `listed` files that `root`, which was read after the listing, shows to be of no use.
-pub async fn orphans_among<T: Root>(files: &Files, listed: &[ObjectMeta], root: &T) -> Result<Vec<FileKey>> {
+async fn orphans_among<T: Root>(files: &Files, listed: &[ObjectMeta], root: &T) -> Result<Vec<FileKey>> {
     unneeded(files, sized(files.folder, listed).collect(), root).await
 }
 

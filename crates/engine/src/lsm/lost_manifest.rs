@@ -72,17 +72,6 @@ impl Unwritten {
     }
 }
 
-/// Puts a closed manifest in the place of one that was lost or has gone back, so that its tree can be dropped.
-pub async fn close_if_lost(storage: &Storage, key: PartitionKey) -> Result<()> {
-    let has_data_files = has_data_files(storage, key, &Trace::default()).await?;
-    let Watermark { least, .. } = storage.store.load(&key.watermark(), &Trace::default()).await?;
-    let close = |manifest: &mut Manifest| {
-        manifest.closed |= has_data_files && manifest.version == 0 || manifest.version < least;
-        Ok(())
-    };
-    storage.store.swap(&key.manifest(), close).await.map(drop)
-}
-
 /// Whether the log has its first commit still.
 async fn is_uncollected(partition: &Partition, trace: &Trace) -> Outcome<bool> {
     let mut number = 0;

@@ -12,7 +12,7 @@ mod continuity;
 mod file_blocks;
 mod holes;
 pub mod kinds;
-pub mod lost_manifest;
+mod lost_manifest;
 mod partition;
 #[cfg(test)]
 mod races;

@@ -2,9 +2,11 @@
 //! whether they won, and swaps.
 
 mod cache;
+mod listing;
 mod liveness;
 mod neighbours;
 mod probe;
+mod replace;
 mod replies;
 mod slots;
 mod traffic;
@@ -18,11 +20,11 @@ use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+pub use listing::{PAGE_OBJECTS, note_next_page};
 pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
-use parking_lot::Mutex;
 pub use replies::Throttling;
 use replies::found;
 use rootline_protocol::{Code, Error, Result, Role};
@@ -42,12 +44,8 @@ use crate::format::record::Versioned;
 const READS_BEFORE_DAMAGED: usize = 10;
 /// A swap that loses this many times in a row reports `unavailable`.
 const SWAP_ATTEMPTS: usize = 32;
-/// S3's limit for one page of a listing.
-pub const PAGE_OBJECTS: usize = 1000;
 /// Of one caller. With all 512 partitions of a dropped tree at it, each still gets its turn in seconds.
 const DELETES_IN_FLIGHT: usize = 16;
-/// A page of a listing is slow without being stuck, so it is copied as late as a large read.
-const LISTING: Request = Request { class: Class::Record, bytes: 4 << 20, written: None };
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -179,53 +177,6 @@ impl Store {
             }
         }
         Err(Code::Conflict.error(format!("{path} is there already with other content, and is left as it is")))
-    }
-
-    /// Writes an object whatever is there. Only for a backup's copies, which may be damaged.
-    pub async fn overwrite(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        let attempt = || {
-            let write = self.clone().put(path.clone(), bytes.clone(), PutMode::Overwrite);
-            async { if write.await? { Ok(()) } else { Err("the write clashed with another".into()) } }
-        };
-        self.write(Class::Bulk.outside_jobs(), path, bytes.len(), attempt).await
-    }
-
-    /// Not a snapshot: it may miss what is written meanwhile.
-    ///
-    /// Each page has its own deadline, and a retry starts after the page before, so any length ends.
-    pub async fn list(&self, prefix: &Path) -> Result<Vec<ObjectMeta>> {
-        let (objects, open_listing, mut listed) =
-            (&self.0.objects, Mutex::new(None), Vec::<ObjectMeta>::new());
-        loop {
-            let attempt = || {
-                self.metrics().count_request(Verb::List);
-                let mut listing = open_listing.lock().take().unwrap_or_else(|| match listed.last() {
-                    Some(last) => objects.list_with_offset(Some(prefix), &last.location),
-                    None => objects.list(Some(prefix)),
-                });
-                async { Ok((listing.by_ref().take(PAGE_OBJECTS).try_collect::<Vec<_>>().await?, listing)) }
-            };
-            let (page, rest) = self.0.traffic.run(LISTING, attempt).await.inspect_err(|error| {
-                self.metrics().failed_listings.inc();
-                tracing::warn!(%prefix, %error, "cannot list the object store");
-            })?;
-            let is_last = page.len() < PAGE_OBJECTS;
-            listed.extend(page);
-            if is_last {
-                return Ok(listed);
-            }
-            *open_listing.lock() = Some(rest);
-        }
-    }
-
-    /// The first objects under `prefix` whose keys follow `after`. Fewer than asked for are the last.
-    pub async fn list_page(&self, prefix: &Path, after: &Path, most: usize) -> Result<Vec<ObjectMeta>> {
-        let attempt = || {
-            self.metrics().count_request(Verb::List);
-            let listing = self.0.objects.list_with_offset(Some(prefix), after);
-            async move { Ok(listing.take(most).try_collect().await?) }
-        };
-        self.0.traffic.run(LISTING, attempt).await
     }
 
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.

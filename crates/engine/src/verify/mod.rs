@@ -4,6 +4,7 @@
 mod excerpts;
 mod levels;
 mod links;
+mod records;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -113,6 +114,7 @@ async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
         total.problems.extend(checked.problems);
     }
     total.problems.extend(lost_stream_names(tree).await?);
+    total.problems.extend(records::damaged_names(tree).await?);
     total.problems.sort();
     total.problems.dedup();
     Ok(total)
@@ -185,6 +187,7 @@ async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<
         }
         Err(error) => found.problems.push(as_problem(error)?),
     }
+    found.problems.extend(records::damaged_fences(&tree, &partition).await?);
     found.files = view.manifest.stored().0 + view.tail.len() as u64;
     Ok(found)
 }

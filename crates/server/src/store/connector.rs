@@ -15,7 +15,7 @@ use object_store::client::{
     HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
-use rootline_engine::is_copy_of_slow_request;
+use rootline_engine::{is_copy_of_slow_request, note_next_page};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::dns::Resolver;
@@ -113,12 +113,20 @@ impl HttpService for Connector {
             return client.call(request).await;
         }
         let place = self.place_for_read(is_copy_of_slow_request()).await;
+        if request.uri().query().is_some_and(continues_a_listing) {
+            note_next_page();
+        }
         let hold_until_read = move |frame| {
             let _held = &place;
             frame
         };
         Ok(client.call(request).await?.map(|body| HttpResponseBody::new(body.map_frame(hold_until_read))))
     }
+}
+
+/// By the parameter of S3 and Google, or of Azure.
+fn continues_a_listing(query: &str) -> bool {
+    query.split('&').any(|pair| pair.starts_with("continuation-token=") || pair.starts_with("marker="))
 }
 
 /// This machine, or a metadata service, which a proxy would answer with its own machine's role.

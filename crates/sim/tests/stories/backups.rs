@@ -13,11 +13,11 @@ use rootline_sim::{Cluster, Follower, Tree, persist};
 
 use crate::kit::*;
 
-fn is_in_backup(request: &Request) -> bool {
+pub fn is_in_backup(request: &Request) -> bool {
     request.key.as_ref().starts_with("backups/")
 }
 
-fn commits_backup(request: &Request) -> bool {
+pub fn commits_backup(request: &Request) -> bool {
     request.is_write() && request.key.as_ref() == "backups/main/snapshot"
 }
 
@@ -31,7 +31,7 @@ fn backed_up_files(world: &World) -> Vec<String> {
         .collect()
 }
 
-async fn three_partitions(world: &Arc<World>, collection_grace: Duration) -> (Arc<Tree>, Vec<Pen>) {
+pub async fn three_partitions(world: &Arc<World>, collection_grace: Duration) -> (Arc<Tree>, Vec<Pen>) {
     let cluster = Cluster::start(world, Settings { collection_grace, ..Settings::tiny() }, [2, 1, 1]).await;
     let (tree, mut pens) = (Tree::create(&cluster, "main", 3).await, Vec::new());
     for partition in 0..3 {
@@ -41,7 +41,7 @@ async fn three_partitions(world: &Arc<World>, collection_grace: Duration) -> (Ar
 }
 
 /// Lengthens one path, which changes partition with every batch.
-async fn zigzag(pens: &mut [Pen], batches: usize) {
+pub async fn zigzag(pens: &mut [Pen], batches: usize) {
     for _ in 0..batches {
         let tip = pens[0].tip;
         pens.rotate_left(1);
@@ -51,7 +51,7 @@ async fn zigzag(pens: &mut [Pen], batches: usize) {
 }
 
 /// Every node ends, and all is lost but the backups.
-async fn lose_the_store(tree: &Tree) {
+pub async fn lose_the_store(tree: &Tree) {
     tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
     wait(1.0).await;
     tree.world().store.all_writes_landed().await;
@@ -61,7 +61,7 @@ async fn lose_the_store(tree: &Tree) {
 }
 
 /// The tree is one path, so a snapshot without gaps is the first nodes that were saved.
-async fn assert_restores(tree: &Tree, backup: Copied, acknowledged: Moment) {
+pub async fn assert_restores(tree: &Tree, backup: Copied, acknowledged: Moment) {
     assert!(backup.nodes >= acknowledged.0 as u64, "{backup:?} lacks some of {acknowledged:?}");
     lose_the_store(tree).await;
     assert_eq!(persist(|| tree.cluster.restore("main")).await.unwrap().nodes, backup.nodes);
@@ -69,7 +69,7 @@ async fn assert_restores(tree: &Tree, backup: Copied, acknowledged: Moment) {
     assert_intact(tree).await;
 }
 
-async fn back_up(tree: &Tree) -> Result<(Copied, Moment)> {
+pub async fn back_up(tree: &Tree) -> Result<(Copied, Moment)> {
     let acknowledged = tree.model.lock().now();
     Ok((tree.cluster.back_up("backup", "main").await?, acknowledged))
 }

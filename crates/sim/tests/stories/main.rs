@@ -5,11 +5,13 @@
 mod across;
 mod admission;
 mod archive;
+mod backup_mishaps;
 mod backups;
 mod collection;
 mod commits;
 mod cut_off_compactors;
 mod damage;
+mod damaged_drops;
 mod fencing;
 mod freshness;
 mod hang_ups;

@@ -1,0 +1,106 @@
+//! Gives a restore an incarnation that nothing else has written to, but restores that it can go on from.
+//!
+//! Nodes may remember later appends of an incarnation that this store has served, and its fences are there for good.
+//! Each attempt tries the same ids in the same order, and so keeps what the last has copied. It may have a later
+//! snapshot by then. That takes the claim over, and the earlier one can no longer publish.
+
+use rootline_protocol::{Code, Error, Result};
+
+use super::image::Image;
+use crate::base::Trace;
+use crate::base::fault::Fault;
+use crate::base::id::mix;
+use crate::format::backup::RestoreClaim;
+use crate::format::descriptor::{Descriptor, State};
+use crate::format::manifest::Manifest;
+use crate::format::names;
+use crate::format::record::Record;
+use crate::lsm::Storage;
+
+pub async fn claim_an_incarnation(target: &Storage, name: &str, image: &Image) -> Result<u64> {
+    let mut id = image.descriptor.current.id;
+    while !claim(target, name, image, id).await? {
+        id = mix(!id);
+    }
+    Ok(id)
+}
+
+async fn claim(target: &Storage, name: &str, image: &Image, id: u64) -> Result<bool> {
+    let (store, folder, path) = (&target.store, names::tree_folder(id), names::restore_claim(id));
+    let claimed = loop {
+        let stored = free_name(target, name).await?;
+        let is_empty = store.list_page(&folder, &folder, 1).await?.is_empty();
+        let found: RestoreClaim = store.load(&path, &Trace::default()).await?;
+        let is_free = match found.snapshot.as_ref().and_then(Image::decode) {
+            Some(earlier) => image.continues(&earlier) && !was_used(target, &stored, &earlier, id).await?,
+            None => is_empty,
+        };
+        if !is_free {
+            return Ok(false);
+        }
+        let take = |claim: &mut RestoreClaim| {
+            if *claim == found {
+                claim.snapshot = Some(image.record(0));
+            }
+            Ok(())
+        };
+        let claimed = store.swap(&path, take).await?;
+        if claimed.snapshot == Some(image.record(0)) {
+            break claimed;
+        }
+    };
+    if claimed.version > 1 {
+        void_earlier_publishing(target, name, image).await?;
+    }
+    Ok(!was_used(target, &free_name(target, name).await?, image, id).await?)
+}
+
+/// A restore publishes by a swap of the descriptor that it read before it last looked at its claim.
+async fn void_earlier_publishing(target: &Storage, name: &str, image: &Image) -> Result<()> {
+    let seen = free_name(target, name).await?.version;
+    let touch = |stored: &mut Descriptor| {
+        if stored.version == 0 {
+            stored.banks.clone_from(&image.descriptor.banks);
+        }
+        stored.version += u64::from(stored.version == seen);
+        Ok(())
+    };
+    target.store.swap(&names::descriptor(name), touch).await.map(drop)
+}
+
+/// Fails unless the incarnation may still be published in the place of the `stored` descriptor.
+pub async fn confirm_claim(target: &Storage, stored: &Descriptor, image: &Image, id: u64) -> Result<()> {
+    let claim: RestoreClaim = target.store.load(&names::restore_claim(id), &Trace::default()).await?;
+    if claim.snapshot != Some(image.record(0)) || was_used(target, stored, image, id).await? {
+        return Err(Error::unavailable("another restore of this tree has overtaken this one; restore again"));
+    }
+    Ok(())
+}
+
+/// Whether the incarnation has been a tree that has changed since `image`, or was dropped.
+async fn was_used(target: &Storage, stored: &Descriptor, image: &Image, id: u64) -> Result<bool> {
+    for part in image.partitions.iter().map(|part| part.under(id)) {
+        let found = target.store.examine(&part.key.manifest(), |bytes| Manifest::decode(&bytes)).await?;
+        let restored = Manifest { version: part.manifest.version + 1, ..Manifest::clone(&part.manifest) };
+        let has_changed = match found.content {
+            Ok(manifest) => manifest.closed || manifest.version >= restored.version && manifest != restored,
+            Err(fault) => !matches!(fault, Fault::Missing(_)),
+        };
+        let last = part.end().checked_sub(1).map_or(part.key.log(), |last| part.key.slot(last).path());
+        if has_changed || !target.store.list_page(&part.key.log(), &last, 1).await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(stored.retired.iter().any(|old| old.id == id))
+}
+
+/// The descriptor, unless it has a tree.
+pub async fn free_name(target: &Storage, name: &str) -> Result<Descriptor> {
+    let stored: Descriptor = target.store.load(&names::descriptor(name), &Trace::default()).await?;
+    if stored.state == State::Absent { Ok(stored) } else { Err(name_is_taken(name)) }
+}
+
+pub fn name_is_taken(name: &str) -> Error {
+    Code::Conflict
+        .error(format!("this store has a tree named {name}; drop it, or restore into another prefix"))
+}

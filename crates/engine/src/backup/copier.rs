@@ -1,0 +1,222 @@
+//! Copies the files of a snapshot that the other side lacks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use parking_lot::Mutex;
+use rootline_protocol::Result;
+use rustc_hash::FxHashMap;
+
+use super::files::{COPIES_IN_FLIGHT, Listed, archived};
+use super::shelf::Shelf;
+use super::{Copied, another_history};
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::format::file::{Extent, Prelude};
+use crate::format::manifest::Manifest;
+use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
+use crate::format::record::Record;
+use crate::format::soundness::if_sound;
+use crate::format::stream_name::StreamName;
+use crate::lsm::Storage;
+use crate::store::Fetched;
+
+const RUNS_AT_ONCE: usize = 64;
+/// A file starts with its nonce, its sum or its filter.
+const START_BYTES: u32 = 4096;
+
+/// Where copies come from.
+pub struct Origin {
+    pub storage: Arc<Storage>,
+    /// The objects that are not under their own keys.
+    pub displaced: BTreeMap<String, String>,
+}
+
+impl Origin {
+    fn locate(&self, path: Path) -> Path {
+        self.displaced.get(path.as_ref()).map_or(path, |aside| aside.as_str().into())
+    }
+}
+
+/// Where they go.
+pub enum Destination {
+    Backup(Arc<Shelf>),
+    /// Writers may be at work there, so nothing is replaced.
+    Tree(Arc<Storage>),
+}
+
+impl Destination {
+    fn storage(&self) -> &Storage {
+        match self {
+            Destination::Backup(shelf) => &shelf.storage,
+            Destination::Tree(storage) => storage,
+        }
+    }
+
+    /// False if it turns out to be there.
+    async fn write(&self, path: &Path, bytes: Bytes, is_data: bool) -> Result<bool> {
+        match self {
+            Destination::Backup(shelf) if is_data => shelf.put_in_place(path, bytes).await,
+            Destination::Backup(shelf) => shelf.put(path, bytes).await,
+            Destination::Tree(storage) => storage.store.upload(path, bytes).await.map(|()| true),
+        }
+    }
+}
+
+/// How much of a file that the other side should have is compared before it counts as copied.
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    Nothing,
+    SizeAndStart,
+    Whole,
+}
+
+pub struct Copier {
+    from: Origin,
+    to: Destination,
+    /// The incarnation in whose folder the copies go.
+    to_tree: u64,
+    /// The prints of what the other side should have, archived runs aside, by its keys there.
+    there: Mutex<FxHashMap<FileKey, (u64, Check)>>,
+    copied: Mutex<Copied>,
+}
+
+impl Copier {
+    /// Of the files that are `there`, it looks at the slots: only the data files' sizes are on record.
+    pub fn new(from: Origin, (to, to_tree): (Destination, u64), there: Vec<Listed>) -> Arc<Self> {
+        let check =
+            |name| if matches!(name, FileName::Data(_)) { Check::Nothing } else { Check::SizeAndStart };
+        let there = there.into_iter().map(|Listed { file, print }| (file, (print, check(file.name))));
+        Arc::new(Copier { from, to, to_tree, there: Mutex::new(there.collect()), copied: Mutex::default() })
+    }
+
+    pub fn copied(&self) -> Copied {
+        *self.copied.lock()
+    }
+
+    /// From here on it looks for each file, and reads those that it has taken for copied.
+    pub fn doubt_what_is_there(&self) {
+        self.there.lock().values_mut().for_each(|(_, check)| *check = Check::Whole);
+    }
+
+    /// Goes on past files that are gone, since the next snapshot needs most of the others too.
+    pub async fn copy(self: &Arc<Self>, files: Vec<Listed>) -> Outcome<()> {
+        let copy = |listed| {
+            let copier = self.clone();
+            self.from.storage.runtime.spawn_child(async move { copier.copy_one(listed).await })
+        };
+        let (mut copies, mut gone) =
+            (stream::iter(files).map(copy).buffer_unordered(COPIES_IN_FLIGHT), Vec::new());
+        while let Some(outcome) = copies.next().await {
+            match outcome {
+                Err(Fault::Missing(path)) => gone.push(path),
+                outcome => outcome?,
+            }
+        }
+        gone.into_iter().min().map_or(Ok(()), |path| Err(Fault::Missing(path)))
+    }
+
+    /// Copies the archived runs from `slot` on, and moves that forward as it goes.
+    pub async fn copy_archive(
+        self: &Arc<Self>,
+        partition: (PartitionKey, &Arc<Manifest>),
+        slot: &mut u64,
+    ) -> Outcome<()> {
+        while *slot < partition.1.archive.end {
+            let (files, end) = archived(&self.from.storage, partition, *slot, RUNS_AT_ONCE).await?;
+            self.copy(files.clone()).await?;
+            files.iter().for_each(|listed| _ = self.there.lock().remove(&self.copy_of(listed.file)));
+            *slot = end;
+        }
+        Ok(())
+    }
+
+    /// One may have refilled a slot that the other side has as a commit, so what should be there says nothing.
+    pub async fn copy_fences(&self, key: PartitionKey, fences: &BTreeMap<u64, u64>) -> Outcome<()> {
+        let copy =
+            |(number, print)| self.transfer(Listed { file: key.slot(number), print }, Check::SizeAndStart);
+        stream::iter(fences.clone()).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
+    }
+
+    /// Copies the names of the streams of the incarnation `from_tree` that `is_wanted` accepts.
+    pub async fn copy_names<F: Future<Output = Result<bool>>>(
+        &self,
+        from_tree: u64,
+        is_wanted: impl Fn(StreamName) -> F,
+    ) -> Result<()> {
+        let store = &self.from.storage.store;
+        let copy = async |(name, location): (String, Path)| {
+            let decode = |bytes: Bytes| Some((StreamName::decode(&bytes)?, bytes));
+            let (stream, bytes) = store.examine(&self.from.locate(location), decode).await?.content?;
+            if is_wanted(stream).await? {
+                self.to.write(&names::stream_name(self.to_tree, &name), bytes.clone(), false).await?;
+                if let Destination::Tree(storage) = &self.to {
+                    storage.store.upload(&names::stream_name_copies(self.to_tree).join(name), bytes).await?;
+                }
+            }
+            Ok(())
+        };
+        // A name that is lost is taken from its copy.
+        let mut listed = BTreeMap::new();
+        for folder in [names::stream_name_copies(from_tree), names::stream_names(from_tree)] {
+            let paths = store.list(&folder).await?.into_iter().map(|object| object.location);
+            listed.extend(paths.map(|path| (path.filename().unwrap_or_default().to_owned(), path)));
+        }
+        stream::iter(listed).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
+    }
+
+    fn copy_of(&self, file: FileKey) -> FileKey {
+        let Folder::Partition(key) = file.folder else { unreachable!("the levels are not copied") };
+        FileKey { folder: PartitionKey { tree: self.to_tree, ..key }.folder(), ..file }
+    }
+
+    async fn copy_one(&self, listed: Listed) -> Outcome<()> {
+        let known = self.there.lock().get(&self.copy_of(listed.file)).copied();
+        let (print, check) = known.unwrap_or((listed.print, Check::SizeAndStart));
+        if print != listed.print {
+            return Err(another_history().into());
+        }
+        self.transfer(listed, check).await?;
+        self.there.lock().insert(self.copy_of(listed.file), (print, Check::Nothing));
+        Ok(())
+    }
+
+    async fn transfer(&self, Listed { file, print }: Listed, check: Check) -> Outcome<()> {
+        let (from, to) = (self.from.locate(file.path()), self.copy_of(file).path());
+        let nonce = matches!(file.name, FileName::Slot(_)).then_some(print);
+        if check == Check::Nothing
+            || check == Check::SizeAndStart && self.start_alike(&from, &to, nonce).await?
+        {
+            return Ok(());
+        }
+        let bytes = self.from.storage.store.examine(&from, if_sound).await?.content?;
+        // A slot that was collected may have been refilled with a fence.
+        if lacks_nonce(&bytes, nonce) {
+            return Err(Fault::Missing(from.into()));
+        }
+        if self.to.write(&to, bytes.clone(), nonce.is_none()).await? {
+            let mut copied = self.copied.lock();
+            (copied.files, copied.bytes) = (copied.files + 1, copied.bytes + bytes.len() as u64);
+        }
+        Ok(())
+    }
+
+    async fn start_alike(&self, from: &Path, to: &Path, nonce: Option<u64>) -> Outcome<bool> {
+        let start = async |storage: &Storage, path: &Path| {
+            let keep = |read: Fetched| Some((read.meta.size, read.bytes));
+            storage.store.read(path, Extent::first(START_BYTES), &Trace::default(), keep).await
+        };
+        match start(self.to.storage(), to).await {
+            Err(Fault::Missing(_)) => Ok(false),
+            Ok((_, start)) if lacks_nonce(&start, nonce) => Ok(false),
+            there => Ok(there? == start(&self.from.storage, from).await?),
+        }
+    }
+}
+
+fn lacks_nonce(start: &[u8], nonce: Option<u64>) -> bool {
+    nonce.is_some() && Prelude::decode(start).map(|prelude| prelude.nonce) != nonce
+}

@@ -1,0 +1,41 @@
+//! Replaces an object that may be damaged, and only if it is still the one that was judged.
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{PutMode, UpdateVersion};
+use parking_lot::Mutex;
+use rootline_protocol::Result;
+
+use super::{Class, Fetched, Store};
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+
+/// What was under a key.
+pub struct Examined<T> {
+    /// An error says that it is missing or damaged.
+    pub content: Outcome<T>,
+    unchanged: PutMode,
+}
+
+impl Store {
+    /// Reads a whole object until `decode` accepts it.
+    pub async fn examine<T>(&self, path: &Path, decode: impl Fn(Bytes) -> Option<T>) -> Result<Examined<T>> {
+        let last_read = Mutex::new(PutMode::Create);
+        let decode = |Fetched { bytes, meta }| {
+            *last_read.lock() = PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version });
+            decode(bytes)
+        };
+        match self.read_in(Class::Bulk.outside_jobs(), path, None, &Trace::default(), decode).await {
+            Err(Fault::Other(error)) => Err(error),
+            content @ Err(Fault::Missing(_)) => Ok(Examined { content, unchanged: PutMode::Create }),
+            content => Ok(Examined { content, unchanged: last_read.into_inner() }),
+        }
+    }
+
+    /// False if the object has changed since it was `found`, perhaps by an attempt of this very call.
+    pub async fn replace<T>(&self, path: &Path, found: Examined<T>, bytes: Bytes) -> Result<bool> {
+        let Examined { unchanged, .. } = found;
+        let attempt = || self.clone().put(path.clone(), bytes.clone(), unchanged.clone());
+        self.write(Class::Bulk.outside_jobs(), path, bytes.len(), attempt).await
+    }
+}
