@@ -11,7 +11,6 @@ policy.rs, log_merge, starts no merge while one is claimed. So the owner, which 
 Expected: the owner takes the merge over, and appends go on.
 --control kills the compact node at the moment that it loses the store."""
 
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "2GiB")

@@ -1,0 +1,29 @@
+"""A query node last read a log two takeovers ago. The first of those fences is merged and then lost, and the node's next query stops it.
+
+Promise R14. Cause: lsm/continuity.rs finds the epoch of the view's end from the next stored fence. Without that it takes the sound manifest for another history.
+
+Expected: the node answers, or names the fence, and runs on.
+--control deletes nothing."""
+
+# Open: A node whose view of a log is two takeovers old stops if the first of those fences is lost.
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
+must(ingest, "PUT", "/v1/trees/t?partitions=1")
+a = stream(ingest, "t")
+append(ingest, "t", [node(a, None, ("log", "root"))])
+must(query, "GET", "/v1/trees/t/counts")
+for n in (1, 2):
+    c.stop("ingest0")
+    c.start("ingest0")
+    append(ingest, "t", [node(a + n, a + n - 1, ("log", "after a takeover"))])
+slots = lambda: sorted(key for key in objects(store, "trees/") if "/log/" in key)
+assert wait_for(lambda: len(slots()) == 3, 60), "the log was not collected down to its three fences"
+if "--control" not in sys.argv:
+    call(store, "DELETE", "/rootline/" + slots()[1])
+
+print("a count:", *call(query, "GET", "/v1/trees/t/counts")[:2])
+time.sleep(1)
+verdict(not c.alive("query0"), "the loss of a merged fence has stopped a query node")
