@@ -23,8 +23,10 @@ pub use proxy::Proxy;
 
 const POLL: Duration = Duration::from_millis(20);
 const SLOW_PERIOD: Duration = Duration::from_millis(50);
-/// How long a process may take to obey SIGTERM, and the store to start again.
-const GRACE: Duration = Duration::from_secs(45);
+/// How long a process may take to obey SIGTERM, as docs/deploying.md says.
+const GRACE: Duration = Duration::from_secs(20);
+/// How long the store may take to start again, or to change its faults.
+const STORE_PATIENCE: Duration = Duration::from_secs(45);
 
 pub struct Injector {
     cluster: Mutex<Cluster>,
@@ -164,7 +166,7 @@ impl Injector {
                 sleep(POLL).await;
             }
         };
-        timeout(GRACE, serving).await.context("the store did not start again")
+        timeout(STORE_PATIENCE, serving).await.context("the store did not start again")
     }
 
     fn restart_if_crashed(&self, index: usize) -> anyhow::Result<()> {
@@ -183,7 +185,8 @@ impl Injector {
 
     async fn set_store_faults(&self, store: usize, mut faults: Value) -> anyhow::Result<()> {
         faults["profile"] = self.store_profile.as_str().into();
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(GRACE).build()?;
+        let client =
+            reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(STORE_PATIENCE).build()?;
         let reply = client.put(format!("{}/_faults", self.processes[store].url)).json(&faults).send().await;
         reply.and_then(|reply| reply.error_for_status()).map(drop).context("cannot set the store's faults")
     }

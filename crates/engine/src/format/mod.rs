@@ -30,7 +30,7 @@ pub mod tally;
 pub mod upgrade;
 pub mod watermark;
 
-/// The format that this program writes.
+/// The version of the slots and files that this program writes.
 pub const LATEST: u16 = 4;
 /// The version of the objects and messages that no later format has changed.
 pub const VERSION: u16 = 1;

@@ -116,17 +116,24 @@ impl Costs {
         Costs { nodes: writer.nodes(), largest_manifests: writer.largest_manifests, ..costs }
     }
 
-    pub fn assert_close_to(&self, young: &Costs, requests_factor: f64) {
-        let assert_within = |factor: f64, what: &str, cost: &dyn Fn(&Costs) -> f64| {
-            let is_within = cost(self) > 0.0 && cost(self) <= factor * cost(young);
-            assert!(is_within, "{what}: {self:#?} against {young:#?}");
-        };
+    fn assert_within(&self, young: &Costs, factor: f64, what: &str, cost: &dyn Fn(&Costs) -> f64) {
+        let is_within = cost(self) > 0.0 && cost(self) <= factor * cost(young);
+        assert!(is_within, "{what}: {self:#?} against {young:#?}");
+    }
+
+    pub fn assert_appends_as_cheap_as(&self, young: &Costs) {
+        self.assert_within(young, 1.25, "an append's requests", &|costs| costs.append.requests);
+    }
+
+    pub fn assert_close_to(&self, young: &Costs) {
+        let assert_within =
+            |factor, what, cost: &dyn Fn(&Costs) -> f64| self.assert_within(young, factor, what, cost);
         assert_within(2.0, "an append's bytes", &|costs| {
             costs.append.read_bytes + costs.append.written_bytes
         });
-        assert_within(requests_factor, "an append's requests", &|costs| costs.append.requests);
+        assert_within(1.5, "an append's requests, at worst", &|costs| costs.append.requests);
         assert_within(1.25, "listings", &|costs| costs.append.listings);
-        assert_within(requests_factor, "a path's reads", &|costs| costs.path.requests);
+        assert_within(1.25, "a path's reads", &|costs| costs.path.requests);
         assert_within(2.0, "a path's bytes", &|costs| costs.path.read_bytes);
         assert_within(1.25, "a path's rounds", &|costs| costs.path_rounds);
         assert_within(1.25, "a path's reads of spans", &|costs| costs.path.span_reads);

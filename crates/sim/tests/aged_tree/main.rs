@@ -56,21 +56,23 @@ fn settings() -> Settings {
 
 #[test]
 fn aged_tree() {
-    age_through(&AGES[..2]);
+    let costs = age_through(&AGES[..2]);
+    costs[1].assert_appends_as_cheap_as(&costs[0]);
 }
 
 #[test]
 #[ignore = "takes 10 minutes"]
+#[should_panic(expected = "an append's requests: ")] // A known issue.
 fn aged_tree_for_a_year() {
-    age_through(&AGES);
+    let costs = age_through(&AGES);
+    costs.iter().for_each(|later| later.assert_appends_as_cheap_as(&costs[0]));
 }
 
-fn age_through(ages: &[(&str, u64)]) {
+fn age_through(ages: &[(&str, u64)]) -> Vec<Costs> {
     let costs = simulate_for(Duration::from_hours(24 * 30), 12, |world| grow(world, ages));
     let costs = costs.unwrap_or_else(|failure| panic!("{failure}")).value;
-    for (later, &(_, days)) in costs.iter().zip(ages) {
-        later.assert_close_to(&costs[0], if days <= 7 { 1.25 } else { 2.0 });
-    }
+    costs.iter().for_each(|later| later.assert_close_to(&costs[0]));
+    costs
 }
 
 async fn grow(world: Arc<World>, ages: &[(&str, u64)]) -> Vec<Costs> {
