@@ -1,0 +1,29 @@
+"""A store of this release is served by an ingest node of 0.4.0, as after a rollback or on a machine that was forgotten. It takes appends.
+So `scripts/check_upgrade.py` fails from 0.4.0.
+
+Promise U4: older nodes on an upgraded store take no append. The changelog says that there is no rollback.
+Cause: descriptors, manifests and slots still carry version 4, and 0.4.0 reads none of the objects that are newer. So nothing stops a
+node that keeps no watermark, no record of a log's end and no copy of a name. No loss has been shown.
+Expected: the old node refuses the append.
+PREVIOUS_ROOTLINE names a build of 0.4.0. --control leaves the old node unstarted.
+"""
+
+# Open: An ingest node of 0.4.0 takes appends on an upgraded store.
+# Needs: PREVIOUS_ROOTLINE
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+url = c.url("ingest0")
+must(url, "PUT", "/v1/trees/t?partitions=1")
+first = stream(url, "t")
+append(url, "t", [node(first, None, ("log", "new"))])
+assert wait_for(lambda: any("/0/data/" in key for key in objects(c.url("store0"), "trees/")), 30)
+for name in ("query0", "compact0", "ingest0"):
+    c.stop(name, signal.SIGTERM)
+if "--control" not in sys.argv:
+    c.procs["ingest0"]["command"][0] = os.environ["PREVIOUS_ROOTLINE"]
+    c.start("ingest0", wait=False)
+batch = {"nodes": [node(first + 1, first, ("log", "old"))]}
+taken = wait_for(lambda: call(url, "POST", "/v1/trees/t/nodes", batch, timeout=5)[0] == 200, 20)
+verdict(taken, "an ingest node of 0.4.0 acknowledges an append to a tree that this release has written")
