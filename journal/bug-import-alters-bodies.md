@@ -8,6 +8,6 @@
 
 **Fix.** Under such a header a cell without quotes loses one leading space, and is refused if it has more around it. Malformed UTF-16 is refused.
 
-**Cost.** A table whose columns are aligned with spaces is refused.
+**Cost.** A table whose columns are aligned with spaces was refused, [for a time](bug-aligned-csv-is-refused.md).
 
 **Test.** `text_is_neither_trimmed_nor_mended`; the script `import_alters_bodies`.

@@ -18,13 +18,24 @@ const NODE_COPIES: u64 = 6;
 /// What stands between the names in a cell with several parents.
 const PARENT_SEPARATORS: [char; 4] = [' ', ',', ';', '|'];
 
+/// 0.4.0 got some files wrong. Their nodes have another digest now, so only the former one shows that a tree has them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reading {
+    Present,
+    Former,
+}
+
 /// The nodes, numbered in the order of their names.
 pub struct Nodes {
     pub count: u32,
+    /// Counted only for a file.
+    pub events: u64,
     /// The bytes of the largest payload.
     pub largest: usize,
     /// Their numbers follow their keys, as in an edge list in which each has a row.
     pub are_ranked: bool,
+    /// The former reading gives other nodes.
+    pub were_misread: bool,
     /// From name to payload.
     payloads: Records,
     /// The same for the roots that have no row, which are numbered last.
@@ -35,27 +46,40 @@ pub struct Nodes {
 impl Nodes {
     /// Nodes that need no names, since their parents are known by number.
     pub fn numbered(count: u32, largest: usize, payloads: Records) -> Nodes {
-        Nodes { count, largest, are_ranked: false, payloads, unlisted: None, place: "node" }
+        Nodes {
+            count,
+            events: 0,
+            largest,
+            are_ranked: false,
+            were_misread: false,
+            payloads,
+            unlisted: None,
+            place: "node",
+        }
     }
 
     /// Also gives the children: from parent's name and child number to the child's place in the file.
     pub fn gather(
-        rows: Sorter,
+        rows: &Records,
+        reading: Reading,
         place: &'static str,
         options: &Options,
         memory: Memory,
         progress: &Progress,
     ) -> Result<(Nodes, Sorter)> {
-        let (mut rows, mut payloads, mut children) = (rows.finish()?.read()?, Spool::new()?, Sorter::new());
+        let (mut rows, mut payloads, mut children) = (rows.read()?, Spool::new()?, Sorter::new());
         let (mut count, mut current) = (0u32, None::<Gathered>);
         let (mut largest, mut checked_bytes, mut are_ranked) = (0, SMALL_NODE_BYTES, true);
+        let (mut events, mut were_misread) = (0, false);
         loop {
             let next = rows.take()?.map(|(key, row)| (unnumbered(key), row));
-            if let Some(node) =
+            if let Some(mut node) =
                 current.take_if(|node| next.is_none_or(|((key, _), _)| key[2..] != *node.name.as_bytes()))
             {
                 ensure!(u64::from(count) < limits::STREAM_IDS, "it has over {} nodes", limits::STREAM_IDS);
                 let payload = node.payload().with_context(|| format!("{place} {}", node.place))?;
+                events += payload.get(0).raw_events().count() as u64;
+                were_misread |= node.was_misread;
                 are_ranked &= node.other_key.is_none();
                 largest = largest.max(payload.bytes_of(0..1).len());
                 payloads.push(unnumbered(&numbered(&node.name, 0)).0, payload.bytes_of(0..1))?;
@@ -65,8 +89,8 @@ impl Nodes {
                 count += 1;
             }
             let Some(((_, number), encoded)) = next else { break };
-            let row: Row<'_> = postcard::from_bytes(encoded)?;
-            let node = current.get_or_insert_with(|| Gathered::new(&row));
+            let row = postcard::from_bytes::<Row<'_>>(encoded)?.in_reading(reading);
+            let node = current.get_or_insert_with(|| Gathered::new(&row, reading));
             node.add(&row, number, encoded, place, options)
                 .with_context(|| format!("{place} {}", row.place))?;
             if node.event_bytes > checked_bytes {
@@ -77,37 +101,45 @@ impl Nodes {
             progress.step();
         }
         Ok((
-            Nodes { count, largest, are_ranked, payloads: payloads.finish()?, unlisted: None, place },
+            Nodes {
+                count,
+                events,
+                largest,
+                are_ranked,
+                were_misread,
+                payloads: payloads.finish()?,
+                unlisted: None,
+                place,
+            },
             children,
         ))
     }
 
     /// Each node's parent. A name is taken as written if a node has it, so `1.0` and `NA` may be keys.
-    pub fn link(&mut self, children: Sorter, options: &Options, progress: &Progress) -> Result<Vec<u32>> {
+    pub fn link(
+        &mut self,
+        children: Sorter,
+        reading: Reading,
+        options: &Options,
+        progress: &Progress,
+    ) -> Result<Vec<u32>> {
         let (mut parents, mut respelled) = (vec![NONE; self.count as usize], Sorter::new());
-        self.find_parents(children, &mut parents, progress, |parent, child, place| {
-            let parent = respell(parent, options).with_context(|| format!("{} {place}", self.place))?;
-            parent.map_or(Ok(()), |parent| {
-                respelled.push(&numbered(&parent, child.into()), &place.to_be_bytes())
-            })?;
-            Ok(NONE)
+        self.find_parents(children, &mut parents, progress, |parent, child, place, _| {
+            let Some(written) = first_name(parent, options) else { return Ok(()) };
+            let whole = whole_float(written).with_context(|| format!("{} {place}", self.place))?;
+            let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());
+            respelled
+                .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
-        let (mut unlisted, mut count, mut last) = (Spool::new()?, self.count, None);
-        self.find_parents(respelled, &mut parents, progress, |parent, child, place| match &options.roots {
-            Some(Roots::Parent(none)) if parent == none => Ok(NONE),
+        let (mut orphans, mut were_misread) = (Sorter::new(), false);
+        self.find_parents(respelled, &mut parents, progress, |parent, child, place, written| match &options
+            .roots
+        {
+            Some(Roots::Parent(none)) if parent == none => Ok(()),
             Some(Roots::Unlisted) => {
-                if last.as_deref() != Some(parent) {
-                    ensure!(
-                        u64::from(count) < limits::STREAM_IDS,
-                        "it has over {} nodes",
-                        limits::STREAM_IDS
-                    );
-                    let mut payload = Payloads::default();
-                    payload.push(Some(parent), []);
-                    unlisted.push(&[], payload.bytes_of(0..1))?;
-                    (count, last) = (count + 1, Some(parent.to_owned()));
-                }
-                Ok(count - 1)
+                were_misread |= written != parent;
+                let key = if reading == Reading::Former { parent } else { written };
+                orphans.push(&numbered(key, child.into()), &[])
             }
             _ => bail!(
                 "{} {place}: the parent {parent:?} of {:?} is missing: it has no row; {}",
@@ -116,9 +148,8 @@ impl Nodes {
                 advice_on_missing(parent)
             ),
         })?;
-        self.are_ranked &= count == self.count;
-        (self.count, self.unlisted) = (count, Some(unlisted.finish()?));
-        parents.resize(count as usize, NONE);
+        self.were_misread |= were_misread;
+        self.add_unlisted(orphans, &mut parents)?;
         if options.roots == Some(Roots::OwnParent) {
             (0..)
                 .zip(&mut parents)
@@ -128,26 +159,51 @@ impl Nodes {
         Ok(parents)
     }
 
+    /// Adds a root for each parent of the `orphans`.
+    fn add_unlisted(&mut self, orphans: Sorter, parents: &mut Vec<u32>) -> Result<()> {
+        let (mut orphans, mut unlisted, mut last) = (orphans.finish()?.read()?, Spool::new()?, Vec::new());
+        while let Some((link, _)) = orphans.take()? {
+            let (parent, child) = unnumbered(link);
+            if last != parent {
+                ensure!(
+                    u64::from(self.count) < limits::STREAM_IDS,
+                    "it has over {} nodes",
+                    limits::STREAM_IDS
+                );
+                let mut payload = Payloads::default();
+                payload.push(Some(name_text(parent)?), []);
+                unlisted.push(&[], payload.bytes_of(0..1))?;
+                (self.count, self.are_ranked, last) = (self.count + 1, false, parent.into());
+            }
+            parents[child as usize] = self.count - 1;
+        }
+        self.unlisted = Some(unlisted.finish()?);
+        parents.resize(self.count as usize, NONE);
+        Ok(())
+    }
+
     /// A walk along the nodes and the children side by side. `missing` gets a parent that is no node, with the
-    /// child and its place.
+    /// child, its place, and the text that follows the place in its record.
     fn find_parents(
         &self,
         children: Sorter,
         parents: &mut [u32],
         progress: &Progress,
-        mut missing: impl FnMut(&str, u32, u64) -> Result<u32>,
+        mut missing: impl FnMut(&str, u32, u64, &str) -> Result<()>,
     ) -> Result<()> {
         let (mut children, mut nodes, mut number) = (children.finish()?.read()?, self.payloads.read()?, 0);
-        while let Some((link, place)) = children.take()? {
+        while let Some((link, value)) = children.take()? {
             let (parent, child) = unnumbered(link);
             while nodes.peek().is_some_and(|(name, _)| name < parent) {
                 nodes.skip(1)?;
                 number += 1;
             }
-            parents[child as usize] = match nodes.peek() {
-                Some((name, _)) if name == parent => number,
-                _ => missing(name_text(parent)?, child as u32, u64::from_be_bytes(place.try_into()?))?,
-            };
+            if nodes.peek().is_some_and(|(name, _)| name == parent) {
+                parents[child as usize] = number;
+            } else {
+                let (place, text) = value.split_first_chunk().context(DAMAGED)?;
+                missing(name_text(parent)?, child as u32, u64::from_be_bytes(*place), str::from_utf8(text)?)?;
+            }
             progress.step();
         }
         Ok(())
@@ -215,15 +271,12 @@ impl Nodes {
     }
 }
 
-/// What else a parent that is no node's name may mean; `None` for no parent.
-fn respell(mut parent: &str, options: &Options) -> Result<Option<String>> {
+/// The name in a parent's cell that is no node's name; `None` for no parent.
+fn first_name<'a>(mut parent: &'a str, options: &Options) -> Option<&'a str> {
     if options.first_parent {
         parent = parent.split(PARENT_SEPARATORS).find(|name| !name.is_empty()).unwrap_or_default();
     }
-    if parent.trim().is_empty() || is_null_word(parent) {
-        return Ok(None);
-    }
-    Ok(Some(whole_float(parent)?.map_or_else(|| parent.into(), |whole| whole.to_string())))
+    (!parent.trim().is_empty() && !is_null_word(parent)).then_some(parent)
 }
 
 fn advice_on_missing(parent: &str) -> String {

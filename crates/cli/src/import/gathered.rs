@@ -1,9 +1,12 @@
 //! One node, while its rows come in.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::{Result, bail, ensure};
 use rootline_protocol::{Event, Payloads, limits};
 
 use super::Options;
+use super::forest::Reading;
 use super::source::Row;
 
 /// A node must fit a batch, in which each event also takes a time and offsets.
@@ -23,10 +26,14 @@ pub struct Gathered {
     export: Option<u64>,
     /// Where a later export has the node again, how many of its events that has given.
     repeated: Option<usize>,
+    has_other_parents: bool,
+    reading: Reading,
+    /// The former reading gives other events.
+    pub was_misread: bool,
 }
 
 impl Gathered {
-    pub fn new(row: &Row<'_>) -> Self {
+    pub fn new(row: &Row<'_>, reading: Reading) -> Self {
         Gathered {
             name: row.name.into(),
             other_key: (row.key() != Some(row.name)).then(|| row.key().map(String::from)),
@@ -36,6 +43,9 @@ impl Gathered {
             event_bytes: 0,
             export: row.export,
             repeated: None,
+            has_other_parents: false,
+            reading,
+            was_misread: false,
         }
     }
 
@@ -58,14 +68,25 @@ impl Gathered {
             );
         }
         self.check_same(row.key() == self.key())?;
-        if std::mem::replace(&mut self.export, row.export) != row.export {
+        self.has_other_parents |= row.parent != self.parent;
+        self.was_misread |= row.was_misread();
+        let is_former = self.reading == Reading::Former;
+        if std::mem::replace(&mut self.export, row.export) != row.export && !is_former {
             self.check_repeat_is_whole()?;
             self.repeated = Some(0);
         }
         let Some(event) = row.event() else { return Ok(()) };
         if let Some(index) = self.repeated {
-            self.repeated = Some(index + 1);
-            return self.check_same(events(self.rows.get(index..=index).unwrap_or_default())? == [event]);
+            (self.repeated, self.was_misread) = (Some(index + 1), true);
+            return self
+                .check_same(self.events(self.rows.get(index..=index).unwrap_or_default())? == [event]);
+        }
+        // 0.4.0 refused such a node, so no tree has what is left of it.
+        if is_former
+            && (self.rows.len() == limits::NODE_EVENTS
+                || self.event_bytes + event.kind.len() + event.body.len() > NODE_BYTES)
+        {
+            return Ok(());
         }
         self.rows.push((number, encoded.into()));
         self.event_bytes += event.kind.len() + event.body.len();
@@ -78,21 +99,60 @@ impl Gathered {
         Ok(())
     }
 
-    pub fn payload(&self) -> Result<Payloads> {
-        self.check_repeat_is_whole()?;
+    pub fn payload(&mut self) -> Result<Payloads> {
+        if self.reading == Reading::Present {
+            self.check_repeat_is_whole()?;
+            self.check_lies_together()?;
+            self.drop_repeats_of_other_parents()?;
+        }
+        let mut payloads =
+            Payloads::with_capacity(1, self.name.len() + self.event_bytes + 16 * self.rows.len());
+        payloads.push(self.key(), self.events(&self.rows)?);
+        Ok(payloads)
+    }
+
+    /// A join with a table of parents gives all of a node's events once for each.
+    fn drop_repeats_of_other_parents(&mut self) -> Result<()> {
+        if !self.has_other_parents {
+            return Ok(());
+        }
+        let (mut numbers, mut groups, mut group_of_row) = (HashMap::new(), Vec::new(), Vec::new());
+        for (_, row) in &self.rows {
+            let (row, next) = (postcard::from_bytes::<Row<'_>>(row)?, numbers.len());
+            let group = *numbers.entry(row.parent).or_insert(next);
+            groups.resize_with(numbers.len(), Vec::new);
+            groups[group].extend(row.event().map(|event| (event.kind, event.time, event.body)));
+            group_of_row.push(group);
+        }
+        let (mut lists, mut events, mut is_kept) = (HashSet::new(), HashSet::<&(_, _, _)>::new(), Vec::new());
+        for group in &groups {
+            let is_new = lists.insert(group);
+            ensure!(
+                !is_new || !group.iter().any(|event| events.contains(event)),
+                "the rows of {:?} for one parent repeat only some events of those for another, so these may be \
+                 meant once or twice; give its events under one parent",
+                self.name
+            );
+            events.extend(group);
+            is_kept.push(is_new);
+        }
+        self.was_misread |= is_kept.contains(&false);
+        let mut group_of_row = group_of_row.into_iter();
+        self.rows.retain(|_| group_of_row.next().is_some_and(|group| is_kept[group]));
+        Ok(())
+    }
+
+    fn check_lies_together(&self) -> Result<()> {
         // An export has a node's rows together. Rows that lie apart were reordered, or are the node again.
         let mut runs = self.rows.chunk_by(|(a, _), (b, _)| a + 1 == *b);
         if let (Some(_), Some(first), Some(second)) = (self.export, runs.next(), runs.next()) {
             ensure!(
-                events(first)? != events(second)?,
+                self.events(first)? != self.events(second)?,
                 "the node {:?} has the same events in two places; if exports were joined, keep the header of each",
                 self.name
             );
         }
-        let mut payloads =
-            Payloads::with_capacity(1, self.name.len() + self.event_bytes + 16 * self.rows.len());
-        payloads.push(self.key(), events(&self.rows)?);
-        Ok(payloads)
+        Ok(())
     }
 
     fn key(&self) -> Option<&str> {
@@ -107,9 +167,10 @@ impl Gathered {
         ensure!(is_same, "the node {:?} comes again with another key or other events", self.name);
         Ok(())
     }
-}
 
-fn events(rows: &[(u64, Vec<u8>)]) -> Result<Vec<Event<'_>>> {
-    let rows = rows.iter().map(|(_, row)| postcard::from_bytes::<Row<'_>>(row));
-    Ok(rows.filter_map(|row| row.map(|row| row.event()).transpose()).collect::<Result<_, _>>()?)
+    fn events<'a>(&self, rows: &'a [(u64, Vec<u8>)]) -> Result<Vec<Event<'a>>> {
+        let rows = rows.iter().map(|(_, row)| postcard::from_bytes::<Row<'_>>(row));
+        let events = rows.filter_map(|row| row.map(|row| row.in_reading(self.reading).event()).transpose());
+        Ok(events.collect::<Result<_, _>>()?)
+    }
 }

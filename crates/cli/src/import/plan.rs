@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Batch, NodeId, Payloads, limits};
 
-use super::forest::{Nodes, numbered};
+use super::forest::{Nodes, Reading, numbered};
 use super::order::{self, NONE};
 use super::source::{self, Row, Rows};
 use super::spill::{Cursor, DAMAGED, Records, Sorter, Spool};
@@ -42,47 +42,62 @@ impl Plan {
         options: &Options,
         memory: Memory,
         progress: &Progress,
-        has_begun: impl FnOnce(u128) -> Result<bool>,
+        has_begun: impl Fn(u128) -> Result<bool>,
     ) -> Result<Plan> {
         memory.check(0, "an import")?;
         progress.begin("Reading", 0);
-        let (mut rows, mut row_count, mut events, mut encoded) = (Sorter::new(), 0u64, 0, Vec::new());
+        let (mut rows, mut row_count, mut encoded) = (Sorter::new(), 0u64, Vec::new());
         let mut add = |row: Row<'_>| {
             row_count += 1;
-            events += u64::from(row.event().is_some());
             encoded.clear();
             rows.push(&numbered(row.name, row_count), postcard::to_io(&row, &mut encoded)?)
         };
         let place = source::read(file, &progress.bar, &mut Rows::new(options, memory, &mut add))?;
         ensure!(row_count > 0, "it has no rows");
 
-        progress.begin("Gathering", row_count);
-        let (mut nodes, children) = Nodes::gather(rows, place, options, memory, progress)?;
-        let check_memory = |nodes: u32| {
-            memory.check(
-                MEMORY_PER_NODE * u64::from(nodes),
-                &format!("ordering its {}", count(nodes.into(), "node")),
-            )
-        };
-        check_memory(nodes.count)?;
-        progress.begin("Linking", nodes.count.into());
-        let (listed, mut parents) = (nodes.count, nodes.link(children, options, progress)?);
-        if nodes.count > listed {
+        let rows = rows.finish()?;
+        let arrange = |reading, memory_per_node: u64| {
+            progress.begin("Gathering", row_count);
+            let (mut nodes, children) = Nodes::gather(&rows, reading, place, options, memory, progress)?;
+            let check_memory = |nodes: u32| {
+                memory.check(
+                    memory_per_node * u64::from(nodes),
+                    &format!("ordering its {}", count(nodes.into(), "node")),
+                )
+            };
             check_memory(nodes.count)?;
-        }
-        let mut positions = match order::positions(&parents, limits::PATH_NODES) {
-            Ok(positions) => positions,
-            Err(fault) => bail!(nodes.explain(fault)?),
+            progress.begin("Linking", nodes.count.into());
+            let (listed, parents) = (nodes.count, nodes.link(children, reading, options, progress)?);
+            if nodes.count > listed {
+                check_memory(nodes.count)?;
+            }
+            match order::positions(&parents, limits::PATH_NODES) {
+                Ok(positions) => Ok((nodes, parents, positions)),
+                Err(fault) => bail!(nodes.explain(fault)?),
+            }
         };
+        let (nodes, mut parents, mut positions) = arrange(Reading::Present, MEMORY_PER_NODE)?;
+        if nodes.were_misread {
+            let digest = |nodes: &Nodes, parents: &[u32], positions: &[u32]| {
+                nodes.place(parents, positions, |_, _| Ok(()))
+            };
+            let former = arrange(Reading::Former, MEMORY_PER_NODE + 8)?;
+            let former = digest(&former.0, &former.1, &former.2)?;
+            ensure!(
+                !has_begun(former)? || former == digest(&nodes, &parents, &positions)?,
+                "the tree has these nodes as Rootline 0.4.0 misread them: with NaN left out, a body trimmed, events \
+                 doubled or a root's key respelled. Saved nodes cannot be mended, so import it into another tree"
+            );
+        }
+        drop(rows);
         // Until 0.4.0 ties went by the file's names. Trees hold such imports, which a second run must find.
         if !nodes.are_ranked && !has_begun(nodes.place(&parents, &positions, |_, _| Ok(()))?)? {
             drop(positions);
             (parents, positions) = ranking::positions(&nodes, parents)?;
         }
-        Ok(Plan { events, ..Plan::of_nodes(&nodes, &parents, &positions, progress)? })
+        Plan::of_nodes(&nodes, &parents, &positions, progress)
     }
 
-    /// Its events are not counted.
     pub(super) fn of_nodes(
         nodes: &Nodes,
         parents: &[u32],
@@ -97,7 +112,7 @@ impl Plan {
         })?;
         Ok(Plan {
             nodes: nodes.count,
-            events: 0,
+            events: nodes.events,
             largest_node: nodes.largest,
             digest,
             placed: placed.finish()?,

@@ -133,3 +133,41 @@ async fn the_same_nodes_are_saved_once_whatever_a_file_calls_them() {
         assert_eq!(world.http().get("t").await["nodes"], 4, "{file}");
     }
 }
+
+#[tokio::test]
+async fn a_table_may_be_aligned_with_spaces() {
+    let world = World::start().await;
+    let path = json!([["root", [["log", null, "a  b"]]], ["z", [["crash", null, "x"]]]]);
+    for file in [
+        "key,  parent_key, kind,  body\nroot, ,           log,   a  b\nz,    root,       crash, x\n",
+        "key, parent_key, kind, body\nroot, ,          log,  a  b\nz,   root,       crash, x\n",
+        " key | parent_key |  kind | body\nroot |            |   log | a  b\n   z |       root | crash |    x\n",
+    ] {
+        assert_eq!(imported(&world, file, &[]).await, path, "{file}");
+    }
+}
+
+#[tokio::test]
+async fn events_that_come_again_for_each_parent_are_saved_once() {
+    let (world, options) = (World::start().await, &["--first-parent"]);
+    let file = |rows| format!("{CSV}a,\nb,\nc,\n{rows}");
+    let [x, y] = ["x", "y"].map(|body| json!(["k", null, body]));
+    for (rows, events) in [
+        ("z,a,k,x\nz,b,k,x\nz,c,k,x\n", json!([x])),
+        ("z,a,k,x\nz,b,k,x\nz,a,k,x\nz,b,k,x\nz,a,k,y\nz,b,k,y\n", json!([x, x, y])),
+        ("z,a\nz,b,k,x\nz,c,k,x\n", json!([x])),
+        ("z,a,k,x\nz,b,k,y\n", json!([x, y])),
+    ] {
+        assert_eq!(imported(&world, file(rows), options).await, json!([["a", []], ["z", events]]), "{rows}");
+    }
+    assert_refused(&world, file("z,a,k,x\nz,a,k,y\nz,b,k,x\n"), options, &["once or twice"]).await;
+}
+
+#[tokio::test]
+async fn an_unlisted_root_has_its_key_as_written() {
+    let world = World::start().await;
+    let file = "key,parent_key\na,1.00\nb,1.0\nc,1\n7,1.0\nz,7.0\n";
+    let path = imported(&world, file, &["--roots", "unlisted"]).await;
+    assert_eq!(path, json!([["1.0", []], ["7", []], ["z", []]]));
+    assert!(world.program().ok(&["import", "t", "file", "--roots", "unlisted"]).await.contains("8 nodes"));
+}

@@ -216,12 +216,12 @@ impl Objects {
                 .collect::<Result<Vec<_>>>()?;
             // A data frame's empty cell, in a row that can have no body.
             let has = |wanted| values.iter().any(|(column, cell)| *column == wanted && !cell.is_empty());
-            if fields.get(header, Column::Body).is_some_and(|body| as_written(body) == "NaN")
-                && (has(Column::BodyBase64) || !(has(Column::Kind) || options.kind.is_some()))
-            {
+            let mut is_nan = fields.get(header, Column::Body).is_some_and(|body| as_written(body) == "NaN");
+            if is_nan && (has(Column::BodyBase64) || !(has(Column::Kind) || options.kind.is_some())) {
                 values.retain(|(column, _)| *column != Column::Body);
+                is_nan = false;
             }
-            anyhow::Ok(values)
+            anyhow::Ok((values, is_nan))
         };
 
         let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
@@ -248,7 +248,9 @@ impl Objects {
     }
 }
 
-fn with<'a>(mut cells: Cells<'a>, values: &'a [(Column, Cow<'_, str>)]) -> Cells<'a> {
+/// `is_nan`: the body is a bare `NaN`.
+fn with<'a>(mut cells: Cells<'a>, (values, is_nan): &'a (Vec<(Column, Cow<'_, str>)>, bool)) -> Cells<'a> {
+    cells.former_body = is_nan.then_some(b"");
     values.iter().for_each(|(column, value)| cells.set(*column, value.as_bytes()));
     cells
 }

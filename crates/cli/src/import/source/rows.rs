@@ -7,6 +7,7 @@ use rootline_protocol::{Event, limits};
 use serde::{Deserialize, Serialize};
 
 use super::header::{Column, Links};
+use crate::import::forest::Reading;
 use crate::import::{Memory, Options, spelling};
 
 /// One row as written. A null or absent cell is empty.
@@ -17,6 +18,8 @@ pub struct Cells<'a> {
     pub has_key: bool,
     /// Differs between the exports that a file may have been joined from.
     pub part: u64,
+    /// Where 0.4.0 read another body.
+    pub former_body: Option<&'a [u8]>,
 }
 
 impl<'a> Cells<'a> {
@@ -56,6 +59,9 @@ pub struct Row<'a> {
     time: Option<i64>,
     #[serde(with = "serde_bytes")]
     body: &'a [u8],
+    /// The kind and the body, where 0.4.0 read another body.
+    #[serde(borrow)]
+    former: Option<(&'a str, &'a serde_bytes::Bytes)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +76,17 @@ impl<'a> Row<'a> {
         match self.key {
             RowKey::SameAsName => Some(self.name),
             RowKey::Exported(key) => key,
+        }
+    }
+
+    pub fn was_misread(&self) -> bool {
+        self.former.is_some()
+    }
+
+    pub fn in_reading(self, reading: Reading) -> Row<'a> {
+        match (reading, self.former) {
+            (Reading::Former, Some((kind, body))) => Row { kind, body, ..self },
+            _ => self,
         }
     }
 
@@ -156,7 +173,11 @@ impl<'a> Rows<'a> {
         ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
         ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
         let export = (links != Links::Keys).then_some(cells.part);
-        (self.sink)(Row { place, name, parent, export, key, kind, time, body })
+        let former = cells.former_body.filter(|&former| former != cells.get(Column::Body)).map(|former| {
+            let is_event = !(cells.get(Column::Kind).is_empty() && time.is_none() && former.is_empty());
+            (if is_event { kind } else { "" }, former.into())
+        });
+        (self.sink)(Row { place, name, parent, export, key, kind, time, body, former })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod lines;
 mod nulls;
+mod padding;
 mod quoting;
 mod titles;
 
@@ -13,6 +14,7 @@ use csv::ByteRecord;
 
 use self::lines::Lines;
 use self::nulls::NullWords;
+use self::padding::Padding;
 use self::quoting::Dialect;
 use super::header::{Column, Header, Links};
 use super::rows::{Cells, Rows, utf8};
@@ -30,8 +32,7 @@ pub struct Table {
     dialect: Dialect,
     names: Vec<String>,
     header: Header,
-    /// The header has spaces after its delimiters, so one before a cell is layout too.
-    padded: bool,
+    padding: Option<Padding>,
     null_words: NullWords,
     headers_seen: u64,
 }
@@ -73,14 +74,14 @@ impl Table {
                 let names = Vec::from_iter(&record);
                 match Header::of_table(&names, options) {
                     Ok(header) => {
-                        let padded = names.iter().skip(1).all(|name| name.starts_with(' '));
+                        let padding = Padding::of(&names, &header);
                         let names = record.iter().map(String::from).collect();
                         return Ok(Table {
                             offset,
                             dialect,
                             names,
                             header,
-                            padded,
+                            padding,
                             null_words: NullWords::default(),
                             headers_seen: 0,
                         });
@@ -114,7 +115,7 @@ impl Table {
             return Ok(());
         }
         utf8(record.as_slice())?;
-        self.dialect.unquote(record, written, self.padded)?;
+        self.dialect.unquote(record, written, self.padding)?;
         self.check_length(record)?;
         // Otherwise such a row is refused for its parent.
         if rows.options.roots == Some(Roots::Unlisted) {
@@ -139,6 +140,9 @@ impl Table {
                 }
             } else if rows.options.null.is_none() {
                 self.null_words.note(column, cell, line)?;
+            }
+            if column == Column::Body && self.padding.is_some() {
+                cells.former_body = Some(cell.trim_ascii().as_bytes());
             }
             cells.set(column, cell.as_bytes());
         }

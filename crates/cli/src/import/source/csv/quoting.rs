@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
 use memchr::memchr;
 
+use super::padding::Padding;
 use crate::import::options::Quoting;
 
 pub const ADVICE: &str = "write a quote inside a quoted cell as \"\", or add --quoting none if quotes are text, \
@@ -29,15 +30,14 @@ impl Dialect {
     }
 
     /// Finishes what the parser made of the row that was `written`.
-    pub fn unquote(self, record: &mut ByteRecord, written: &[u8], is_padded: bool) -> Result<()> {
+    pub fn unquote(self, record: &mut ByteRecord, written: &[u8], padding: Option<Padding>) -> Result<()> {
         let has = |byte| memchr(byte, written).is_some();
         let mut quoted = Vec::new();
         if matches!(self.quoting, Some(Quoting::Double | Quoting::Spark) | None) && has(b'"') {
-            quoted = self.check_quotes(record, written, is_padded)?;
+            quoted = self.check_quotes(record, written, padding.is_some())?;
         }
-        if is_padded {
-            let unpad = |(index, cell)| if quoted.contains(&index) { Ok(cell) } else { unpad(index, cell) };
-            *record = record.iter().enumerate().map(unpad).collect::<Result<_>>()?;
+        if let Some(padding) = padding {
+            *record = padding.remove(record, &quoted)?;
         }
         if self.quoting == Some(Quoting::Postgres) && has(b'\\') {
             *record = record.iter().map(unescape).collect::<Result<_>>()?;
@@ -98,15 +98,6 @@ impl Dialect {
         }
         (written.get(at) == Some(&b'"')).then_some(at + 1)
     }
-}
-
-fn unpad(index: usize, cell: &[u8]) -> Result<&[u8]> {
-    let text = cell.strip_prefix(b" ").filter(|_| index > 0).unwrap_or(cell);
-    ensure!(
-        text == text.trim_ascii(),
-        "the spaces around a cell may be layout, as the header's are, or text; put quotes around it, or remove them"
-    );
-    Ok(text)
 }
 
 /// Undoes the escapes that `COPY TO` writes.

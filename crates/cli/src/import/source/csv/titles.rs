@@ -28,8 +28,8 @@ fn is_title(line: &str, table: &Table, options: &Options) -> bool {
     let cells = Vec::from_iter(line.split(delimiters));
     let is_blank = cells.iter().all(|cell| cell.trim().is_empty());
     let names_delimiter = line.trim_matches('"').strip_prefix("sep=").is_some_and(|rest| rest.len() == 1);
-    let is_prose =
-        cells[1..].iter().all(|cell| cell.starts_with(' ')) && !(table.padded && line.contains(own));
+    let is_prose = cells[1..].iter().all(|cell| cell.starts_with(' '))
+        && !(table.padding.is_some() && line.contains(own));
     let is_text = (is_prose || line.starts_with("# ")) && line.split(own).count() != table.names.len();
     is_blank || names_delimiter || (is_text && Header::known(&cells, options) < 2)
 }

@@ -31,8 +31,9 @@ pub fn read(file: &File) -> Result<ArrowReaderMetadata> {
     ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new()).context(DAMAGED)
 }
 
-/// Of joined files, the last one's footer describes the first one's bytes. The first one's end then lies in what follows them.
-fn check_is_one_file(mut file: &File, footer: &ParquetMetaData) -> Result<()> {
+/// Of joined files, the last one's footer counts from the first one's start, and so leaves as many bytes undescribed as
+/// come before the last one. The seam lies within that many bytes of the start, and often in those bytes too.
+fn check_is_one_file(file: &File, footer: &ParquetMetaData) -> Result<()> {
     let columns = footer.row_groups().iter().flat_map(|group| group.columns());
     let pieces = columns.flat_map(|column| {
         [
@@ -47,16 +48,25 @@ fn check_is_one_file(mut file: &File, footer: &ParquetMetaData) -> Result<()> {
     let (tail, mut footer_bytes) = (file.metadata()?.len() - 8, [0; 4]);
     file.read_exact_at(&mut footer_bytes, tail)?;
     let rest = (tail - u64::from(u32::from_le_bytes(footer_bytes))).saturating_sub(described);
-    file.seek(SeekFrom::Start(described)).context(DAMAGED)?;
-    let mut last = [0; 4];
-    for byte in BufReader::new(file.take(rest)).bytes() {
-        last = [last[1], last[2], last[3], byte?];
-        ensure!(
-            last != PARQUET,
-            "it is several Parquet files in a row; merge them with a program that reads Parquet"
-        );
-    }
+    let seam = [PARQUET, PARQUET].concat();
+    ensure!(
+        !holds(file, described, rest, PARQUET)? && !holds(file, PARQUET.len() as u64, rest, &seam)?,
+        "it is several Parquet files in a row; merge them with a program that reads Parquet"
+    );
     Ok(())
+}
+
+fn holds(mut file: &File, start: u64, bytes: u64, mark: &[u8]) -> Result<bool> {
+    file.seek(SeekFrom::Start(start)).context(DAMAGED)?;
+    let mut last = vec![0; mark.len()];
+    for byte in BufReader::new(file.take(bytes)).bytes() {
+        last.rotate_left(1);
+        last[mark.len() - 1] = byte?;
+        if last == mark {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Arrow would read one as a struct of its encoded parts.

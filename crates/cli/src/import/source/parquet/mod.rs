@@ -109,6 +109,7 @@ fn names(fields: &Fields) -> Vec<&str> {
 fn with<'a>(mut cells: Cells<'a>, columns: &'a [Texts], index: usize) -> Result<Cells<'a>> {
     for texts in columns {
         cells.set(texts.column, texts.get(index)?);
+        cells.former_body = texts.former(index).or(cells.former_body);
         cells.has_key |= texts.column == Column::Key && texts.is_valid(index);
     }
     Ok(cells)

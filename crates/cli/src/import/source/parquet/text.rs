@@ -9,7 +9,7 @@ use arrow_schema::DataType::{self, *};
 use arrow_schema::TimeUnit;
 use uuid::Uuid;
 
-use super::nested::json_text;
+use super::nested::{former_json_text, json_text};
 use crate::import::Options;
 use crate::import::source::header::Column;
 use crate::import::source::json;
@@ -20,6 +20,8 @@ pub struct Texts {
     /// Ends before the first cell that is wrong.
     cells: LargeBinaryArray,
     fault: Option<anyhow::Error>,
+    /// The bodies that 0.4.0 read, if they may differ.
+    former: Option<LargeBinaryArray>,
 }
 
 impl Texts {
@@ -35,12 +37,16 @@ impl Texts {
         }
     }
 
+    pub fn former(&self, index: usize) -> Option<&[u8]> {
+        self.former.as_ref().filter(|former| former.is_valid(index)).map(|former| former.value(index))
+    }
+
     pub fn is_valid(&self, index: usize) -> bool {
         index < self.cells.len() && self.cells.is_valid(index)
     }
 
     fn convert(column: Column, array: &ArrayRef, is_uuid: bool, options: &Options) -> Result<Texts> {
-        let plain = |cells| Texts { column, cells, fault: None };
+        let plain = |cells| Texts { column, cells, fault: None, former: None };
         let as_json = |cell: &[u8]| anyhow::Ok(json::cell(column, utf8(cell)?, options)?.into_owned());
         let (is_body, is_seconds) =
             (column == Column::Body, column == Column::Time && options.time_unit.is_some());
@@ -90,7 +96,11 @@ impl Texts {
                 let first = as_json(list)?;
                 Ok(if first.is_empty() { first } else { Uuid::parse_str(&first)?.to_string() })
             }),
-            nested if nested.is_nested() => plain(json_text(array)?).map(as_json),
+            nested if nested.is_nested() => {
+                let json = json_text(array)?;
+                let former = is_body.then(|| former_json_text(array, &json)).flatten();
+                Texts { former, ..plain(json).map(as_json) }
+            }
             _ => plain(text(array)?),
         })
     }
@@ -99,7 +109,7 @@ impl Texts {
         let mut cells = LargeBinaryBuilder::with_capacity(self.cells.len(), self.cells.value_data().len());
         let add = |cell: Option<&[u8]>| cell.map(&change).transpose().map(|cell| cells.append_option(cell));
         let fault = self.cells.iter().try_for_each(add).err();
-        Texts { column: self.column, cells: cells.finish(), fault }
+        Texts { cells: cells.finish(), fault, ..self }
     }
 }
 
