@@ -6,8 +6,8 @@
 
 **Cause.** pyarrow makes floats of integers inside a list that have a null among them, and no metadata reaches there.
 
-**Fix.** A file with both a missing time and one past 2^53 has `DECIMAL(19,0)` times. That is known only at its end, so each file is first written to a temporary one, and then copied or converted.
+**Fix.** A file with both a missing time and one past 2^53 has `DECIMAL(19,0)` times.
 
-**Cost.** Room for the file twice; for a pipe once in `TMPDIR`, and its reader gets nothing until the end. The conversion uses one core. A program may meet either type, and DuckDB's `.df()` makes floats of a decimal column unless it is cast to `BIGINT`.
+**Cost.** The tree may be [read twice](bug-parquet-needs-a-temporary-folder.md). A program may meet either type, and DuckDB's `.df()` makes floats of a decimal column unless it is cast to `BIGINT`.
 
 **Test.** `times_are_decimals_only_where_pandas_would_round_them`; the script `pandas_rounds_times`.

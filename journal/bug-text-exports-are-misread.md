@@ -8,8 +8,8 @@
 
 **Fix.** An export's CSV heading is quoted, and base64 is left alone. A file in JSON Lines begins with a node for each field.
 
-**Cost.** One line of such a file ends in spaces. JSON Lines in a pipe cannot be reordered, and still need the readers' options.
+**Cost.** One line of such a file ends in spaces. JSON Lines in a pipe [came later](bug-piped-json-lines-are-misread.md).
 
-**Test.** `a_text_export_shows_its_shape_in_its_first_lines`; the script `text_exports_are_misread`, which no longer insists that the rare nodes come late in JSON Lines.
+**Test.** `a_text_export_shows_its_shape_in_its_first_lines`; the script `text_exports_are_misread`, which checks by the CSV that the rare nodes arrive late.
 
 **On the way.** Writing absent fields as nulls made it worse: Polars failed on a late key, and DuckDB silently gave null for it. Both also nulled a late time.

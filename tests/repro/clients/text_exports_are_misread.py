@@ -11,6 +11,7 @@ Cause: these readers take the shape from the first rows (100 in Polars, 20,480 i
 leaves out `key` and `body_base64` where there is none, and crates/cli/src/output/export.rs writes no quote until a cell needs
 one (a quoted heading would do). It also passes base64 through `spreadsheet_text`, which the docs give only for text.
 Expected: each reader gives what was appended, or the docs say which options it needs.
+The same goes for JSON Lines from a pipe.
 --control: such nodes are everywhere, and the binary body's base64 does not begin with `+`.
 """
 
@@ -27,17 +28,25 @@ with rootline.Client(url).create_tree("t").writer() as w:
     last = None
     for kind, body, key in rare * 100_001 if CONTROL else logs + rare + logs:
         last = w.append(last, [(kind, body)], key=key)
-jsonl, csv = c.dir + "/t.jsonl", c.dir + "/t.csv"
+jsonl, piped, csv = c.dir + "/t.jsonl", c.dir + "/piped.jsonl", c.dir + "/t.csv"
 
 
-def has_rare_nodes_late(file):
-    assert not run("export", "t", "-o", file, "--url", url)[0]
-    return CONTROL or "run-1" not in "".join(open(file).readlines()[:30_000])
+def export_with_rare_nodes_late():
+    """An export is in no order. JSON Lines may move nodes up, so the CSV before and after it shows how they arrived."""
+
+    def are_late():
+        assert not run("export", "t", "-o", csv, "--url", url)[0]
+        return "run-1" not in "".join(open(csv).readlines()[:30_000])
+
+    were_late = are_late()
+    assert not run("export", "t", "-o", jsonl, "--url", url)[0]
+    words = [BIN, "export", "t", "-o", "-", "-f", "jsonl", "--url", url]
+    with open(piped, "wb") as file:
+        file.write(subprocess.run(words, env=KEYS, capture_output=True, check=True).stdout)
+    return CONTROL or (were_late and are_late())
 
 
-# An export is in no order, so the rare nodes may come early by chance. In JSON Lines they may always come early on purpose.
-assert wait_for(lambda: has_rare_nodes_late(csv), 60)
-any(has_rare_nodes_late(jsonl) for _ in range(20))
+assert wait_for(export_with_rare_nodes_late, 60)
 
 
 def check(name, read, expected):
@@ -49,13 +58,18 @@ def check(name, read, expected):
     bad.extend([name] * (got != expected))
 
 
-crash = next(row for row in polars.read_ndjson(jsonl).to_dicts() if row["events"][0]["kind"] == "crash")
-check(
-    "Polars loses a key and a body",
-    lambda: (crash.get("key"), "body_base64" in crash["events"][0]),
-    ("run-1", True),
-)
-check("DuckDB refuses JSON Lines", lambda: len(duckdb.sql(f"from '{jsonl}'").fetchall()), 200_002)
+for file in (jsonl, piped):
+    crash = next(row for row in polars.read_ndjson(file).to_dicts() if row["events"][0]["kind"] == "crash")
+    check(
+        f"Polars loses a key and a body of {os.path.basename(file)}",
+        lambda: (crash.get("key"), "body_base64" in crash["events"][0]),
+        ("run-1", True),
+    )
+    check(
+        f"DuckDB refuses {os.path.basename(file)}",
+        lambda: len(duckdb.sql(f"from '{file}'").fetchall()),
+        200_002,
+    )
 check(
     "DuckDB alters a body",
     lambda: duckdb.sql(f"select distinct body from '{csv}' where kind = 'fault'").fetchall(),

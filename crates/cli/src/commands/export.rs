@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Seek, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +20,7 @@ use crate::import::Progress;
 use crate::nodes::{NumberArgs, with_ids};
 use crate::output::parquet::ParquetFile;
 use crate::output::samples::Samples;
+use crate::output::times::Times;
 use crate::output::{Draft, NodeFormat, Shape, count, export, note, seconds};
 
 #[derive(clap::Args)]
@@ -88,26 +90,64 @@ impl Args {
     }
 }
 
+/// The type of its times depends on all of them. So a file is written again if need be, and a pipe waits for a first pass.
 async fn write_parquet(export: Export, out: &mut Draft) -> Result<u64> {
-    let mut file = ParquetFile::new(tempfile::tempfile_in(out.folder())?, Shape::Forest)?;
-    let columns = file.columns();
-    let begin = move || Ok(columns.row_groups());
-    let nodes =
-        each_part(export, begin, |groups, rows| groups.write(rows), |groups| file.append(groups)).await?;
-    block_in_place(|| file.finish(out))?;
-    Ok(nodes)
+    let mut expected = Times::default();
+    if out.own_file().is_none() {
+        let note = |times: &mut Times, rows: &Rows| {
+            times.note(rows);
+            Ok(())
+        };
+        let keep = |times| {
+            expected.add(times);
+            Ok(())
+        };
+        each_part(export.clone(), || Ok(Times::default()), note, keep).await?;
+    }
+    loop {
+        let mut file =
+            ParquetFile::new(BufWriter::with_capacity(1 << 20, &mut *out), Shape::Forest, expected)?;
+        let columns = file.columns();
+        let begin = move || Ok(columns.row_groups());
+        let nodes =
+            each_part(export.clone(), begin, |groups, rows| groups.write(rows), |groups| file.append(groups))
+                .await?;
+        let found = block_in_place(|| file.finish())?;
+        if found.need_decimals() == expected.need_decimals() {
+            return Ok(nodes);
+        }
+        let mut file = out.own_file().context("the snapshot has changed")?;
+        file.set_len(0)?;
+        file.rewind()?;
+        expected = found;
+    }
+}
+
+async fn find_samples(export: Export) -> Result<Samples> {
+    let mut all = Samples::default();
+    let add = |samples: &mut Samples, rows: &Rows| {
+        samples.take_from(rows);
+        Ok(())
+    };
+    each_part(export, || Ok(Samples::default()), add, |of_part| add(&mut all, of_part.rows())).await?;
+    Ok(all)
 }
 
 /// A part in text is many times its stored size, so it waits on disk.
 async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Result<u64> {
     let folder = out.folder();
     let (is_own_file, mut samples) = (out.own_file().is_some(), Samples::default());
+    let mut first = Arc::new(Samples::default());
+    if format == NodeFormat::Jsonl && !is_own_file {
+        first = find_samples(export.clone()).await?.into();
+        export::write_json_lines(out, first.rows())?;
+    }
     let begin =
         move || Ok((BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&folder)?), Samples::default()));
     let add = move |(part, samples): &mut (BufWriter<File>, Samples), rows: &Rows| match format {
-        NodeFormat::Jsonl if is_own_file => Ok(samples.write(part, rows)?),
+        NodeFormat::Jsonl if is_own_file => Ok(export::write_json_lines(part, &samples.take_from(rows))?),
         NodeFormat::Csv => Ok(export::write_csv_rows(part, rows, Shape::Forest, false)?),
-        NodeFormat::Jsonl => Ok(export::write_json_lines(part, rows)?),
+        NodeFormat::Jsonl => Ok(export::write_json_lines(part, &first.others(rows))?),
         _ => Ok(part
             .write_all(&[reply::separator(Format::Json), reply::encode_part(Format::Json, rows)].concat())?),
     };
@@ -121,7 +161,7 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
         _ => {}
     }
     let copy = |(mut part, of_part): (BufWriter<File>, Samples)| {
-        samples.write(&mut part, of_part.rows())?;
+        export::write_json_lines(&mut part, &samples.take_from(of_part.rows()))?;
         let mut part = part.into_inner()?;
         // The first node has no separator before it.
         part.seek(io::SeekFrom::Start(std::mem::take(&mut skipped) as u64))?;
@@ -137,12 +177,12 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
 async fn each_part<T: Send + 'static>(
     export: Export,
     begin: impl Fn() -> Result<T> + Send + Sync + 'static,
-    add: impl Fn(&mut T, &Rows) -> Result<()> + Copy + Send + Sync + 'static,
+    add: impl Fn(&mut T, &Rows) -> Result<()> + Clone + Send + Sync + 'static,
     mut keep: impl FnMut(T) -> Result<()>,
 ) -> Result<u64> {
     let (progress, mut nodes) = (Progress::new(), 0);
     progress.begin("Exporting", export.plan.parts.len() as u64);
-    let mut parts = pin!(export.parts_into(move || Part { encoded: begin(), nodes: 0, add }));
+    let mut parts = pin!(export.parts_into(move || Part { encoded: begin(), nodes: 0, add: add.clone() }));
     while let Some(part) = parts.try_next().await? {
         let encoded = part.encoded?;
         if part.nodes > 0 {

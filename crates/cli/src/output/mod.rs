@@ -7,7 +7,7 @@ pub mod export;
 pub mod parquet;
 pub mod samples;
 mod text;
-mod times;
+pub mod times;
 
 use std::fmt::Display;
 use std::io::{self, Write};

@@ -1,10 +1,10 @@
 //! A Parquet file of nodes, whose row groups can be encoded on several threads.
 
-use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Seek, Write};
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
+use arrow_array::RecordBatch;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{
     ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves,
@@ -17,15 +17,15 @@ use parquet::schema::types::ColumnPath;
 use rootline_protocol::Rows;
 
 use super::export::{PART_NODES, Shape, parts};
-use super::times::{Times, rewrite_as_decimals};
+use super::times::{Times, as_decimals};
 
 /// Readers share a file out among their threads by row groups.
 const GROUP_NODES: usize = 512 << 10;
 const GROUP_BYTES: usize = 128 << 20;
 
-/// It waits in a temporary file, since the type of its times is known only at its end.
-pub struct ParquetFile {
-    file: SerializedFileWriter<File>,
+pub struct ParquetFile<Out: Write + Send> {
+    file: SerializedFileWriter<Out>,
+    /// Those that it holds.
     times: Times,
     columns: Columns,
 }
@@ -34,7 +34,20 @@ pub struct ParquetFile {
 #[derive(Clone)]
 pub struct Columns {
     factory: Arc<ArrowRowGroupWriterFactory>,
+    layout: Layout,
+}
+
+#[derive(Clone, Copy)]
+struct Layout {
     shape: Shape,
+    has_decimals: bool,
+}
+
+impl Layout {
+    fn record_batch(self, rows: &Rows) -> Result<RecordBatch> {
+        let batch = self.shape.record_batch(rows);
+        Ok(if self.has_decimals { as_decimals(&batch)? } else { batch })
+    }
 }
 
 /// Holds rows as compressed row groups, until the file takes them.
@@ -48,12 +61,18 @@ pub struct RowGroups {
     bytes: usize,
 }
 
-impl ParquetFile {
-    pub fn new(temporary: File, shape: Shape) -> Result<Self> {
-        let schema = shape.record_batch(&Rows::default()).schema();
+impl<Out: Write + Send> ParquetFile<Out> {
+    /// The type of its times suits those that are `expected`.
+    pub fn new(out: Out, shape: Shape, expected: Times) -> Result<Self> {
+        let layout = Layout { shape, has_decimals: expected.need_decimals() };
+        let schema = layout.record_batch(&Rows::default())?.schema();
         let (file, factory) =
-            ArrowWriter::try_new(temporary, schema, Some(properties()))?.into_serialized_writer()?;
-        Ok(ParquetFile { file, times: Times::default(), columns: Columns { factory: factory.into(), shape } })
+            ArrowWriter::try_new(out, schema, Some(properties()))?.into_serialized_writer()?;
+        Ok(ParquetFile {
+            file,
+            times: Times::default(),
+            columns: Columns { factory: factory.into(), layout },
+        })
     }
 
     pub fn columns(&self) -> Columns {
@@ -63,21 +82,20 @@ impl ParquetFile {
     pub fn append(&mut self, groups: RowGroups) -> Result<()> {
         self.times.add(groups.times);
         for chunks in groups.finish()? {
-            let mut group = self.file.next_row_group()?;
-            chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
-            group.close()?;
+            let mut group = self.file.next_row_group().map_err(with_io_cause)?;
+            chunks
+                .into_iter()
+                .try_for_each(|chunk| chunk.append_to_row_group(&mut group))
+                .map_err(with_io_cause)?;
+            group.close().map_err(with_io_cause)?;
         }
         Ok(())
     }
 
-    pub fn finish(self, out: impl Write + Send) -> Result<()> {
-        let (mut file, mut out) = (self.file.into_inner()?, BufWriter::with_capacity(1 << 20, out));
-        if self.times.need_decimals() {
-            return rewrite_as_decimals(&file, out, properties()).map_err(with_io_cause);
-        }
-        file.rewind()?;
-        io::copy(&mut BufReader::with_capacity(1 << 20, file), &mut out)?;
-        Ok(out.flush()?)
+    /// Returns the times that it holds.
+    pub fn finish(self) -> Result<Times> {
+        self.file.close().map_err(with_io_cause)?;
+        Ok(self.times)
     }
 }
 
@@ -117,7 +135,7 @@ impl RowGroups {
                 // The group's number matters only to encrypted files.
                 self.open = self.columns.factory.create_column_writers(0)?;
             }
-            let (batch, mut leaves) = (self.columns.shape.record_batch(&part), Vec::new());
+            let (batch, mut leaves) = (self.columns.layout.record_batch(&part)?, Vec::new());
             for (field, array) in batch.schema().fields().iter().zip(batch.columns()) {
                 leaves.extend(compute_leaves(field, array)?);
             }
@@ -144,20 +162,21 @@ impl RowGroups {
 }
 
 pub fn write_parquet(out: impl Write + Send, pieces: &[Rows], shape: Shape) -> Result<()> {
-    let mut file = ParquetFile::new(tempfile::tempfile()?, shape)?;
+    let mut times = Times::default();
+    pieces.iter().for_each(|rows| times.note(rows));
+    let mut file = ParquetFile::new(out, shape, times)?;
     let mut groups = file.columns().row_groups();
     pieces.iter().try_for_each(|rows| groups.write(rows))?;
     file.append(groups)?;
-    file.finish(out)
+    file.finish().map(drop)
 }
 
 /// A closed pipe is told by its `io::Error`, which the Parquet writer wraps.
-fn with_io_cause(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast() {
-        Ok(ParquetError::External(cause)) => {
+fn with_io_cause(error: ParquetError) -> anyhow::Error {
+    match error {
+        ParquetError::External(cause) => {
             cause.downcast::<io::Error>().map_or_else(anyhow::Error::from_boxed, |cause| (*cause).into())
         }
-        Ok(other) => other.into(),
-        Err(error) => error,
+        other => other.into(),
     }
 }

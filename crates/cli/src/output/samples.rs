@@ -2,9 +2,10 @@
 //!
 //! DuckDB and Polars take the fields and their types from the first lines, and drop or null what comes later, even if
 //! those lines have it as a null. An export is in no order, so a few nodes are kept back and then change places with its first.
+//! A pipe cannot be changed, so it gets those of an earlier pass first.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Seek, Write};
+use std::io::{self, BufRead, BufReader, Seek};
 use std::os::unix::fs::FileExt;
 
 use rootline_protocol::Rows;
@@ -19,8 +20,8 @@ pub struct Samples {
 }
 
 impl Samples {
-    /// Writes the rows, except those that have a field first.
-    pub fn write(&mut self, out: &mut dyn Write, rows: &Rows) -> io::Result<()> {
+    /// Keeps the rows that have a field first, and returns the others.
+    pub fn take_from(&mut self, rows: &Rows) -> Rows {
         let mut others = Rows::default();
         for (node, payload) in rows.payloads.iter().enumerate() {
             let own = u8::from(rows.parents[node].is_some()) | u8::from(payload.key().is_some()) << 1;
@@ -32,7 +33,16 @@ impl Samples {
             kept.extend_from(rows, node..node + 1);
             self.fields |= fields;
         }
-        write_json_lines(out, &others)
+        others
+    }
+
+    /// The rows that are not among these.
+    pub fn others(&self, rows: &Rows) -> Rows {
+        let mut others = Rows::default();
+        for node in (0..rows.len()).filter(|&node| !self.rows.ids.contains(&rows.ids[node])) {
+            others.extend_from(rows, node..node + 1);
+        }
+        others
     }
 
     pub fn rows(&self) -> &Rows {

@@ -1,22 +1,13 @@
 //! Keeps a Parquet file's times exact in pandas.
 //!
 //! pandas makes floats of integers inside a list if one is missing. So a file that has both a missing time and one
-//! that a float would round has decimals for times. That is known only at its end, so it is written again.
+//! that a float would round has decimals for times.
 
-use std::io::Write;
 use std::sync::Arc;
 
-use anyhow::Result;
 use arrow_array::RecordBatch;
-use arrow_schema::{DataType, Field, Fields, Schema};
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
-};
-use parquet::file::properties::WriterProperties;
+use arrow_schema::{ArrowError, DataType, Field, Fields, Schema};
 use rootline_protocol::Rows;
-
-use super::export::PART_NODES;
 
 const EXACT_FLOATS: u64 = 1 << 53;
 
@@ -44,27 +35,12 @@ impl Times {
     }
 }
 
-pub fn rewrite_as_decimals(
-    file: &std::fs::File,
-    out: impl Write + Send,
-    properties: WriterProperties,
-) -> Result<()> {
-    let footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
-    let plain = footer.schema();
+pub fn as_decimals(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let plain = batch.schema();
     let schema = Arc::new(Schema::new_with_metadata(with_decimals(plain.fields()), plain.metadata().clone()));
-    let mut writer = ArrowWriter::try_new(out, schema.clone(), Some(properties))?;
-    // One at a time, since a row group is known to fit in memory.
-    for group in 0..footer.metadata().num_row_groups() {
-        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
-        for batch in reader.with_row_groups(vec![group]).with_batch_size(PART_NODES).build()? {
-            let batch = batch?;
-            let columns = batch.columns().iter().zip(schema.fields());
-            let columns = columns.map(|(column, field)| arrow_cast::cast(column, field.data_type()));
-            writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
-        }
-        writer.flush()?;
-    }
-    Ok(writer.into_inner()?.flush()?)
+    let columns = batch.columns().iter().zip(schema.fields());
+    let columns = columns.map(|(column, field)| arrow_cast::cast(column, field.data_type()));
+    RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)
 }
 
 fn with_decimals(fields: &Fields) -> Fields {

@@ -85,7 +85,35 @@ async fn a_text_export_shows_its_shape_in_its_first_lines() {
         nodes.sort();
         nodes
     };
-    assert_eq!(sorted(&lines), sorted(&program.ok(&["export", "t", "-o", "-", "-f", "jsonl"]).await));
+    let piped = program.ok(&["export", "t", "-o", "-", "-f", "jsonl"]).await;
+    assert!(piped.lines().take(5).any(|line| line.contains("body_base64")));
+    assert_eq!((sorted(&lines), piped.lines().count()), (sorted(&piped), 2000));
     let csv = exported("t.csv").await;
     assert!(csv.starts_with("\"depth\",") && csv.contains(",+//+,"));
+}
+
+#[tokio::test]
+async fn parquet_needs_no_temporary_folder() {
+    let world = World::start().await;
+    let (program, file) = (world.program(), world.dir.path().join("file"));
+    for (tree, time) in [("small", 1), ("large", i64::MAX)] {
+        let mut root =
+            node(world.http().open(tree).await, None, &[event("k", None, ""), event("k", Some(time), "")]);
+        root["key"] = json!("z");
+        world.http().append(tree, &[root]).await.assert_ok();
+        for (command, to) in
+            [&["export", tree][..], &["path", tree, "z"]].into_iter().flat_map(|c| [(c, "file"), (c, "-")])
+        {
+            let mut command = program.command(&[command, &["-f", "parquet", "-o", to]].concat());
+            command.env("TMPDIR", "/nowhere").stdout(std::fs::File::create(&file).unwrap());
+            assert!(command.spawn().unwrap().wait().await.unwrap().success(), "{command:?}");
+            let batch = ParquetRecordBatchReader::try_new(std::fs::File::open(&file).unwrap(), 9)
+                .unwrap()
+                .next()
+                .unwrap()
+                .unwrap();
+            let times = &batch["events"].as_list::<i32>().values().as_struct()["time"];
+            assert_eq!((times.len(), *times.data_type() == DataType::Int64), (2, time == 1), "{command:?}");
+        }
+    }
 }

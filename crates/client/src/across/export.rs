@@ -18,7 +18,8 @@ const PARTS_FOR_EACH_URL: usize = 8;
 /// How often a part is asked for again because it broke off so late that the deadline had passed.
 const LATE_RETRIES: u32 = 3;
 
-/// A snapshot that is ready to be read.
+/// A snapshot that is ready to be read. A clone reads the same one.
+#[derive(Clone)]
 pub struct Export {
     pub plan: ExportPlan,
     /// How many parts are read at once.
