@@ -18,14 +18,30 @@ pub fn decode_batch(format: Format, body: Bytes) -> Result<Batch> {
     nodes.into_batch()
 }
 
-/// Estimates, without decoding, how many bytes [`decode_batch`] will unpack. Arrow views that repeat
-/// their data are counted once; decoding still stops at the batch limit.
-pub fn decoded_size(format: Format, body: &Bytes) -> Result<usize> {
+/// What a body's headers say of its size.
+pub struct Declared {
+    /// Of its text, or of its Arrow buffers once decompressed.
+    pub bytes: usize,
+    /// It has dictionaries or views, so only [`decoded_size`] tells how large the batch is.
+    pub may_repeat: bool,
+}
+
+/// Unpacks nothing.
+pub fn declared_size(format: Format, body: &Bytes) -> Result<Declared> {
     check_format(format, body)?;
     match format {
-        Format::Json => Ok(body.len()),
-        Format::Arrow | Format::Compact => arrow::decoded_size(body.clone()),
+        Format::Json => Ok(Declared { bytes: body.len(), may_repeat: false }),
+        Format::Arrow | Format::Compact => arrow::declared_size(body.clone()),
     }
+}
+
+/// The larger of the declared size and the batch's. Finding it takes no more memory than the declared size.
+pub fn decoded_size(format: Format, body: &Bytes) -> Result<usize> {
+    let (declared, mut nodes) = (declared_size(format, body)?, Collector::measuring());
+    if declared.may_repeat {
+        arrow::Reader::read_append(body.clone(), &mut nodes)?;
+    }
+    Ok(declared.bytes.max(nodes.measured_bytes()))
 }
 
 /// Names the formats that get sent by mistake, where a decoder could only say that a byte is wrong.

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use crate::error::bad_request;
-use crate::payloads::put_event;
+use crate::payloads::{event_bytes, payload_bytes, put_event};
 use crate::{Batch, Code, Error, NodeId, Result, Rows, limits, rules};
 
 /// `Payloads` counts in 32 bits. This leaves room for the node that passes the bound.
@@ -36,17 +36,28 @@ pub(crate) struct Collector {
     /// The events of the node being read.
     events: Vec<u8>,
     event_count: usize,
+    /// If it only measures, the bytes that it has let go: of the nodes that have ended, and of this one.
+    measured: Option<(usize, usize)>,
 }
 
 impl Collector {
     pub fn new(side: Side) -> Self {
         let (parents, events) = (Vec::new(), Vec::with_capacity(1024));
-        Collector { side, rows: Rows::default(), parents, nodes: 0, events, event_count: 0 }
+        Collector { side, rows: Rows::default(), parents, nodes: 0, events, event_count: 0, measured: None }
+    }
+
+    /// Checks an append in the same way, but keeps no keys and no events.
+    pub fn measuring() -> Self {
+        Collector { measured: Some((0, 0)), ..Collector::new(Side::Append) }
+    }
+
+    pub fn measured_bytes(&self) -> usize {
+        self.measured.map_or(0, |(ended, _)| ended)
     }
 
     /// Spares an append its regrowth. The sizes are guesses, and may come from the sender.
     pub fn reserve(&mut self, nodes: usize, bytes: usize) {
-        if self.side == Side::Append {
+        if self.side == Side::Append && self.measured.is_none() {
             let nodes = nodes.min(limits::BATCH_NODES);
             self.rows.ids.reserve(nodes);
             self.parents.reserve(nodes);
@@ -58,16 +69,28 @@ impl Collector {
     #[inline]
     pub fn add_event(&mut self, kind: &[u8], time: Option<i64>, body: &[u8]) -> Result<()> {
         rules::check_event(self.event_count, kind, body).map_err(|error| self.in_event("", error))?;
-        put_event(&mut self.events, kind, time, body);
+        let bytes = match &mut self.measured {
+            None => {
+                put_event(&mut self.events, kind, time, body);
+                self.events.len()
+            }
+            Some((_, node)) => {
+                *node += event_bytes(kind, time, body);
+                *node
+            }
+        };
         self.event_count += 1;
-        rules::check_batch_bytes(self.events.len()).map_err(|error| self.in_node("", error))
+        rules::check_batch_bytes(bytes).map_err(|error| self.in_node("", error))
     }
 
     /// Ends a node with the events added since the last one. `link` is its parent or its depth, and `key` must be text.
     #[inline]
     pub fn end_node(&mut self, id: NodeId, link: Option<u64>, key: Option<&[u8]>) -> Result<()> {
         rules::check_key_length(key.map_or(0, <[u8]>::len)).map_err(|error| self.in_node("key", error))?;
-        self.rows.payloads.push_encoded(key, &self.events);
+        match &mut self.measured {
+            None => self.rows.payloads.push_encoded(key, &self.events),
+            Some((ended, node)) => *ended += payload_bytes(key, take(node)),
+        }
         match self.side {
             Side::Append => self.end_appended(id, link)?,
             Side::Reply => self.end_replied(link)?,
@@ -99,7 +122,7 @@ impl Collector {
     #[inline]
     fn end_appended(&mut self, id: NodeId, parent: Option<NodeId>) -> Result<()> {
         rules::check_batch_nodes(self.nodes + 1)
-            .and_then(|()| rules::check_batch_bytes(self.rows.payloads.byte_len()))
+            .and_then(|()| rules::check_batch_bytes(self.rows.payloads.byte_len() + self.measured_bytes()))
             .map_err(|error| self.in_node("", error))?;
         if let Some(&previous) = self.rows.ids.last()
             && previous.checked_add(1) != Some(id)

@@ -20,7 +20,9 @@ mod rules;
 mod surveys;
 pub mod varint;
 
-pub use append::{decode_batch, decoded_size, encode_batch, encode_compressed_batch};
+pub use append::{
+    Declared, declared_size, decode_batch, decoded_size, encode_batch, encode_compressed_batch,
+};
 pub use error::{Code, Error, Result};
 pub use nodes::{Batch, NodeId, Rows};
 pub use pattern::Pattern;

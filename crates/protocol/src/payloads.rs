@@ -15,7 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::Keys;
-use crate::varint::{put_number, take_number};
+use crate::varint::{number_bytes, put_number, take_number};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Event<'a> {
@@ -247,6 +247,16 @@ pub(crate) fn put_event(bytes: &mut Vec<u8>, kind: &[u8], time: Option<i64>, bod
         put_number(bytes, time);
     }
     bytes.extend_from_slice(body);
+}
+
+/// What [`put_event`] writes.
+pub(crate) fn event_bytes(kind: &[u8], time: Option<i64>, body: &[u8]) -> usize {
+    1 + kind.len() + number_bytes(body.len() * 2) + time.map_or(0, number_bytes) + body.len()
+}
+
+/// What [`Payloads::push_encoded`] writes.
+pub(crate) fn payload_bytes(key: Option<&[u8]>, events: usize) -> usize {
+    events + key.map_or(usize::from(events > 0), |key| number_bytes(key.len() + 1) + key.len())
 }
 
 #[inline]

@@ -58,6 +58,10 @@ pub fn put_number(out: &mut Vec<u8>, number: impl Number) {
     out.truncate(out.len() - unused as usize);
 }
 
+pub(crate) fn number_bytes(number: impl Number) -> usize {
+    (number.to_wire() | 1).ilog2() as usize / 7 + 1
+}
+
 /// `None` if the number is cut, too long, or too large for its type.
 #[inline(always)]
 pub fn take_number<N: Number>(rest: &mut &[u8]) -> Option<N> {

@@ -11,6 +11,7 @@ use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 
 use crate::store::Checkup;
+use crate::transport::peers::HttpPeers;
 
 /// Between two checkups, and over a second, since both write to one name.
 const CHECKUP_PAUSE: Duration = Duration::from_secs(2);
@@ -20,6 +21,7 @@ pub enum State {
     Starting,
     Ready,
     StoreFailing,
+    Refused,
     Draining,
 }
 
@@ -42,6 +44,7 @@ impl Health {
             State::Ready => return Ok(()),
             State::Starting => "the node is starting",
             State::StoreFailing => "the node cannot use the object store; its log has the cause",
+            State::Refused => "the other nodes refuse this node's cluster token",
             State::Draining => "the node is draining",
         }))
     }
@@ -55,23 +58,27 @@ impl Health {
         }
     }
 
-    /// Examines the store after the engine has met a failure, and until it passes.
-    pub async fn follow_store(self: Arc<Self>, node: Node, checkup: Checkup) {
+    /// Examines the store after the engine has met a failure, and until it passes. Of nodes that refuse each other,
+    /// the one that is not ready is the one that the roster leaves out.
+    pub async fn follow(self: Arc<Self>, node: Node, url: String, checkup: Checkup, peers: HttpPeers) {
         let (mut seen_failures, mut is_failing) = (0, false);
         loop {
             sleep(CHECKUP_PAUSE).await;
             let failures = node.store_failures();
-            if std::mem::replace(&mut seen_failures, failures) == failures && !is_failing {
-                continue;
+            if std::mem::replace(&mut seen_failures, failures) != failures || is_failing {
+                let verdict = checkup.run().await;
+                match &verdict {
+                    Err(error) => tracing::error!(%error, "not ready"),
+                    Ok(()) if is_failing => tracing::info!("the object store works again"),
+                    Ok(()) => {}
+                }
+                is_failing = verdict.is_err();
             }
-            let verdict = checkup.run().await;
-            match &verdict {
-                Err(error) => tracing::error!(%error, "not ready"),
-                Ok(()) if is_failing => tracing::info!("the object store works again"),
-                Ok(()) => {}
-            }
-            is_failing = verdict.is_err();
-            self.set(if is_failing { State::StoreFailing } else { State::Ready });
+            self.set(match is_failing {
+                true => State::StoreFailing,
+                false if peers.is_refused() && node.address_of(&url).is_none() => State::Refused,
+                false => State::Ready,
+            });
         }
     }
 }

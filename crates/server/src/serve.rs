@@ -85,8 +85,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     };
 
-    let stores = args.store.connect()?;
     let config = args.config()?;
+    let stores = args.store.connect(config.limits.store_reads)?;
     let overhead = if args.role == Role::Ingest { INGEST_OVERHEAD.min(config.memory / 4) } else { 0 };
     let for_the_engine = config.memory - overhead;
     let settings = Settings {
@@ -145,10 +145,8 @@ impl Args {
             "a node needs at least {MIN_MEMORY}; raise its cgroup's limit"
         );
         let cpu_wait = Duration::from_millis(self.max_cpu_wait);
-        let mut limits = Limits { cpu_wait, ..Limits::for_memory(memory) };
+        let mut limits = Limits { cpu_wait, ..Limits::for_memory(memory) }.within_files(files as usize);
         limits.queries = self.max_queries.unwrap_or(limits.queries);
-        // The other files are connections to the store and to other nodes.
-        limits.connections = limits.connections.min((files / 3 * 2) as usize);
         tracing::info!(memory, open_files = files, ?limits, "starting");
         Ok(Config {
             role: self.role,

@@ -87,6 +87,7 @@ pub(crate) struct App {
     /// Set once the engine has started.
     pub node: OnceLock<Node>,
     pub tokens: Live<Tokens>,
+    pub requests: Arc<Pool>,
     pub bodies: Bodies,
     pub queries: Arc<Pool>,
     pub prover: routes::Prover,
@@ -117,14 +118,15 @@ impl Server {
             }
         };
         let (tokens, acceptor) = (Live::new(tokens.into()), Live::new(tls.acceptor(&url)?.into()));
-        let peers = HttpPeers::new(&tls, &tokens)?;
 
         let mut registry = Registry::with_prefix("rootline");
         process::register_metrics(role, memory, &mut registry);
         let pools = PoolMetrics::new(&mut registry);
+        let peers = HttpPeers::with_files(&tls, &tokens, limits.calls, &pools)?;
+        let requests = Pool::new("requests", limits.requests(), &pools);
         let bodies = Bodies::new(Pool::new("appends", limits.body_bytes, &pools), limits.cpu_wait);
         let queries = Pool::new("queries", limits.queries, &pools);
-        let requests = Requests::new(&mut registry);
+        let telemetry = Requests::new(&mut registry);
         let connections = Connections::new(acceptor.clone(), limits, &mut registry);
         let unusable_files = Gauge::default();
         let help = "Changes to token files or certificates that this node could not apply";
@@ -132,9 +134,10 @@ impl Server {
 
         let health = Health::new(process::role_label(role), &mut registry);
         let (node, registry, prover) = (OnceLock::new(), registry.into(), routes::Prover::new(peers.clone()));
-        let app = Arc::new(App { role, url, node, tokens, bodies, queries, prover, registry, health });
+        let app =
+            Arc::new(App { role, url, node, tokens, requests, bodies, queries, prover, registry, health });
         let stop = CancellationToken::new();
-        let router = routes::router(app.clone(), requests);
+        let router = routes::router(app.clone(), telemetry);
         let serving = tokio::spawn(connections.serve(listener, router, stop.clone()));
         let (url, callers) = (app.url.clone(), peers.clone());
         let server = Server { app, peers, serving, stop: stop.drop_guard(), drain, unusable_files };
@@ -190,7 +193,7 @@ impl Server {
         node.register_metrics(&mut self.app.registry.write());
         ensure!(self.app.node.set(node.clone()).is_ok(), "the server was started twice");
         self.app.health.set(State::Ready);
-        self.spawn(self.app.health.clone().follow_store(node, checkup));
+        self.spawn(self.app.health.clone().follow(node, self.app.url.clone(), checkup, self.peers.clone()));
         tracing::info!(role = ?self.app.role, url = self.app.url, "serving");
         Ok(())
     }

@@ -8,8 +8,6 @@ Cause: the server's admission gives a share to each name, and has no bound for a
 Expected: the other caller, which has an address of its own, is served.
 --control uses one name throughout."""
 
-# Open: One caller holds every place for scans, or takes every share under many names.
-
 import contextlib
 
 from rig_arrow import *

@@ -3,8 +3,6 @@
 Expected (operating.md): "a greedy script always leaves room for others", so the second caller's question gets through.
 """
 
-# Open: One caller holds every place for scans, or takes every share under many names.
-
 from rig_arrow import *
 
 c = Cluster(*SMALL)

@@ -12,8 +12,6 @@ TCP_NOTSENT_LOWAT or looks at the bytes that were acknowledged.
 --control reads at 400 KB/s.
 """
 
-# Open: A steady reader of under 100 KB/s is cut off.
-
 from rig_arrow import *
 
 CHUNK = 40_000 if "--control" in sys.argv else 8_000

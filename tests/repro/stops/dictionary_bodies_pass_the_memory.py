@@ -15,8 +15,6 @@ charges the true size only afterwards.
 Expected: at most a quarter over --memory, and all are saved. --control sends the same nodes as plain ZSTD buffers.
 """
 
-# Open: Small Arrow appends with dictionaries pass `--memory`; with 64 writers, 3 batches are saved in a minute.
-
 import random
 
 from rig_arrow import *

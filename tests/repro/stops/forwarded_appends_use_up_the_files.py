@@ -10,8 +10,6 @@ transport/peers.rs allows 16,000 calls to each node whatever that limit is.
 Expected: no "Too many open files". --control has 200 writers.
 """
 
-# Open: Forwarded appends use up the files that calls between nodes need.
-
 import asyncio
 import functools
 import operator

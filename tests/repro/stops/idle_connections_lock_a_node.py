@@ -12,8 +12,6 @@ them out of `kept`; but they hold their places in `room` until they end. `kept` 
 Expected: a new connection is served at once. --control leaves out the uploads.
 """
 
-# Open: Near its limit of files, a node stops evicting idle connections and accepts none.
-
 import resource
 import socket
 

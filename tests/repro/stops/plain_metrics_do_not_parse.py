@@ -7,8 +7,6 @@ Cause: server/src/routes/node.rs, metrics, chooses the Content-Type by Accept, b
 Expected: the body is of the format that its Content-Type names.
 --control asks for OpenMetrics, as Prometheus does by default."""
 
-# Open: Plain `/metrics` does not parse.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

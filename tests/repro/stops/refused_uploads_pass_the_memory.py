@@ -10,8 +10,6 @@ Cause: server/src/transport/upload.rs, `Upload::drop`, discards on Hyper's buffe
 Expected: at most a quarter over --memory. --control has as many writers, whose batches are small.
 """
 
-# Open: Refused uploads are read on buffers that no pool counts.
-
 import asyncio
 import collections
 import resource

@@ -12,8 +12,6 @@ connection from another node is parked, and queues again for each call.
 Expected: all three stay prompt. --control sends each body at once, at the same rate of requests.
 """
 
-# Open: Slow uploads keep out `/healthz`, paths and other nodes.
-
 import asyncio
 import itertools
 import resource

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod budget;
+mod callers;
 pub mod chunks;
 mod clock;
 mod containment;
@@ -22,6 +23,7 @@ pub mod wire;
 
 pub use backoff::Backoff;
 pub use budget::{Budget, Reservation};
+pub use callers::{Caller, Holdings};
 pub use containment::is_in_job;
 pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};

@@ -36,6 +36,10 @@ pub struct Environment {
 pub trait Peers: Send + Sync {
     /// Delivers `request` to [`crate::Node::answer_peer`] at `url`. A transport failure is `unavailable`.
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes>;
+    /// The same for a client's command, of which there may be too many. They must not keep out the others.
+    async fn forward(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        self.call(url, request).await
+    }
     /// The same for the small calls that show who is alive, which must not wait behind the others.
     async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.call(url, request).await

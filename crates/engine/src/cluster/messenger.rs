@@ -58,6 +58,7 @@ enum Way {
 }
 
 enum Urgency {
+    Forwarded,
     Usual,
     Liveness,
 }
@@ -81,6 +82,8 @@ impl Messenger {
 
     /// One attempt. It ends early if it turns out to have gone the wrong way.
     pub async fn ask(&self, member: &Member, request: Request, patience: Duration) -> Result<Reply> {
+        let urgency =
+            if matches!(request, Request::Command { .. }) { Urgency::Forwarded } else { Urgency::Usual };
         let (url, call) = (&member.url, self.encode(Some(member.id), request));
         let way = self.way_to(url);
         if way != Way::Direct {
@@ -100,7 +103,7 @@ impl Messenger {
         };
         let reply = tokio::select! {
             biased;
-            reply = self.send(&way, url, call, Urgency::Usual, patience) => reply,
+            reply = self.send(&way, url, call, urgency, patience) => reply,
             () = wrong_way => Err(Error::unavailable(format!("{url} cannot be reached"))),
         };
         decode(url, &reply.inspect_err(|_| self.survey_after(SURVEY_TIME, member))?)
@@ -150,6 +153,7 @@ impl Messenger {
             Way::Direct | Way::None => (url, call),
         };
         let call = match urgency {
+            Urgency::Forwarded => self.0.peers.forward(first_stop, call),
             Urgency::Usual => self.0.peers.call(first_stop, call),
             Urgency::Liveness => self.0.peers.call_urgently(first_stop, call),
         };

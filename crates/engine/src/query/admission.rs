@@ -3,7 +3,8 @@
 //! A query learns what it costs only as it runs. So it starts at once, and while it stays light it waits for
 //! nothing: the server's cap on queries in flight bounds those. Once it proves heavy it needs a place in a
 //! [`Lane`]. It gets one within [`PATIENCE`] of its start or is refused, having done little. With a place it
-//! is never refused again, so a full node finishes as much as a busy one.
+//! is never refused again, so a full node finishes as much as a busy one. Nor is one that proves heavy only
+//! when the time for a refusal has passed: it waits its turn.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,10 +15,15 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
+use super::places::{Place, Places};
+use crate::base::Caller;
+
 /// With the way there and back, a refusal takes under 2 s.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// What a query still waits that has spent its patience on a slow store.
+/// What a query still waits that has just spent its patience.
 const LEAST_WAIT: Duration = Duration::from_millis(200);
+/// Past this age a query is no longer refused.
+const LATEST_REFUSAL: Duration = Duration::from_millis(1750);
 /// A light query holds no more than this...
 const LIGHT_MEMORY_BYTES: usize = 128 << 10;
 /// ...and works through no more than this, which takes a few milliseconds.
@@ -26,10 +32,10 @@ const LIGHT_WORK_BYTES: usize = 1 << 20;
 const PLACE_BYTES: u64 = 3 << 20;
 const PLACES_PER_TURN: u64 = 8;
 
-/// Places for one sort of heavy work, which are given in turn. Each comes with memory.
+/// Places for one sort of heavy work, which callers share. Each comes with memory.
 pub struct Lane {
     work: &'static str,
-    places: Arc<Semaphore>,
+    places: Arc<Places>,
     place_bytes: usize,
     /// For work that has outgrown its place.
     turns: Arc<Semaphore>,
@@ -39,15 +45,16 @@ impl Lane {
     pub fn new(work: &'static str, bytes: u64, most_places: u64) -> Arc<Self> {
         let places = (bytes / PLACE_BYTES).clamp(2, most_places);
         let place_bytes = LIGHT_MEMORY_BYTES.max((bytes / places) as usize);
-        let [places, turns] =
-            [places, places.div_ceil(PLACES_PER_TURN)].map(|n| Arc::new(Semaphore::new(n as usize)));
-        Arc::new(Lane { work, places, place_bytes, turns })
+        let turns = Arc::new(Semaphore::new(places.div_ceil(PLACES_PER_TURN) as usize));
+        Arc::new(Lane { work, places: Places::new(places), place_bytes, turns })
     }
 
     pub fn admission(self: &Arc<Self>) -> Admission {
+        let (caller, began) = Caller::asking();
         Admission {
             lane: self.clone(),
-            began: Instant::now(),
+            caller,
+            began,
             worked: 0.into(),
             is_admitted: false.into(),
             place: Mutex::default(),
@@ -58,11 +65,12 @@ impl Lane {
 /// One query's standing in a lane. Dropping it frees the place.
 pub struct Admission {
     lane: Arc<Lane>,
+    caller: Caller,
     began: Instant,
     worked: AtomicUsize,
     is_admitted: AtomicBool,
     /// Its place, and then perhaps its turn.
-    place: Mutex<Vec<OwnedSemaphorePermit>>,
+    place: Mutex<(Option<Place>, Option<OwnedSemaphorePermit>)>,
 }
 
 impl Admission {
@@ -95,20 +103,19 @@ impl Admission {
     pub async fn outgrow(&self) -> Result<()> {
         self.enter().await?;
         let turn = self.lane.turns.clone().acquire_owned().await;
-        self.place.lock().await.push(turn.expect("a lane is never closed"));
+        self.place.lock().await.1 = Some(turn.expect("a lane is never closed"));
         Ok(())
     }
 
     /// Frees the place early, and says whether there was one.
     pub async fn leave(&self) -> bool {
-        self.place.lock().await.drain(..).count() > 0
+        std::mem::take(&mut *self.place.lock().await).0.is_some()
     }
 
     async fn enter(&self) -> Result<()> {
         let mut place = self.place.lock().await;
-        if place.is_empty() {
-            let turn = self.in_time(self.lane.work, self.lane.places.clone().acquire_owned()).await?;
-            place.push(turn.expect("a lane is never closed"));
+        if place.0.is_none() {
+            place.0 = Some(self.in_time(self.lane.work, self.lane.places.take(self.caller)).await?);
         }
         Ok(())
     }
@@ -116,7 +123,12 @@ impl Admission {
     async fn in_time<T>(&self, what: &str, turn: impl Future<Output = T>) -> Result<T> {
         let deadline = (self.began + PATIENCE).max(Instant::now() + LEAST_WAIT);
         let refusal = |_| Error::overloaded(format!("this node has no room for more {what}"));
-        timeout_at(deadline, turn).await.map_err(refusal).inspect(|_| self.is_admitted.store(true, Relaxed))
+        let given = match deadline <= self.began + LATEST_REFUSAL {
+            true => timeout_at(deadline, turn).await.map_err(refusal)?,
+            false => turn.await,
+        };
+        self.is_admitted.store(true, Relaxed);
+        Ok(given)
     }
 }
 
@@ -155,5 +167,27 @@ mod tests {
         let ((had_place, left), turn) =
             tokio::join!(leave_later, async { late.outgrow().await.map(|()| Instant::now()) });
         assert!(had_place && turn == Ok(left));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_greedy_caller_leaves_a_place_and_a_late_query_is_not_refused() {
+        let lane = Lane::new("scans", 1 << 30, 16);
+        let enter = |caller: Caller| {
+            caller.asks(Instant::now(), async {
+                let admission = lane.admission();
+                admission.hold(usize::MAX).await.map(|()| admission)
+            })
+        };
+        let greedy = futures::future::join_all((0..40).map(|name| enter(Caller::named(name)))).await;
+        assert_eq!(greedy.iter().flatten().count(), 18);
+        let _other = enter(Caller { origin: 1, name: 40 }).await.unwrap();
+
+        let late = lane.admission();
+        tokio::time::sleep(LATEST_REFUSAL).await;
+        let leave_later = async {
+            tokio::time::sleep(10 * PATIENCE).await;
+            drop(greedy);
+        };
+        assert_eq!(tokio::join!(late.hold(usize::MAX), leave_later).0, Ok(()));
     }
 }

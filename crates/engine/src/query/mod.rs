@@ -23,6 +23,7 @@ mod part;
 pub mod path;
 mod piece;
 mod pipeline;
+mod places;
 mod plan;
 mod read_ahead;
 mod recall;

@@ -16,7 +16,7 @@ mod write;
 
 pub(crate) use frames::{END_MARKER, message_length};
 pub(crate) use read::Reader;
-pub(crate) use sizes::decoded_size;
+pub(crate) use sizes::declared_size;
 pub(crate) use splice::with_keys;
 pub(crate) use write::{forest_opening, reply_opening, write_batch, write_part};
 

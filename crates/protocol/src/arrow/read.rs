@@ -125,7 +125,7 @@ impl Reader {
 
     /// Refuses a message whose buffers would pass the limit once decompressed.
     fn admit(&mut self, batch: arrow_ipc::RecordBatch<'_>, body: &[u8], side: Side) -> Result<()> {
-        let bytes = sizes::declared(batch, body)?.bytes;
+        let bytes = sizes::declared(batch, body)?;
         self.expanded_bytes = self.expanded_bytes.saturating_add(bytes);
         match side {
             Side::Append => sizes::check_total(self.expanded_bytes, batch),

@@ -77,6 +77,17 @@ pub(super) fn for_decoding(schema: &Schema, side: Side) -> Result<SchemaRef> {
     Ok(if fields == *LOOSE_APPEND.fields() { LOOSE_APPEND.clone() } else { Arc::new(Schema::new(fields)) })
 }
 
+/// Whether many rows can refer to the same bytes.
+pub(super) fn may_repeat(fields: &[FieldRef]) -> bool {
+    use DataType::*;
+    fields.iter().any(|field| match field.data_type() {
+        Dictionary(..) | Utf8View | BinaryView | ListView(_) | LargeListView(_) => true,
+        List(item) | LargeList(item) => may_repeat(std::slice::from_ref(item)),
+        Struct(fields) => may_repeat(fields),
+        _ => false,
+    })
+}
+
 fn check_names(fields: &Fields, required: &[&str], optional: &[&str]) -> Result<()> {
     for name in required.iter().chain(optional) {
         match fields.iter().filter(|field| field.name() == name).count() {

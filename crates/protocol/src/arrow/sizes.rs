@@ -4,49 +4,38 @@ use arrow_schema::ArrowError;
 use bytes::{Buf, Bytes};
 
 use super::frames::Frames;
-use super::{last_schema, malformed};
-use crate::{Error, Result, limits, rules};
+use super::{last_schema, malformed, schema};
+use crate::{Declared, Error, Result, rules};
 
-pub(super) struct Declared {
-    /// Of all buffers, decompressed.
-    pub bytes: usize,
-    pub longest_array: usize,
-}
-
-pub(super) fn declared(batch: arrow_ipc::RecordBatch<'_>, body: &[u8]) -> Result<Declared> {
-    let mut declared = Declared { bytes: 0, longest_array: 0 };
+/// Of all buffers, decompressed.
+pub(super) fn declared(batch: arrow_ipc::RecordBatch<'_>, body: &[u8]) -> Result<usize> {
     let lengths = batch.nodes().into_iter().flatten().flat_map(|node| [node.length(), node.null_count()]);
     for length in lengths.chain([batch.length()]) {
         // An array of the type null has a length but no buffers to bound it.
-        let length = u32::try_from(length).map_err(|_| malformed("an array's length is out of range"))?;
-        declared.longest_array = declared.longest_array.max(length as usize);
+        u32::try_from(length).map_err(|_| malformed("an array's length is out of range"))?;
     }
+    let mut bytes = 0usize;
     for buffer in batch.buffers().into_iter().flatten() {
         let size = expanded_size(buffer, body, batch.compression().is_some());
         let size = size.ok_or_else(|| malformed("a buffer's bounds are wrong"))?;
-        declared.bytes = declared.bytes.saturating_add(size);
+        bytes = bytes.saturating_add(size);
     }
-    Ok(declared)
+    Ok(bytes)
 }
 
-/// An append's buffers, with a kind's worth of its dictionaries for each event.
-pub(crate) fn decoded_size(mut body: Bytes) -> Result<usize> {
-    last_schema::skip(&mut body);
-    let mut frames = Frames::default();
-    let (mut bytes, mut dictionary_bytes, mut items) = (0usize, 0, 0);
+pub(crate) fn declared_size(mut body: Bytes) -> Result<Declared> {
+    let mut may_repeat = last_schema::skip(&mut body).is_some_and(|known| schema::may_repeat(known.fields()));
+    let (mut frames, mut bytes) = (Frames::default(), 0usize);
     while let Some(frame) = frames.next(&mut body)? {
         let header = frame.header()?;
+        let sent = header.header_as_schema().map(arrow_ipc::convert::try_fb_to_schema);
+        may_repeat |= matches!(sent, Some(Ok(sent)) if schema::may_repeat(sent.fields()));
         let dictionary = header.header_as_dictionary_batch().and_then(|dictionary| dictionary.data());
         let Some(batch) = dictionary.or(header.header_as_record_batch()) else { continue };
-        let declared = declared(batch, &frame.body())?;
-        bytes = bytes.saturating_add(declared.bytes);
+        bytes = bytes.saturating_add(declared(batch, &frame.body())?);
         check_total(bytes, batch)?;
-        match dictionary {
-            Some(_) => dictionary_bytes += declared.bytes,
-            None => items += declared.longest_array,
-        }
     }
-    Ok(limits::BATCH_BYTES.min(bytes + items * dictionary_bytes.min(limits::KIND_BYTES)))
+    Ok(Declared { bytes, may_repeat })
 }
 
 /// Checks an append's buffers up to and including those of `batch`.

@@ -108,6 +108,33 @@ fn repeats_of_a_dictionary_entry_or_a_view_count_in_full() {
 }
 
 #[test]
+fn the_size_of_repeats_is_known_before_they_are_unpacked() {
+    let (count, text) = (300, "x".repeat(16_000));
+    let view = make_view(text.as_bytes(), 0, 0);
+    let views = BinaryViewArray::new(vec![view; count].into(), vec![Buffer::from(text.as_bytes())], None);
+    let plain = |text: &str, count| Arc::new(StringArray::from(vec![text; count])) as ArrayRef;
+    let events = |bodies| {
+        let times = Arc::new(Int64Array::from_iter_values((0..count as i64).map(|time| -time.pow(7))));
+        one_list(structs(vec![("kind", plain("k", count)), ("time", times), ("body", bodies)]))
+    };
+    let items = structs(vec![("kind", plain("k", 1)), ("body", plain(&text, 1))]);
+    let item = Arc::new(Field::new_list_field(items.data_type().clone(), true));
+    let lists = ListViewArray::new(item, vec![0; count].into(), vec![1; count].into(), items, None);
+    for (column, values) in [
+        ("events", events(repeated(&text, count))),
+        ("events", events(Arc::new(views))),
+        ("events", Arc::new(lists)),
+        ("key", repeated(&text[..1000], count)),
+    ] {
+        for options in [Default::default(), compressed(CompressionType::ZSTD)] {
+            let body = stream(&[roots(0, column, values.clone())], options);
+            let size = decoded_size(Format::Arrow, &body).unwrap();
+            assert_eq!(size, decode_batch(Format::Arrow, body).unwrap().payloads.byte_len());
+        }
+    }
+}
+
+#[test]
 fn lists_that_share_their_items_count_in_full() {
     let (nodes, events) = (60_000, 60_000);
     let items =

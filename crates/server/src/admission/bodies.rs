@@ -8,12 +8,14 @@ use axum::body::Body;
 use bytes::Bytes;
 use http_body::Body as _;
 use http_body_util::BodyExt;
-use rootline_protocol::{Batch, Code, Error, Format, Result, decode_batch, decoded_size, limits};
+use rootline_protocol::{
+    Batch, Code, Error, Format, Result, declared_size, decode_batch, decoded_size, limits,
+};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::door::Door;
-use super::{Caller, Permit, Pool, query_places};
+use super::{Caller, PEERS, Permit, Pool, query_places};
 use crate::transport::body_error;
 
 /// A full batch with its parents and the engine's framing.
@@ -47,7 +49,7 @@ impl Bodies {
 
     /// The permit covers the batch until the caller drops it.
     pub async fn receive_batch(&self, caller: Caller, format: Format, body: Body) -> Result<(Batch, Permit)> {
-        let declared = declared_size(&body);
+        let declared = announced_size(&body);
         let permit = self.pool.admit(caller, with_overhead(0) as u64);
         let permit = permit.map_err(|refusal| self.door.defer(refusal, declared))?;
         let ticket = self.door.enter(caller, declared).await?;
@@ -60,7 +62,7 @@ impl Bodies {
     /// For an append that another node has received, or the opening of a stream. Each takes its turn as if it came
     /// from a caller of its own, since one node forwards for many.
     pub async fn wait_for_cpu(&self, bytes: usize) -> Result<()> {
-        self.door.enter(Caller::Client(rand::random()), bytes).await.map(drop)
+        self.door.enter(Caller { origin: rand::random(), name: 0 }, bytes).await.map(drop)
     }
 
     async fn receive_and_decode(
@@ -72,18 +74,30 @@ impl Bodies {
         let charge = |permit: &mut Permit, size| permit.resize(with_overhead(size) as u64);
         let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
         let bytes = receive(body, limits::REQUEST_BYTES, cure, |size| charge(&mut permit, size)).await?;
-        let size = decoded_size(format, &bytes)?.max(bytes.len());
+        let declared = declared_size(format, &bytes)?;
+        let mut size = declared.bytes.max(bytes.len());
+        if declared.may_repeat {
+            charge(&mut permit, size)?;
+            let body = bytes.clone();
+            let measure = move || Ok((decoded_size(format, &body)?.max(size), permit));
+            (size, permit) = self.in_turn(size, measure).await?;
+        }
         charge(&mut permit, size)?;
         let decode = move || {
             let batch = decode_batch(format, bytes)?;
             charge(&mut permit, batch.payloads.byte_len() + batch.len() * BYTES_PER_NODE)?;
             Ok((batch, permit))
         };
-        if size <= SMALL_BYTES {
-            return decode();
-        }
-        // Not the engine's compute threads, where it would queue behind queries. Both permits go with
-        // the job, which runs on if the client leaves.
+        if size <= SMALL_BYTES { decode() } else { self.in_turn(size, decode).await }
+    }
+
+    /// Not on the engine's compute threads, where it would queue behind queries. The turn goes with the job, which
+    /// runs on if the client leaves.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        size: usize,
+        decode: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let weight = size.min(limits::BATCH_BYTES).max(self.least_turn);
         let turn = self.decoding.clone().acquire_many_owned(weight as u32).await;
         let decoded = tokio::task::spawn_blocking(move || {
@@ -95,7 +109,7 @@ impl Bodies {
 
     /// Small calls, such as lookups of parents, are never refused.
     pub async fn receive_peer_call(&self, body: Body) -> Result<(Bytes, Permit)> {
-        let mut permit = self.pool.empty_permit(Caller::Peers);
+        let mut permit = self.pool.empty_permit(PEERS);
         let charge = |size| if size > SMALL_BYTES { permit.resize(size as u64) } else { Ok(()) };
         Ok((receive(body, PEER_CALL_BYTES, "send smaller batches", charge).await?, permit))
     }
@@ -113,7 +127,7 @@ fn with_overhead(size: usize) -> usize {
     (size + (2 * size).min(128 << 10)).clamp(64 << 10, 1 << 20).max(size)
 }
 
-fn declared_size(body: &Body) -> usize {
+fn announced_size(body: &Body) -> usize {
     usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX)
 }
 
@@ -131,7 +145,7 @@ async fn receive(
         }
         Err(Code::TooLarge.error(format!("a request's body may have at most {most} bytes; {cure}")))
     };
-    let declared = declared_size(&body);
+    let declared = announced_size(&body);
     admit(declared)?;
     let mut whole = Vec::new();
     while let Some(frame) = body.frame().await {

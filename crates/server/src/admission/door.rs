@@ -42,8 +42,9 @@ struct State {
     /// Those among them that wait for the next trip through the queues, and whether a trip is under way.
     used: usize,
     is_returning: bool,
-    /// Callers take turns, so one that sends little never waits long.
-    turns: VecDeque<Caller>,
+    /// Origins take turns, and so do the callers of each. So one that sends little never waits long.
+    turns: VecDeque<u64>,
+    callers: HashMap<u64, VecDeque<Caller>>,
     waiting: HashMap<Caller, VecDeque<(usize, oneshot::Sender<Ticket>)>>,
     /// The bytes that have ever entered, and those that have stayed past a third of their wait.
     entered: usize,
@@ -73,6 +74,7 @@ impl Door {
             used: 0,
             is_returning: false,
             turns,
+            callers: HashMap::new(),
             waiting,
             entered: 0,
             staying: 0,
@@ -87,7 +89,9 @@ impl Door {
         let entered_before = {
             let state = &mut *self.state.lock();
             let queue = state.waiting.entry(caller).or_default();
-            state.turns.extend(queue.is_empty().then_some(caller));
+            let callers = state.callers.entry(caller.origin).or_default();
+            state.turns.extend(callers.is_empty().then_some(caller.origin));
+            callers.extend(queue.is_empty().then_some(caller));
             queue.push_back((bytes, sender));
             self.let_in(state);
             state.entered
@@ -154,14 +158,21 @@ impl Door {
 
     fn let_in(self: &Arc<Self>, state: &mut State) {
         while state.out < self.bytes
-            && let Some(caller) = state.turns.pop_front()
+            && let Some(origin) = state.turns.pop_front()
         {
+            let callers = state.callers.entry(origin).or_default();
+            let caller = callers.pop_front().expect("an origin with a turn has a caller");
             let queue = state.waiting.get_mut(&caller).expect("a caller with a turn is waiting");
             let next = std::iter::from_fn(|| queue.pop_front()).find(|(_, sender)| !sender.is_closed());
             if queue.is_empty() {
                 state.waiting.remove(&caller);
             } else {
-                state.turns.push_back(caller);
+                callers.push_back(caller);
+            }
+            if callers.is_empty() {
+                state.callers.remove(&origin);
+            } else {
+                state.turns.push_back(origin);
             }
             if let Some((bytes, sender)) = next {
                 let (lately, since) = state.pace;
@@ -199,8 +210,8 @@ mod tests {
 
     use super::*;
 
-    const GREEDY: Caller = Caller::Client(1);
-    const POLITE: Caller = Caller::Client(2);
+    const GREEDY: Caller = Caller::named(1);
+    const POLITE: Caller = Caller::named(2);
 
     #[tokio::test]
     async fn a_caller_that_sends_little_passes_one_that_has_many_waiting() {
@@ -219,12 +230,30 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn an_origin_gets_no_more_turns_for_its_many_names() {
+        let door = Door::new(1, Duration::from_secs(600));
+        let mut ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
+        let callers = (0..50).map(Caller::named).chain([Caller { origin: 1, name: 50 }]);
+        let enter = |caller: Caller| {
+            door.enter(caller, usize::MAX).map(move |ticket| (caller.origin, ticket.unwrap()))
+        };
+        let mut waiting = Vec::from_iter(callers.map(enter).map(FutureExt::boxed));
+        for expected in [0, 1, 0] {
+            assert!(waiting.iter_mut().all(|entering| entering.now_or_never().is_none()));
+            drop(ticket);
+            let origin;
+            ((origin, ticket), _, waiting) = select_all(waiting).await;
+            assert_eq!(origin, expected);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn those_that_would_wait_in_vain_are_refused_early() {
         let (door, began) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
         let _ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
         let wait =
-            |number| door.enter(Caller::Client(number), usize::MAX).map(|_| began.elapsed().as_millis());
+            |number| door.enter(Caller::named(number), usize::MAX).map(|_| began.elapsed().as_millis());
         let waits = async || join_all((0..100).map(wait)).await;
         let count = |waits: &[u128], ms| waits.iter().filter(|&&wait| wait == ms).count();
         let while_paused = waits().await;

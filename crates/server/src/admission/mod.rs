@@ -6,11 +6,14 @@ mod door;
 mod patterns;
 mod pool;
 
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 pub use bodies::{Bodies, receive_question};
 pub use patterns::PATTERN_TURNS;
-pub use pool::{Caller, Permit, Pool, PoolMetrics};
+pub use pool::{PEERS, Permit, Pool, PoolMetrics};
+pub use rootline_engine::Caller;
+use xxhash_rust::xxh3::Xxh3Default;
 
 const MEMORY_PER_CONNECTION: u64 = 256 << 10;
 /// A connection's buffers take a twelfth of this, or a seventh once it has carried a large body.
@@ -27,6 +30,15 @@ pub fn query_places(bytes: usize) -> u64 {
     1 + bytes as u64 / (MEMORY_PER_QUERY / 4)
 }
 
+pub fn caller(origin: impl Hash, name: impl Hash) -> Caller {
+    fn number(identity: impl Hash) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        identity.hash(&mut hasher);
+        hasher.finish()
+    }
+    Caller { origin: number(origin), name: number(name) }
+}
+
 #[derive(Clone, Debug)]
 pub struct Limits {
     /// The bytes of appends that one caller may have in flight.
@@ -38,6 +50,10 @@ pub struct Limits {
     pub connections: usize,
     /// Those that keep their buffers between requests.
     pub unparked_connections: usize,
+    /// Connections to other nodes.
+    pub calls: usize,
+    /// Reads in flight at the store, each on a connection.
+    pub store_reads: usize,
     /// How long a client may stop sending a body or reading a reply.
     pub patience: Duration,
 }
@@ -45,6 +61,10 @@ pub struct Limits {
 impl Limits {
     /// As long as a refusal within 2 s allows: waiting costs nothing, and being refused half as much as being saved.
     pub const DEFAULT_CPU_WAIT_MS: u64 = 1500;
+    pub(crate) const MOST_CALLS: usize = 1 << 20;
+    /// Otherwise one slow store would gather the reads of every node, each on a new connection, until it had no
+    /// files left.
+    pub(crate) const MOST_STORE_READS: usize = 4096;
 
     /// The engine takes the other three quarters.
     pub fn for_memory(bytes: u64) -> Self {
@@ -54,7 +74,27 @@ impl Limits {
             cpu_wait: Duration::from_millis(Self::DEFAULT_CPU_WAIT_MS),
             connections: (bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS) as usize,
             unparked_connections: (bytes / MEMORY_PER_UNPARKED_CONNECTION) as usize,
+            calls: Self::MOST_CALLS,
+            store_reads: Self::MOST_STORE_READS,
             patience: Duration::from_secs(10),
         }
+    }
+
+    /// Divides the process's files. What is left is for writes to the store, heartbeats and the node's own files.
+    pub fn within_files(self, files: usize) -> Self {
+        let connections = self.connections.min(files / 3 * 2);
+        let rest = files - connections;
+        Limits {
+            connections,
+            calls: self.calls.min(rest / 2),
+            store_reads: self.store_reads.min(rest / 3),
+            ..self
+        }
+    }
+
+    /// The requests that one caller may have in progress. All callers together leave an eighth of the connections
+    /// idle, so that one can always be closed for `/healthz` or another node.
+    pub fn requests(&self) -> u64 {
+        rootline_engine::Holdings::share_of(self.connections as u64 / 8 * 7)
     }
 }

@@ -1,11 +1,5 @@
-//! A resource shared fairly among callers, with no queue.
-//!
-//! A caller gets more only while it holds less than eight times what is free. Alone, it can therefore
-//! take eight ninths of the pool, and the last ninth waits for someone else. When that one fills its own
-//! part, the larger holder is the first to be refused, and so the two converge on equal parts.
+//! A resource that callers share by the rule of [`Holdings`], with no queue.
 
-use std::collections::HashMap;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,30 +8,17 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use rootline_engine::{Caller, Holdings};
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::panics::run_contained;
 
-const HELD_PER_FREE: u64 = 8;
 /// Long enough for the larger holders to finish some work, and the smaller one to come back.
 const SQUEEZE: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Caller {
-    Client(u64),
-    /// The other nodes. What clients hold never keeps them out, while what they hold counts for clients.
-    Peers,
-}
-
-impl Caller {
-    pub fn client(identity: impl Hash) -> Self {
-        let mut hasher = Xxh3Default::new();
-        identity.hash(&mut hasher);
-        Caller::Client(hasher.finish())
-    }
-}
+/// The other nodes. What clients hold never keeps them out, while what they hold counts for clients.
+pub const PEERS: Caller = Caller { origin: u64::MAX, name: u64::MAX };
 
 type ByPool<M> = Family<[(&'static str, &'static str); 1], M>;
 
@@ -63,22 +44,10 @@ pub struct Pool {
     /// What a lone caller may hold.
     share: u64,
     holdings: Mutex<Holdings>,
+    /// Until then, nobody who holds this much gets more.
+    squeeze: Mutex<Option<(Instant, u64)>>,
     in_use: Gauge,
     refused: Counter,
-}
-
-#[derive(Default)]
-struct Holdings {
-    total: u64,
-    by_caller: HashMap<Caller, u64>,
-    /// Until then, nobody who holds this much gets more.
-    squeeze: Option<(Instant, u64)>,
-}
-
-impl Holdings {
-    fn equal_part(&self) -> u64 {
-        self.total / self.by_caller.len().max(1) as u64
-    }
 }
 
 impl Pool {
@@ -88,7 +57,14 @@ impl Pool {
         metrics.limit.get_or_create(&label).set(share as i64);
         let in_use = metrics.in_use.get_or_create_owned(&label);
         let refused = metrics.refused.get_or_create_owned(&label);
-        Arc::new(Pool { name, share, holdings: Mutex::default(), in_use, refused })
+        Arc::new(Pool {
+            name,
+            share,
+            holdings: Holdings::new(share).into(),
+            squeeze: Mutex::default(),
+            in_use,
+            refused,
+        })
     }
 
     pub fn admit(self: &Arc<Self>, caller: Caller, amount: u64) -> Result<Permit> {
@@ -98,20 +74,18 @@ impl Pool {
     }
 
     pub fn empty_permit(self: &Arc<Self>, caller: Caller) -> Permit {
-        Permit { pool: self.clone(), caller, amount: 0 }
+        Permit { pool: self.clone(), caller, amount: 0, since: Instant::now() }
     }
 
     /// Whether a request that holds `from` may go on to hold `to`.
     fn has_room(&self, holdings: &Holdings, caller: Caller, from: u64, to: u64) -> bool {
-        // The caller's other requests decide, so that one that is let in can finish.
-        let held = holdings.by_caller.get(&caller).map_or(0, |held| held - from);
-        if caller == Caller::Peers {
+        let held = holdings.held(caller).1 - from;
+        if caller == PEERS {
             return held < self.share;
         }
-        let capacity = self.share + self.share.div_ceil(HELD_PER_FREE);
-        let free = capacity.saturating_sub(holdings.total - from);
-        let squeezed = holdings.squeeze.is_some_and(|(until, most)| held >= most && Instant::now() < until);
-        to <= free && held < self.share.min(free.saturating_mul(HELD_PER_FREE)) && !squeezed
+        let squeezed =
+            self.squeeze.lock().is_some_and(|(until, most)| held >= most && Instant::now() < until);
+        holdings.has_room(caller, from, to) && !squeezed
     }
 }
 
@@ -120,6 +94,7 @@ pub struct Permit {
     pool: Arc<Pool>,
     caller: Caller,
     amount: u64,
+    since: Instant,
 }
 
 impl Permit {
@@ -141,7 +116,9 @@ impl Permit {
             return Ok(());
         }
         let mut holdings = pool.holdings.lock();
-        if to > from && holdings.total - from + to > total && !pool.has_room(&holdings, self.caller, from, to)
+        if to > from
+            && holdings.total() - from + to > total
+            && !pool.has_room(&holdings, self.caller, from, to)
         {
             drop(holdings);
             pool.refused.inc();
@@ -150,20 +127,15 @@ impl Permit {
                 pool.name
             )));
         }
-        holdings.total = holdings.total - from + to;
-        let held = holdings.by_caller.entry(self.caller).or_default();
-        *held = *held - from + to;
-        if *held == 0 {
-            holdings.by_caller.remove(&self.caller);
-        }
-        pool.in_use.set(holdings.total as i64);
+        holdings.change(self.caller, from, to);
+        pool.in_use.set(holdings.total() as i64);
         self.amount = to;
         Ok(())
     }
 
     /// Runs the query that this permit is for.
     pub async fn run<T>(self, query: impl Future<Output = Result<T>>) -> Result<(T, Self)> {
-        let outcome = query.await;
+        let outcome = self.caller.asks(self.since, query).await;
         if outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
             self.report_overload();
         }
@@ -182,10 +154,10 @@ impl Permit {
     /// Says that the work behind the door was refused, so the pool is in fact full. If this caller holds
     /// less than an equal part, those who hold more are kept to theirs for a while, to make room for it.
     fn report_overload(&self) {
-        let mut holdings = self.pool.holdings.lock();
-        let equal_part = holdings.equal_part();
-        if holdings.by_caller.get(&self.caller).is_some_and(|&held| held < equal_part) {
-            holdings.squeeze = Some((Instant::now() + SQUEEZE, equal_part));
+        let holdings = self.pool.holdings.lock();
+        let equal_part = holdings.total() / holdings.names().max(1) as u64;
+        if holdings.held(self.caller).1 < equal_part {
+            *self.pool.squeeze.lock() = Some((Instant::now() + SQUEEZE, equal_part));
         }
     }
 }
@@ -200,8 +172,8 @@ impl Drop for Permit {
 mod tests {
     use super::*;
 
-    const GREEDY: Caller = Caller::Client(1);
-    const OTHER: Caller = Caller::Client(2);
+    const GREEDY: Caller = Caller::named(1);
+    const OTHER: Caller = Caller::named(2);
 
     fn pool(share: u64) -> Arc<Pool> {
         Pool::new("queries", share, &PoolMetrics::default())
@@ -218,7 +190,7 @@ mod tests {
         assert_eq!(greedy.len(), 1024);
         assert_eq!(fill(&pool, OTHER, 1).len(), 114);
         drop(greedy);
-        assert!(pool.holdings.lock().by_caller.is_empty());
+        assert_eq!(pool.holdings.lock().names(), 0);
         assert_eq!(pool.in_use.get(), 0);
         for share in 1..20 {
             let small = self::pool(share);
@@ -278,9 +250,9 @@ mod tests {
     #[test]
     fn peers_get_in_when_clients_hold_everything_but_not_without_bound() {
         let pool = pool(800);
-        let _clients: Vec<_> = (0..50).map(|n| fill(&pool, Caller::Client(n), 1)).collect();
+        let _clients: Vec<_> = (0..50).map(|n| fill(&pool, Caller::named(n), 1)).collect();
         assert_eq!(pool.in_use.get(), 900);
-        assert_eq!(fill(&pool, Caller::Peers, 100).len(), 8);
+        assert_eq!(fill(&pool, PEERS, 100).len(), 8);
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,10 +12,10 @@ use rootline_protocol::{
 };
 
 use super::{Refusal, origin};
-use crate::admission::{Caller, PATTERN_TURNS, Permit};
+use crate::admission::{Caller, PATTERN_TURNS, Permit, caller};
 use crate::server::App;
-use crate::tokens::{Right, Trees};
-use crate::transport::connections::ClientAddress;
+use crate::tokens::{Right, Trees, bearer};
+use crate::transport::connections::{ClientAddress, Place};
 
 pub struct Call {
     pub app: Arc<App>,
@@ -25,6 +25,7 @@ pub struct Call {
     /// `None` if a part of the path is not UTF-8.
     path: Option<RawPathParams>,
     client: Option<ClientAddress>,
+    place: Place,
 }
 
 impl FromRequestParts<Arc<App>> for Call {
@@ -38,6 +39,7 @@ impl FromRequestParts<Arc<App>> for Call {
             version: parts.version,
             uri: parts.uri.clone(),
             client: parts.extensions.get().copied(),
+            place: parts.extensions.remove().unwrap_or_default(),
         })
     }
 }
@@ -61,14 +63,24 @@ impl Call {
 
     pub fn node(&self, right: Right) -> Result<&Node> {
         self.require(right)?;
+        if right != Right::Cluster {
+            self.take_place(self.caller())?;
+        }
         self.app.node.get().ok_or_else(|| Error::unavailable("the node is starting"))
     }
 
-    /// A caller is a token with the name that it gives, or else with its address.
+    /// Counts the request among those that keep a connection busy.
+    pub fn take_place(&self, caller: Caller) -> Result<()> {
+        self.place.take(&self.app.requests, caller)
+    }
+
+    /// Its origin is its token and its address. Its name is its token and the name that it gives, or else its origin.
     pub fn caller(&self) -> Caller {
-        let name = self.headers.get(headers::CALLER);
-        let address = self.client.filter(|_| name.is_none()).map(|ClientAddress(address)| address);
-        Caller::client((self.headers.get(AUTHORIZATION), name, address))
+        let (token, name) = (self.headers.get(AUTHORIZATION), self.headers.get(headers::CALLER));
+        let (token, address) = (token.and_then(bearer), self.client.map(|ClientAddress(address)| address));
+        // A node without tokens takes any, so there they are only names.
+        let proven = token.filter(|_| !self.app.tokens.read().is_open());
+        caller((proven, address), (token, name, address.filter(|_| name.is_none())))
     }
 
     /// A place among the node's queries, if the caller has room for one more.

@@ -15,8 +15,9 @@ mod web;
 
 use std::sync::Arc;
 
+use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Router, middleware};
 use rootline_protocol::Role;
@@ -59,13 +60,13 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(across::export))
         .routes(routes!(queries::common_ancestor))
         .routes(routes!(queries::unknown_kinds))
-        .layer(middleware::map_response(forbid_caching))
         .merge(writes)
 }
 
 /// A cache may keep a GET's 200 or 404 unless told not to, and would then hide acknowledged appends.
-async fn forbid_caching(response: Response) -> impl IntoResponse {
-    ([(CACHE_CONTROL, "no-store")], response)
+async fn forbid_caching(mut response: Response) -> Response {
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
 }
 
 pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
@@ -77,6 +78,7 @@ pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
     router
         .fallback(refusal::unknown_route)
         .method_not_allowed_fallback(refusal::wrong_method)
+        .layer(middleware::map_response(forbid_caching))
         .layer(middleware::from_fn_with_state(requests, observe))
         .with_state(app)
 }

@@ -9,11 +9,13 @@ use rootline_protocol::{ClusterStatus, Code, query_string};
 
 use super::call::Call;
 use super::refusal::Reply;
+use crate::admission::caller;
+use crate::telemetry::exposition::as_prometheus_text;
 use crate::tokens::Right;
 
 /// Says whether to send this node requests
 ///
-/// 503 while it starts, drains or cannot use the object store. Needs no token.
+/// 503 while it starts, drains, cannot use the object store, or is refused by the other nodes. Needs no token.
 #[utoipa::path(get, path = "/healthz", tag = "operating", security(()), responses((status = 200, body = String)))]
 pub async fn health(call: Call) -> Reply<&'static str> {
     call.app.health.check()?;
@@ -30,9 +32,9 @@ pub async fn metrics(call: Call) -> Reply<impl IntoResponse> {
     prometheus_client::encoding::text::encode(&mut text, &call.app.registry.read())
         .expect("writing to a string cannot fail");
     let accept = call.headers.get(ACCEPT).and_then(|accept| accept.to_str().ok()).unwrap_or_default();
-    let content_type = match accept.contains("application/openmetrics-text") {
-        true => "application/openmetrics-text; version=1.0.0; charset=utf-8",
-        false => "text/plain; version=0.0.4; charset=utf-8",
+    let (content_type, text) = match accept.contains("application/openmetrics-text") {
+        true => ("application/openmetrics-text; version=1.0.0; charset=utf-8", text),
+        false => ("text/plain; version=0.0.4; charset=utf-8", as_prometheus_text(&text)),
     };
     Ok(([(CONTENT_TYPE, content_type)], text))
 }
@@ -48,6 +50,10 @@ pub async fn cluster_status(call: Call) -> Reply<Json<ClusterStatus>> {
 pub async fn answer_peer(call: Call, body: Body) -> Reply<Bytes> {
     let node = call.node(Right::Cluster)?;
     let (request, _permit) = call.app.bodies.receive_peer_call(body).await?;
-    let turn = call.app.bodies.wait_for_cpu(request.len());
+    let bytes = request.len();
+    let turn = async {
+        call.take_place(caller("forwarded", "forwarded"))?;
+        call.app.bodies.wait_for_cpu(bytes).await
+    };
     Ok(node.answer_peer_in_turn(request, turn).await)
 }

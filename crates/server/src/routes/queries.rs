@@ -156,7 +156,7 @@ mod tests {
             });
             let (opening, closing) = (reply::opening(Format::Arrow), reply::closing(Format::Arrow));
             let body = iter([Ok(opening)]).chain(failure).chain(iter([Ok(closing)])).boxed();
-            let permit = queries.admit(Caller::Client(0), 1).unwrap();
+            let permit = queries.admit(Caller::named(0), 1).unwrap();
             stream(
                 PathReply { summary: PathSummary::default(), body, later_cost: None },
                 Format::Arrow,
@@ -173,10 +173,10 @@ mod tests {
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let response = client.get(url).send().await.unwrap();
         assert_eq!(response.status(), 200);
-        assert!(pool.admit(Caller::Client(0), 1).is_err(), "the place is held while the reply flows");
+        assert!(pool.admit(Caller::named(0), 1).is_err(), "the place is held while the reply flows");
         client_has_the_200.notify_one();
         assert!(response.bytes().await.is_err());
-        assert!(pool.admit(Caller::Client(0), 1).is_ok());
+        assert!(pool.admit(Caller::named(0), 1).is_ok());
 
         let mut metrics = String::new();
         prometheus_client::encoding::text::encode(&mut metrics, &registry).unwrap();

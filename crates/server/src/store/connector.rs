@@ -26,9 +26,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Short, so that we close an idle connection before the store does and no request meets a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// The reads in flight and the idle connections, for all stores together and at least for each. Otherwise one slow
-/// store would gather the reads of every node, each on a new connection, until it had no files left.
-const CONNECTIONS: usize = 4096;
+/// The reads in flight and the idle connections that each store gets, however many share them.
 const LEAST_CONNECTIONS_EACH: usize = 32;
 
 #[derive(Clone, Debug)]
@@ -41,9 +39,9 @@ pub struct Connector {
 }
 
 impl Connector {
-    /// For one of so many `stores`.
-    pub fn new(stores: usize) -> Self {
-        let connections = LEAST_CONNECTIONS_EACH.max(CONNECTIONS / stores);
+    /// For one of so many `stores`, which share these `reads`.
+    pub fn new(reads: usize, stores: usize) -> Self {
+        let connections = LEAST_CONNECTIONS_EACH.max(reads / stores);
         let reads = Arc::new(Semaphore::new(connections));
         Connector { connections, reads, allow_http: false, clients: Arc::default() }
     }
@@ -153,7 +151,10 @@ mod tests {
     #[tokio::test]
     async fn a_store_that_is_slow_gets_no_more_connections_for_it() {
         let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (url, connector) = (format!("http://{}/", store.local_addr().unwrap()), Connector::new(1000));
+        let (url, connector) = (
+            format!("http://{}/", store.local_addr().unwrap()),
+            Connector::new(crate::Limits::MOST_STORE_READS, 1000),
+        );
         let read = async |_| {
             let request = hyper::Request::get(&url).body(HttpRequestBody::empty()).unwrap();
             connector.call(request).await.unwrap().into_body().bytes().await.unwrap()
@@ -182,7 +183,7 @@ mod tests {
 
     #[tokio::test]
     async fn copies_go_only_to_a_store_that_is_not_crowded() {
-        let connector = Connector::new(1000);
+        let connector = Connector::new(crate::Limits::MOST_STORE_READS, 1000);
         let places =
             |is_copy| Vec::from_iter((0..99).map_while(|_| connector.place_for_read(is_copy).now_or_never()));
         assert_eq!([true, false].map(|is_copy| places(is_copy).len()), [9, LEAST_CONNECTIONS_EACH]);

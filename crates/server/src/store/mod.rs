@@ -24,7 +24,7 @@ use rootline_protocol::Error;
 
 use crate::transport::peers::HttpPeers;
 use crate::transport::{is_exposed, parse_http_url};
-use crate::{TlsArgs, host};
+use crate::{Limits, TlsArgs, host};
 pub(crate) use bucket::Bucket;
 use bucket::Service;
 pub(crate) use checkup::Checkup;
@@ -81,7 +81,7 @@ impl StoreArgs {
         &self,
         prepare: impl AsyncFn(&Striped) -> rootline_protocol::Result<()>,
     ) -> anyhow::Result<Striped> {
-        let mut store = Striped::new(self.connect()?);
+        let mut store = Striped::new(self.connect(Limits::MOST_STORE_READS)?);
         store.limit_rewrites = self.limits_rewrites();
         let mut attempts = 1;
         while let Err(error) = prepare(&store).await {
@@ -94,7 +94,8 @@ impl StoreArgs {
 
     /// For a command that has failed to write here. The engine takes any refusal for an outage.
     pub(crate) async fn explain(&self, failure: Error) -> anyhow::Error {
-        let Some(stores) = self.connect().ok().filter(|_| failure.is_retryable()) else {
+        let Some(stores) = self.connect(Limits::MOST_STORE_READS).ok().filter(|_| failure.is_retryable())
+        else {
             return failure.into();
         };
         let refusal = Checkup::new(Striped::new(stores)).run().await.err();
@@ -107,8 +108,8 @@ impl StoreArgs {
         Ok(host::environment(self.open_checked().await?, peers))
     }
 
-    /// Builds the clients, without a request.
-    pub(crate) fn connect(&self) -> anyhow::Result<Vec<Arc<dyn ObjectStore>>> {
+    /// Builds the clients, without a request. They share so many `reads` in flight.
+    pub(crate) fn connect(&self, reads: usize) -> anyhow::Result<Vec<Arc<dyn ObjectStore>>> {
         let endpoints = self.endpoints()?;
         let distinct: BTreeSet<_> = endpoints.iter().collect();
         ensure!(distinct.len() == endpoints.len(), "the same --endpoint is given twice");
@@ -119,7 +120,7 @@ impl StoreArgs {
             );
         }
         let connect = |endpoint| {
-            let connector = Connector::new(endpoints.len().max(1));
+            let connector = Connector::new(reads, endpoints.len().max(1));
             Client {
                 bucket: &self.store,
                 endpoint,

@@ -139,7 +139,7 @@ mod tests {
         let store = object_store::aws::AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
             .with_allow_http(true)
-            .with_http_connector(super::super::Connector::new(1))
+            .with_http_connector(super::super::Connector::new(crate::Limits::MOST_STORE_READS, 1))
             .with_bucket_name("bucket")
             .with_access_key_id("id")
             .with_secret_access_key("secret");

@@ -1,5 +1,6 @@
 //! What a node tells its operator: metrics, logs, and an id for each request.
 
+pub mod exposition;
 pub mod logs;
 pub mod output;
 pub mod process;

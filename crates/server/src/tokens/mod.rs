@@ -147,7 +147,7 @@ fn pass(token: &str, url: &str) -> String {
     hex::encode(hmac::sign(&key, format!("rootline peer {url}").as_bytes()))
 }
 
-fn bearer(authorization: &HeaderValue) -> Option<&str> {
+pub(crate) fn bearer(authorization: &HeaderValue) -> Option<&str> {
     let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }

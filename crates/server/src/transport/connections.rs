@@ -5,18 +5,20 @@ use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::panic::AssertUnwindSafe;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
-use futures::FutureExt;
-use futures::future::join;
+use futures::{FutureExt, TryFutureExt};
+use http_body_util::BodyExt;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
+use hyper::{Request, Version};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -27,13 +29,14 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
-use super::parking::Socket;
-use super::upload::Upload;
+use super::parking::{Socket, Watch};
+use super::patience::Patient;
+use super::upload::{Leftover, Rest, Upload};
 use crate::Limits;
+use crate::admission::{Caller, Permit, Pool};
 use crate::panics::contained;
 use crate::reread::Live;
 
@@ -43,9 +46,8 @@ const BACKLOG: u32 = 65_535;
 const BUFFER_BYTES: usize = 32 << 10;
 /// Longer than clients keep theirs. A full node closes idle connections sooner.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// A connection whose first request is slow to arrive lets another wake after this long.
-const LONGEST_WAKING: Duration = Duration::from_millis(500);
-const LEAST_WAKING: usize = 32;
+/// Even a full node leaves a new connection this long for its request to arrive.
+const LEAST_LIFE: Duration = Duration::from_millis(100);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 const BIND_RETRIES: u32 = 40;
 const BIND_PAUSE: Duration = Duration::from_millis(50);
@@ -53,6 +55,22 @@ const BIND_PAUSE: Duration = Duration::from_millis(50);
 /// Where a request came from.
 #[derive(Clone, Copy)]
 pub struct ClientAddress(pub IpAddr);
+
+/// A request's place among those that keep a connection busy. It is given back once the reply has left.
+#[derive(Clone, Default)]
+pub struct Place(Arc<Mutex<Option<Permit>>>);
+
+impl Place {
+    pub fn take(&self, requests: &Arc<Pool>, caller: Caller) -> rootline_protocol::Result<()> {
+        self.free();
+        *self.0.lock() = Some(requests.admit(caller, 1)?);
+        Ok(())
+    }
+
+    fn free(&self) {
+        *self.0.lock() = None;
+    }
+}
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -72,30 +90,33 @@ pub struct Connections {
     tls: Live<Option<TlsAcceptor>>,
     limits: Limits,
     started: Instant,
-    /// Those that have not been asked to close.
-    kept: Mutex<HashMap<u64, Arc<Activity>>>,
+    all: Mutex<HashMap<u64, Arc<Activity>>>,
     /// Places for those that keep their buffers between requests.
     unparked: Semaphore,
-    /// Places for those that are reading their first request since they were parked, which no pool counts yet.
-    waking: Semaphore,
     open: Gauge,
     evicted: Counter,
 }
 
 struct Activity {
-    /// When it was accepted or last began a request, in microseconds since the start.
+    /// When it was accepted, began a request or sent some of a refused one, in microseconds since the start.
     last_use: AtomicU64,
     close: CancellationToken,
+    watch: Watch,
+}
+
+/// Why hyper has given a connection back.
+enum Pause {
+    BetweenRequests,
+    InUnwantedBody { rest: Rest, is_last: bool },
 }
 
 impl Connections {
     pub fn new(tls: Live<Option<TlsAcceptor>>, limits: Limits, registry: &mut Registry) -> Arc<Self> {
-        let (kept, open, evicted): (_, Gauge, Counter) = Default::default();
+        let (all, open, evicted): (_, Gauge, Counter) = Default::default();
         registry.register("http_connections", "Open connections from clients and nodes", open.clone());
         registry.register("http_connections_evicted", "Connections closed to make room", evicted.clone());
         let unparked = Semaphore::new(limits.unparked_connections);
-        let waking = Semaphore::new(LEAST_WAKING.max(limits.unparked_connections / 4));
-        Arc::new(Connections { tls, limits, unparked, waking, started: Instant::now(), kept, open, evicted })
+        Arc::new(Connections { tls, limits, unparked, started: Instant::now(), all, open, evicted })
     }
 
     /// Serves until `stop`, and then until the requests in flight have their replies.
@@ -103,7 +124,12 @@ impl Connections {
         let room = Arc::new(Semaphore::new(self.limits.connections));
         let accept = async {
             for id in 0.. {
-                let place = room.clone().acquire_owned().await.expect("never closed");
+                let place = loop {
+                    self.make_room();
+                    if let Ok(place) = timeout(LEAST_LIFE, room.clone().acquire_owned()).await {
+                        break place.expect("never closed");
+                    }
+                };
                 let (socket, address) = accept(&listener).await;
                 let activity = self.keep(id, stop.child_token());
                 let (this, router) = (self.clone(), router.clone());
@@ -113,7 +139,7 @@ impl Connections {
                     if let Ok(Err(error)) = AssertUnwindSafe(conversation).catch_unwind().await {
                         tracing::debug!(client = %address, "connection failed: {error:#}");
                     }
-                    this.kept.lock().remove(&id);
+                    this.all.lock().remove(&id);
                     this.open.dec();
                     drop(place);
                 });
@@ -124,21 +150,28 @@ impl Connections {
         let _all_closed = room.acquire_many(self.limits.connections as u32).await;
     }
 
-    /// Notes a new connection. Near the limit it closes the least recently used ones, so that idle clients
-    /// can never lock out busy ones, or other nodes.
-    fn keep(&self, id: u64, close: CancellationToken) -> Arc<Activity> {
-        let mut kept = self.kept.lock();
-        let spare = self.limits.connections.div_ceil(16);
-        if kept.len() + spare >= self.limits.connections {
-            let mut by_age: Vec<_> = kept.iter().map(|(&id, one)| (one.last_use.load(Relaxed), id)).collect();
-            by_age.sort_unstable();
-            for oldest in by_age.iter().take(spare).filter_map(|(_, id)| kept.remove(id)) {
-                oldest.close.cancel();
-                self.evicted.inc();
+    /// Near the limit, closes the least recently used connections, so that idle clients can never lock out busy
+    /// ones, or other nodes. One that is busy closes after its reply, and so makes no room now.
+    fn make_room(&self) {
+        let (all, spare) = (self.all.lock(), self.limits.connections.div_ceil(16));
+        let Some(excess) = (all.len() + spare).checked_sub(self.limits.connections) else { return };
+        let (mut wanted, newest) = (excess + spare, self.now().saturating_sub(LEAST_LIFE.as_micros() as u64));
+        let last_uses = all.values().map(|one| (one.last_use.load(Relaxed), one));
+        let mut by_age = Vec::from_iter(last_uses.filter(|&(last_use, _)| last_use < newest));
+        by_age.sort_unstable_by_key(|&(last_use, _)| last_use);
+        for (_, oldest) in by_age {
+            self.evicted.inc_by((!oldest.close.is_cancelled()).into());
+            oldest.close.cancel();
+            wanted -= usize::from(!oldest.watch.is_busy());
+            if wanted == 0 {
+                return;
             }
         }
-        let activity = Arc::new(Activity { last_use: self.now().into(), close });
-        kept.insert(id, activity.clone());
+    }
+
+    fn keep(&self, id: u64, close: CancellationToken) -> Arc<Activity> {
+        let activity = Arc::new(Activity { last_use: self.now().into(), close, watch: Watch::default() });
+        self.all.lock().insert(id, activity.clone());
         activity
     }
 
@@ -155,9 +188,7 @@ impl Connections {
     ) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
         // Dropping a connection that stopped reading drops its reply, and all that the reply holds.
-        let mut socket = TimeoutWriter::new(socket);
-        socket.set_timeout(Some(self.limits.patience));
-        let socket = Box::pin(socket);
+        let socket = Patient::new(socket, self.limits.patience);
         let tls = self.tls.read().clone();
         match tls {
             None => self.serve_or_park(socket, client, router, activity).await,
@@ -181,68 +212,103 @@ impl Connections {
         router: Router,
         activity: &Activity,
     ) -> anyhow::Result<()> {
-        let mut socket = Socket::new(socket);
+        let mut socket = Socket::new(socket, activity.watch.clone());
         loop {
             let more = timeout(IDLE_TIMEOUT, socket.wait_for_more());
             if !activity.close.run_until_cancelled(more).await.and_then(Result::ok).unwrap_or(Ok(false))? {
                 return Ok(timeout(self.limits.patience, socket.shutdown()).await??);
             }
-            let (waking, awake) = (self.waking.acquire().await, CancellationToken::new());
-            let reading = awake.clone().drop_guard();
-            let speak = Box::pin(self.speak_http(socket, client, router.clone(), activity, reading));
-            let wake = timeout(LONGEST_WAKING, awake.cancelled()).map(|_| drop(waking));
-            match join(speak, wake).await.0? {
-                Some(parked) => socket = parked,
-                None => return Ok(()),
+            let pause;
+            (socket, pause) =
+                match Box::pin(self.speak_http(socket, client, router.clone(), activity)).await? {
+                    Some(paused) => paused,
+                    None => return Ok(()),
+                };
+            if let Pause::InUnwantedBody { rest, is_last } = pause {
+                if is_last {
+                    socket.shutdown().await?;
+                }
+                let skip = Box::pin(rest.skip(&mut socket, || activity.last_use.store(self.now(), Relaxed)));
+                if !activity.close.run_until_cancelled(skip).await.unwrap_or(Ok(false))? || is_last {
+                    return Ok(());
+                }
             }
         }
     }
 
-    /// Serves requests until the connection ends, or is to be parked.
+    /// Serves requests until the connection ends, or can do without hyper's buffers.
     async fn speak_http<S: AsyncRead + AsyncWrite + Unpin + 'static>(
         &self,
         socket: Socket<S>,
         client: IpAddr,
         router: Router,
         activity: &Activity,
-        reading: DropGuard,
-    ) -> anyhow::Result<Option<Socket<S>>> {
-        let reading = Mutex::new(Some(reading));
-        let (router, watch, used) =
-            (TowerToHyperService::new(router), socket.watch.clone(), AtomicBool::new(false));
+    ) -> anyhow::Result<Option<(Socket<S>, Pause)>> {
+        let (router, watch) = (TowerToHyperService::new(router), &activity.watch);
+        let (leftover, place, is_used, is_last): &(Leftover, Place, AtomicBool, AtomicBool) =
+            &Default::default();
         let service = service_fn(|mut request| {
             activity.last_use.store(self.now(), Relaxed);
-            used.store(true, Relaxed);
-            watch.note_request();
+            is_used.store(true, Relaxed);
+            is_last.store(is_its_last(&request), Relaxed);
             request.extensions_mut().insert(ClientAddress(client));
-            router.call(Upload::wrap(request, self.limits.patience, reading.lock().take()))
+            request.extensions_mut().insert(place.clone());
+            let replying = watch.note_request();
+            router.call(Upload::wrap(request, self.limits.patience, leftover)).map_ok(|mut reply| {
+                if leftover.is_chunked() && !reply.status().is_success() {
+                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                    is_last.store(true, Relaxed);
+                }
+                reply.map(|body| {
+                    body.map_err(move |error| {
+                        let _held = &replying;
+                        error
+                    })
+                })
+            })
         });
         let mut builder = http1::Builder::new();
         builder.timer(watch.clone()).header_read_timeout(IDLE_TIMEOUT);
         builder.max_buf_size(BUFFER_BYTES).max_header_size(BUFFER_BYTES);
         let mut connection = builder.serve_connection(TokioIo::new(socket), service);
-        let place = self.unparked.try_acquire();
-        let until_parked = poll_fn(|context| match connection.poll_unpin(context) {
-            Poll::Pending if place.is_err() && watch.is_between_requests() => Poll::Ready(Ok(true)),
-            ended => ended.map_ok(|()| false),
+        let (unparked, mut closing) = (self.unparked.try_acquire(), pin!(activity.close.cancelled().fuse()));
+        let pause = poll_fn(|context| {
+            loop {
+                if let Poll::Ready(ended) = connection.poll_unpin(context) {
+                    return Poll::Ready(ended.map(|()| None));
+                }
+                let (rest, is_last) = (leftover.discard(context), is_last.load(Relaxed));
+                if !watch.is_busy() {
+                    place.free();
+                    if let Some(rest) = rest.filter(|rest| is_last || rest.bytes.is_some()) {
+                        return Poll::Ready(Ok(Some(Pause::InUnwantedBody { rest, is_last })));
+                    }
+                    if unparked.is_err() && watch.is_between_requests() {
+                        return Poll::Ready(Ok(Some(Pause::BetweenRequests)));
+                    }
+                }
+                ready!(closing.as_mut().poll(context));
+                // A graceful close would wait for a first request that has only half arrived.
+                if !is_used.load(Relaxed) {
+                    return Poll::Ready(Ok(None));
+                }
+                Pin::new(&mut connection).graceful_shutdown();
+            }
         });
-        tokio::select! {
-            biased;
-            is_parked = until_parked => return Ok(is_parked?.then(|| {
-                let http1::Parts { io, read_buf, .. } = connection.into_parts();
-                let mut socket = io.into_inner();
-                socket.unread = read_buf.to_vec();
-                socket
-            })),
-            () = activity.close.cancelled() => {}
-        }
-        // A graceful close would wait for a first request that has only half arrived.
-        if used.load(Relaxed) {
-            Pin::new(&mut connection).graceful_shutdown();
-            connection.await?;
-        }
-        Ok(None)
+        Ok(pause.await?.map(|pause| {
+            let http1::Parts { io, read_buf, .. } = connection.into_parts();
+            let mut socket = io.into_inner();
+            socket.unread.splice(..0, read_buf);
+            (socket, pause)
+        }))
     }
+}
+
+/// Whether the client wants the connection closed after this request.
+fn is_its_last<B>(request: &Request<B>) -> bool {
+    let options = request.headers().get_all(CONNECTION).iter().filter_map(|options| options.to_str().ok());
+    let mut options = options.flat_map(|options| options.split(',')).map(str::trim);
+    request.version() < Version::HTTP_11 || options.any(|option| option.eq_ignore_ascii_case("close"))
 }
 
 async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {

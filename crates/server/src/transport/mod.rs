@@ -2,7 +2,9 @@
 
 pub mod connections;
 pub mod download;
+mod lines;
 mod parking;
+mod patience;
 pub mod peers;
 pub mod tls;
 pub mod upload;

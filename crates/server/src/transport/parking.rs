@@ -23,12 +23,29 @@ pub struct Watch(Arc<State>);
 #[derive(Default)]
 struct State {
     awaits_head: AtomicBool,
+    is_replying: AtomicBool,
     is_writing: AtomicBool,
 }
 
+/// Lives until hyper has taken the whole reply.
+pub struct Replying(Watch);
+
+impl Drop for Replying {
+    fn drop(&mut self) {
+        self.0.0.is_replying.store(false, Relaxed);
+    }
+}
+
 impl Watch {
-    pub fn note_request(&self) {
+    pub fn note_request(&self) -> Replying {
         self.0.awaits_head.store(false, Relaxed);
+        self.0.is_replying.store(true, Relaxed);
+        Replying(self.clone())
+    }
+
+    /// Whether a request has come whose reply has not all left.
+    pub fn is_busy(&self) -> bool {
+        self.0.is_replying.load(Relaxed) || self.0.is_writing.load(Relaxed)
     }
 
     /// Whether hyper holds nothing but the start of a head.
@@ -64,18 +81,18 @@ impl Future for WaitForHead {
 pub struct Socket<S> {
     inner: S,
     pub unread: Vec<u8>,
-    pub watch: Watch,
+    watch: Watch,
 }
 
 impl<S: AsyncRead + Unpin> Socket<S> {
-    pub fn new(inner: S) -> Self {
-        Socket { inner, unread: Vec::new(), watch: Watch::default() }
+    pub fn new(inner: S, watch: Watch) -> Self {
+        Socket { inner, unread: Vec::new(), watch }
     }
 
     /// Waits for one more byte, and says whether it came before the end.
     pub async fn wait_for_more(&mut self) -> io::Result<bool> {
         // Hyper may finish with no more reading, and must not then seem to wait.
-        self.watch.note_request();
+        self.watch.0.awaits_head.store(false, Relaxed);
         let mut byte = [0];
         let read = self.inner.read(&mut byte).await?;
         self.unread.extend(&byte[..read]);
@@ -94,6 +111,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         }
         let fits = self.unread.len().min(into.remaining());
         into.put_slice(self.unread.drain(..fits).as_slice());
+        if self.unread.is_empty() {
+            self.unread = Vec::new();
+        }
         Poll::Ready(Ok(()))
     }
 }
@@ -125,6 +145,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.watch.0.is_writing.store(true, Relaxed);
-        Pin::new(&mut self.inner).poll_shutdown(context)
+        let ended = ready!(Pin::new(&mut self.inner).poll_shutdown(context));
+        self.watch.0.is_writing.store(false, Relaxed);
+        Poll::Ready(ended)
     }
 }

@@ -3,6 +3,8 @@
 //! A call that is given up closes its connection, whose port is then out of use for a minute. A slow node has
 //! many calls given up, and this one would run out of ports for it just when it needs them. So a small call goes
 //! on without its caller, which keeps the connection, and the ports for each node are counted.
+//!
+//! So are the files. Clients' commands have two thirds of them, and a node that does not answer cannot take all.
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
@@ -12,21 +14,22 @@ use anyhow::ensure;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::{Client, StatusCode, Url, redirect};
-use rootline_engine::Peers;
+use reqwest::{StatusCode, Url};
+use rootline_engine::{Holdings, Peers};
 use rootline_protocol::{Error, Result};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::is_exposed;
+use super::lines::{CONNECT_TIMEOUT, Lines};
+use crate::admission::{Pool, PoolMetrics, caller};
 use crate::reread::Live;
 use crate::telemetry::logs::Throttle;
-use crate::{TlsArgs, Tokens};
+use crate::{Limits, TlsArgs, Tokens};
 
 pub const PEER_ROUTE: &str = "/v1/peer";
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Frees the connections that a burst opened.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Several heartbeats.
+const LATELY: Duration = Duration::from_secs(3);
 
 /// For calls to one node, and for the connections that those have closed lately. Linux has 28,232.
 const PORTS: usize = 16_000;
@@ -40,18 +43,36 @@ static FAILURES: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 #[derive(Clone)]
 pub struct HttpPeers {
     /// For the usual calls, and for the urgent ones, which so always find a connection that is open.
-    clients: Live<[Client; 2]>,
+    lines: Live<[Arc<Lines>; 2]>,
+    most_lines: usize,
+    forwards: Arc<Pool>,
+    calls: Arc<Pool>,
+    /// When another node last accepted this one's token, and when one refused it.
+    verdicts: Arc<Mutex<[Option<Instant>; 2]>>,
     ports: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
     tokens: Live<Tokens>,
     allow_plaintext: bool,
 }
 
 impl HttpPeers {
-    /// For the node that advertises `own_url`.
+    /// For a program that makes few calls.
     pub fn new(tls: &TlsArgs, tokens: &Live<Tokens>) -> anyhow::Result<Self> {
-        let clients = Live::new(Self::clients(tls)?.into());
+        Self::with_files(tls, tokens, Limits::MOST_CALLS, &PoolMetrics::default())
+    }
+
+    pub fn with_files(
+        tls: &TlsArgs,
+        tokens: &Live<Tokens>,
+        files: usize,
+        metrics: &PoolMetrics,
+    ) -> anyhow::Result<Self> {
+        let pool = |name, thirds| Pool::new(name, Holdings::share_of(files as u64 / 3 * thirds), metrics);
         Ok(HttpPeers {
-            clients,
+            lines: Live::new(Self::lines(tls, files)?.into()),
+            most_lines: files,
+            forwards: pool("forwards", 2),
+            calls: pool("calls", 1),
+            verdicts: Arc::default(),
             ports: Arc::default(),
             tokens: tokens.clone(),
             allow_plaintext: tls.allow_plaintext,
@@ -59,27 +80,23 @@ impl HttpPeers {
     }
 
     pub fn reread_authorities(&self, tls: &TlsArgs) -> anyhow::Result<()> {
-        *self.clients.write() = Self::clients(tls)?;
+        *self.lines.write() = Self::lines(tls, self.most_lines)?;
         Ok(())
     }
 
-    fn clients(tls: &TlsArgs) -> anyhow::Result<[Client; 2]> {
-        let roots = tls.peer_roots()?;
-        let client = || {
-            Client::builder()
-                .http1_only()
-                .no_proxy()
-                .redirect(redirect::Policy::none())
-                .connect_timeout(CONNECT_TIMEOUT)
-                .pool_idle_timeout(IDLE_TIMEOUT)
-                .tls_certs_only(roots.clone())
-                .build()
-        };
-        Ok([client()?, client()?])
+    fn lines(tls: &TlsArgs, most: usize) -> anyhow::Result<[Arc<Lines>; 2]> {
+        let config = tls.for_calling()?;
+        Ok([most, Limits::MOST_CALLS].map(|most| Lines::new(config.clone(), most)))
+    }
+
+    /// Whether other nodes have lately refused this one's token, and none has accepted it.
+    pub fn is_refused(&self) -> bool {
+        self.verdicts.lock().map(|at| at.is_some_and(|at| at.elapsed() < LATELY)) == [false, true]
     }
 
     /// The body of a node's prompt 200 to a small call.
     pub async fn ask(&self, url: &str, route: &str, body: Bytes) -> Option<Bytes> {
+        let _file = self.forwards.admit(caller(url, url), 1).ok()?;
         let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, body, false)).await;
         reply.ok()?.ok().and_then(|(status, body)| (status == StatusCode::OK).then_some(body))
     }
@@ -97,12 +114,9 @@ impl HttpPeers {
             self.allow_plaintext || !is_exposed(&route),
             "it has no TLS, and this node was started without --allow-plaintext"
         );
-        let mut request = self.clients.read()[usize::from(is_urgent)].post(route).body(body);
-        if let Some(pass) = self.tokens.read().pass_for(url) {
-            request = request.bearer_auth(pass);
-        }
-        let reply = request.send().await?;
-        Ok((reply.status(), reply.bytes().await?))
+        let (lines, pass) =
+            (self.lines.read()[usize::from(is_urgent)].clone(), self.tokens.read().pass_for(url));
+        lines.post(route.as_str().parse()?, pass, body).await
     }
 
     fn ports_for(&self, url: &str) -> Arc<Semaphore> {
@@ -115,11 +129,15 @@ impl HttpPeers {
 
     async fn exchange(&self, url: &str, request: Bytes, is_urgent: bool) -> Result<Bytes> {
         let cause = match self.post(url, PEER_ROUTE, request, is_urgent).await {
-            Ok((StatusCode::OK, answer)) => return Ok(answer),
+            Ok((StatusCode::OK, answer)) => {
+                self.verdicts.lock()[0] = Some(Instant::now());
+                return Ok(answer);
+            }
             Ok((StatusCode::TOO_MANY_REQUESTS, _)) => {
                 return Err(Error::overloaded(format!("the node at {url} has no room for more appends")));
             }
             Ok((StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, _)) => {
+                self.verdicts.lock()[1] = Some(Instant::now());
                 "it refuses this node's cluster token".to_owned()
             }
             Ok((status, _)) => format!("it answered {status}"),
@@ -130,13 +148,11 @@ impl HttpPeers {
         }
         Err(Error::unavailable(format!("the call to the node at {url} failed: {cause}")))
     }
-}
 
-#[async_trait]
-impl Peers for HttpPeers {
-    async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        let crowded = |_| Error::overloaded(format!("too many calls to the node at {url} are unanswered"));
-        let port = self.ports_for(url).try_acquire_owned().map_err(crowded)?;
+    async fn call_within(&self, files: &Arc<Pool>, url: &str, request: Bytes) -> Result<Bytes> {
+        let crowded = || Error::overloaded(format!("too many calls to the node at {url} are unanswered"));
+        let port = self.ports_for(url).try_acquire_owned().map_err(|_| crowded())?;
+        let file = files.admit(caller(url, url), 1).map_err(|_| crowded())?;
         let lingering = if request.len() <= SMALL_BYTES { LINGERING } else { Duration::ZERO };
         let (peers, url, (mut sender, answer)) = (self.clone(), url.to_owned(), oneshot::channel());
         tokio::spawn(async move {
@@ -148,10 +164,22 @@ impl Peers for HttpPeers {
                 answer = Box::pin(peers.exchange(&url, request, false)) => return drop(sender.send(answer)),
                 () = given_up => {}
             }
+            drop(file);
             sleep(PORT_REST).await;
             drop(port);
         });
         answer.await.map_err(|_| Error::unavailable("this node is stopping"))?
+    }
+}
+
+#[async_trait]
+impl Peers for HttpPeers {
+    async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        self.call_within(&self.calls, url, request).await
+    }
+
+    async fn forward(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        self.call_within(&self.forwards, url, request).await
     }
 
     /// There are a few a second, so they need no count.
@@ -166,9 +194,22 @@ mod tests {
     use std::net::SocketAddr;
 
     use axum::extract::ConnectInfo;
+    use futures::FutureExt;
     use tokio::sync::mpsc;
 
     use super::*;
+
+    #[tokio::test]
+    async fn forwarded_commands_get_only_their_part_of_the_files() {
+        let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = &format!("http://{}", silent.local_addr().unwrap());
+        let peers = HttpPeers::with_files(&TlsArgs::default(), &Live::default(), 30, &PoolMetrics::default())
+            .unwrap();
+        let mut forwards = Vec::from_iter((0..100).map(|_| peers.forward(url, Bytes::new())));
+        forwards.retain_mut(|forward| forward.now_or_never().is_none());
+        assert_eq!(forwards.len(), 16);
+        assert!(peers.call(url, Bytes::new()).now_or_never().is_none(), "another call was refused");
+    }
 
     #[tokio::test]
     async fn small_calls_that_are_given_up_keep_their_connection_and_large_ones_count_against_the_ports() {

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
-use reqwest::{Certificate, Url};
+use reqwest::Url;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
-use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct TlsArgs {
@@ -51,17 +51,17 @@ impl TlsArgs {
         Ok(Some(Arc::new(config).into()))
     }
 
-    /// The authorities that vouch for other nodes. A machine may have none, and still run a cluster without TLS.
-    pub(crate) fn peer_roots(&self) -> anyhow::Result<Vec<Certificate>> {
-        let roots = match &self.tls_ca {
-            Some(path) => certificates(path)?,
-            None => {
-                let mut system = rustls_native_certs::load_native_certs().certs;
-                system.retain(|root| RootCertStore::empty().add(root.clone()).is_ok());
-                system
-            }
-        };
-        Ok(roots.iter().map(|der| Certificate::from_der(der)).collect::<Result<_, _>>()?)
+    /// Trusts the authorities that vouch for other nodes. A machine may have none, and still run a cluster without TLS.
+    pub(crate) fn for_calling(&self) -> anyhow::Result<ClientConfig> {
+        let mut roots = RootCertStore::empty();
+        match &self.tls_ca {
+            Some(path) => certificates(path)?.into_iter().try_for_each(|root| roots.add(root))?,
+            None => _ = roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs),
+        }
+        Ok(ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth())
     }
 }
 

@@ -238,6 +238,9 @@ async fn nodes_forward_over_tls_only_with_the_right_token_and_authority() {
     );
     assert!(token.contains("cluster token"), "{token}");
     assert!(authority.contains("certificate"), "{authority}");
+    let status = async |rig: &Rig| rig.get("/healthz").send().await.unwrap().status();
+    eventually("the wrong token shows", async || status(&wrong_token).await == 503).await;
+    assert_eq!(status(&ingest).await, 200);
 
     let health = format!("{}/healthz", ingest.server.url());
     assert!(admin_client(Some(other_root)).get(&health).send().await.is_err());

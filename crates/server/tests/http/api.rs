@@ -245,7 +245,8 @@ async fn the_alert_rules_and_the_manual_name_only_metrics_that_exist() {
         r#"rootline_http_requests_total{method="POST",route="/v1/trees/{tree}/nodes",status="200"}"#;
     rig.wait_for(appended, 1).await;
 
-    let metrics = rig.get("/metrics").send().await.unwrap().text().await.unwrap();
+    let metrics = rig.get("/metrics").header("accept", "application/openmetrics-text");
+    let metrics = metrics.send().await.unwrap().text().await.unwrap();
     let texts = concat!(
         include_str!("../../../../deploy/alerts.yml"),
         include_str!("../../../../deploy/dashboard.json"),

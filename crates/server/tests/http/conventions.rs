@@ -1,7 +1,7 @@
 //! What HTTP itself asks of a server.
 
 use reqwest::Method;
-use rootline_protocol::{Format, encode_batch};
+use rootline_protocol::{Format, Role, encode_batch};
 use tokio::io::AsyncWriteExt;
 
 use crate::rig::*;
@@ -19,6 +19,36 @@ async fn no_answer_and_no_absence_may_be_cached() {
         assert_eq!(reply.status(), status);
         assert_eq!(reply.headers()["cache-control"], "no-store", "{route}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_page_of_any_role_may_be_cached() {
+    for role in [Role::Query, Role::Compact] {
+        let rig = Rig::start(config(role), &store()).await;
+        for route in ["/openapi.json", "/healthz", "/metrics", "/nowhere"] {
+            assert_eq!(
+                rig.get(route).send().await.unwrap().headers()["cache-control"],
+                "no-store",
+                "{route}"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_plain_metrics_each_sample_follows_a_type_of_that_format_and_of_its_name() {
+    let text = Rig::with_tree(|_| {}).await.get("/metrics").send().await.unwrap().text().await.unwrap();
+    let mut names = Vec::new();
+    for line in text.lines().filter(|line| !line.starts_with("# HELP ")) {
+        match Vec::from_iter(line.split([' ', '{']))[..] {
+            ["#", "TYPE", name, "counter" | "gauge"] => names = vec![name.to_owned()],
+            ["#", "TYPE", name, "histogram"] => {
+                names = ["_sum", "_count", "_bucket"].map(|end| format!("{name}{end}")).into()
+            }
+            ref words => assert!(names.iter().any(|name| name == words[0]), "{line}"),
+        }
+    }
+    assert!(text.contains("# TYPE rootline_node_info gauge\nrootline_node_info{"), "{text}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -90,3 +90,50 @@ async fn a_parked_connection_loses_no_byte_wherever_its_client_pauses() {
     };
     futures::future::join_all((0..sent.len()).map(converse)).await;
 }
+
+const HEALTH: &str = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_and_idle_connections_together_leave_room_for_healthz() {
+    let rig = Rig::with_tree(|limits| limits.connections = 64).await;
+    let mut held = Vec::new();
+    for _ in 0..100 {
+        held.push(rig.announce("writer", 1000).await);
+    }
+    let refusals = r#"rootline_admission_refused_total{pool="requests"}"#;
+    eventually("each upload is in or refused", async || {
+        let admitted = rig.metric(APPENDS_HELD).await.unwrap() / LEAST_CHARGE as f64;
+        admitted + rig.metric(refusals).await.unwrap() == 100.0
+    })
+    .await;
+    for _ in 0..100 {
+        held.push(rig.raw("").await);
+    }
+    assert_eq!(read_reply(&mut rig.raw(HEALTH).await).await.0, 200);
+    json(rig.get("/v1/status").header("rootline-caller", "another")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_body_is_skipped_to_its_last_byte_or_else_its_connection_ends() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let (head, body) = ("POST /v1/trees/UPPER/nodes HTTP/1.1\r\nHost: localhost", HEALTH.repeat(50_000));
+    let length = format!("Content-Length: {}\r\n\r\n", body.len());
+    let chunked = format!("Transfer-Encoding: chunked\r\n\r\n{:x}\r\n", body.len());
+    for (framing, is_last) in
+        [(format!("Connection: close\r\n{length}"), true), (length, false), (chunked, true)]
+    {
+        let mut socket = rig.raw(&format!("{head}\r\n{framing}{}", &body[..1000])).await;
+        let (status, reply) = read_head(&mut socket).await;
+        assert_eq!((status, reply.contains("connection: close")), (400, is_last));
+        socket.write_all(&body.as_bytes()[1000..]).await.unwrap();
+        if !is_last {
+            socket
+                .write_all(b"GET /nowhere HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+                .await
+                .unwrap();
+        }
+        let rest = String::from_utf8(read_until_closed(&mut socket).await).unwrap();
+        let statuses = Vec::from_iter(rest.split("HTTP/1.1 ").skip(1).map(|reply| &reply[..3]));
+        assert_eq!(statuses, if is_last { vec![] } else { vec!["404"] });
+    }
+}

@@ -1,0 +1,137 @@
+//! Who asks, and how much of a resource each may have.
+//!
+//! A caller's **name** is its own word, so callers are also counted by their **origin**, which they cannot invent.
+//! One name may hold a **share**. The names of one origin may hold an eighth more together, and a sixteenth more
+//! is there for other origins.
+//!
+//! ```text
+//! |---------------- one name ----------------|- its origin -|- others -|
+//! ```
+//!
+//! Each gets more only while it holds less than a multiple of what is free. So the largest holder is the first
+//! to be refused, those that all want more converge on equal parts, and a newcomer finds room.
+
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+const HELD_PER_FREE: u64 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Caller {
+    pub origin: u64,
+    pub name: u64,
+}
+
+tokio::task_local! {
+    static ASKING: (Caller, Instant);
+}
+
+impl Caller {
+    /// One of the default origin.
+    pub const fn named(name: u64) -> Self {
+        Caller { origin: 0, name }
+    }
+
+    /// Runs a query that this caller has been waiting for `since` then.
+    pub fn asks<F: Future>(self, since: Instant, query: F) -> impl Future<Output = F::Output> {
+        ASKING.scope((self, since), query)
+    }
+
+    /// Whose query this task runs, and since when.
+    pub(crate) fn asking() -> (Caller, Instant) {
+        ASKING.try_get().unwrap_or_else(|_| (Caller::default(), Instant::now()))
+    }
+}
+
+/// What each caller has of one resource.
+pub struct Holdings {
+    share: u64,
+    total: u64,
+    by_origin: FxHashMap<u64, u64>,
+    by_name: FxHashMap<u64, u64>,
+}
+
+impl Holdings {
+    pub fn new(share: u64) -> Self {
+        Holdings { share, total: 0, by_origin: FxHashMap::default(), by_name: FxHashMap::default() }
+    }
+
+    /// The share with which all callers together hold about `total`.
+    pub fn share_of(total: u64) -> u64 {
+        (total.saturating_mul(2 * HELD_PER_FREE) / (2 * HELD_PER_FREE + 3)).max(1)
+    }
+
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    pub fn names(&self) -> usize {
+        self.by_name.len()
+    }
+
+    /// By its origin, and by its name.
+    pub fn held(&self, Caller { origin, name }: Caller) -> (u64, u64) {
+        (self.by_origin.get(&origin).copied().unwrap_or(0), self.by_name.get(&name).copied().unwrap_or(0))
+    }
+
+    /// Whether a request that holds `from` may go on to hold `to`. The caller's other requests decide, so that
+    /// one that is let in can finish.
+    pub fn has_room(&self, caller: Caller, from: u64, to: u64) -> bool {
+        let (by_origin, by_name) = self.held(caller);
+        let (by_origin, by_name) = (by_origin - from, by_name - from);
+        let for_origin = self.share + self.share.div_ceil(HELD_PER_FREE);
+        let free = (for_origin + self.share.div_ceil(2 * HELD_PER_FREE)).saturating_sub(self.total - from);
+        let free_for_origin = for_origin.saturating_sub(by_origin);
+        // The last of a few places is for one that has none.
+        let leaves = |held: u64, free: u64, per_free: u64| held == 0 || (free > 1 && held < per_free * free);
+        to <= free.min(free_for_origin)
+            && by_name < self.share
+            && leaves(by_name, free_for_origin, HELD_PER_FREE)
+            && leaves(by_name, free, 2 * HELD_PER_FREE)
+            && leaves(by_origin, free, 2 * HELD_PER_FREE + 2)
+    }
+
+    /// Notes that a request which held `from` now holds `to`.
+    pub fn change(&mut self, caller: Caller, from: u64, to: u64) {
+        self.total = self.total - from + to;
+        for (holders, holder) in [(&mut self.by_origin, caller.origin), (&mut self.by_name, caller.name)] {
+            let held = holders.entry(holder).or_default();
+            *held = *held - from + to;
+            if *held == 0 {
+                holders.remove(&holder);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take(holdings: &mut Holdings, caller: Caller) -> bool {
+        holdings.has_room(caller, 0, 1).then(|| holdings.change(caller, 0, 1)).is_some()
+    }
+
+    #[test]
+    fn greedy_origins_leave_a_place_for_another_under_any_names() {
+        for (share, origins) in (1..100).flat_map(|share| [(share, 1), (share, 2)]) {
+            let mut holdings = Holdings::new(share);
+            (0..1000).for_each(|name| _ = take(&mut holdings, Caller { origin: name % origins, name }));
+            assert!(holdings.held(Caller::named(0)).0 <= share + share.div_ceil(8));
+            assert!(take(&mut holdings, Caller { origin: 9, name: 1000 }), "{share} {origins}");
+        }
+    }
+
+    #[test]
+    fn an_origin_of_many_names_and_one_of_a_single_name_converge() {
+        let (mut holdings, plain) = (Holdings::new(1024), Caller { origin: 1, name: 0 });
+        let (mut names, mut invented) = ((1..).map(Caller::named), Vec::new());
+        for _ in 0..2000 {
+            invented.extend(names.by_ref().take_while(|&caller| take(&mut holdings, caller)));
+            while take(&mut holdings, plain) {}
+            holdings.change(invented.pop().unwrap(), 1, 0);
+            holdings.change(plain, 1, 0);
+        }
+        assert!(holdings.held(plain).0 > 500, "{:?} beside {}", holdings.held(plain), invented.len());
+    }
+}
