@@ -18,6 +18,14 @@ pub fn decode_batch(format: Format, body: Bytes) -> Result<Batch> {
     nodes.into_batch()
 }
 
+/// The same for JSON that is too large to hold, as it arrives. It is slower, and the caller bounds its length.
+pub fn decode_arriving_json(start: Bytes, rest: impl std::io::Read) -> Result<Batch> {
+    check_format(Format::Json, &start)?;
+    let mut nodes = Collector::new(Side::Append);
+    json::read_arriving_nodes(start, rest, &mut nodes)?;
+    nodes.into_batch()
+}
+
 /// What a body's headers say of its size.
 pub struct Declared {
     /// Of its text, or of its Arrow buffers once decompressed.

@@ -21,7 +21,8 @@ mod surveys;
 pub mod varint;
 
 pub use append::{
-    Declared, declared_size, decode_batch, decoded_size, encode_batch, encode_compressed_batch,
+    Declared, declared_size, decode_arriving_json, decode_batch, decoded_size, encode_batch,
+    encode_compressed_batch,
 };
 pub use error::{Code, Error, Result};
 pub use nodes::{Batch, NodeId, Rows};

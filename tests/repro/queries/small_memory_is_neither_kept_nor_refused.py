@@ -8,8 +8,6 @@ Likely cause: MIN_MEMORY (crates/server/src/serve.rs) leaves too little for what
 Expected: each node stays within a quarter more, or refuses to start with such a budget.
 --control gives 512 MiB."""
 
-# Open: A `--memory` of 64 MiB is neither kept nor refused.
-
 import random
 
 from rig_arrow import *

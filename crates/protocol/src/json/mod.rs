@@ -10,7 +10,7 @@ mod write;
 
 pub use bodies::*;
 pub(crate) use chunks::Reader;
-pub(crate) use read::read_nodes;
+pub(crate) use read::{read_arriving_nodes, read_nodes};
 pub(crate) use write::{write_batch, write_part};
 
 pub(crate) const OPENING: &[u8] = br#"{"nodes":["#;

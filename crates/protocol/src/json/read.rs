@@ -2,8 +2,10 @@
 //! It never nests deeper than an event's fields, and `serde_json` skips unknown ones without recursion.
 
 use std::fmt;
+use std::io::{BufReader, Read};
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
+use bytes::{Buf, Bytes};
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 use crate::collector::{Collector, Side};
@@ -11,11 +13,26 @@ use crate::error::bad_request;
 use crate::{Error, NodeId, Result, rules};
 
 pub(crate) fn read_nodes(json: &[u8], nodes: &mut Collector) -> Result<()> {
-    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
-    let json = str::from_utf8(json)
+    let json = str::from_utf8(without_byte_order_mark(json))
         .map_err(|error| bad_request(format!("the body is not UTF-8 at byte {}", error.valid_up_to())))?;
+    read_with(serde_json::Deserializer::from_str(json), nodes)
+}
+
+/// The same for a text of which only the `start` has come.
+pub(crate) fn read_arriving_nodes(start: Bytes, rest: impl Read, nodes: &mut Collector) -> Result<()> {
+    let start = start.slice_ref(without_byte_order_mark(&start)).reader();
+    read_with(serde_json::Deserializer::from_reader(BufReader::new(start.chain(rest))), nodes)
+}
+
+fn without_byte_order_mark(json: &[u8]) -> &[u8] {
+    json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json)
+}
+
+fn read_with<'a>(
+    mut parser: serde_json::Deserializer<impl serde_json::de::Read<'a>>,
+    nodes: &mut Collector,
+) -> Result<()> {
     let mut state = State { nodes, slot: Slot::Document, refusal: None, found: Found::default() };
-    let mut parser = serde_json::Deserializer::from_str(json);
     let parsed = Value(&mut state, Slot::Document).deserialize(&mut parser).and_then(|()| parser.end());
     parsed.map_err(|error| {
         let refusal = state.refusal.take();

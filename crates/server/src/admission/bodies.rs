@@ -6,17 +6,15 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
-use http_body::Body as _;
-use http_body_util::BodyExt;
 use rootline_protocol::{
-    Batch, Code, Error, Format, Result, declared_size, decode_batch, decoded_size, limits,
+    Batch, Error, Format, Result, declared_size, decode_arriving_json, decode_batch, decoded_size, limits,
 };
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use super::arrival::Arrival;
 use super::door::Door;
 use super::{Caller, PEERS, Permit, Pool, query_places};
-use crate::transport::body_error;
 
 /// A full batch with its parents and the engine's framing.
 const PEER_CALL_BYTES: usize = limits::BATCH_BYTES + (16 << 20);
@@ -49,7 +47,9 @@ impl Bodies {
 
     /// The permit covers the batch until the caller drops it.
     pub async fn receive_batch(&self, caller: Caller, format: Format, body: Body) -> Result<(Batch, Permit)> {
-        let declared = announced_size(&body);
+        let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
+        let body = Arrival::new(body, limits::REQUEST_BYTES, cure);
+        let declared = body.size;
         let permit = self.pool.admit(caller, with_overhead(0) as u64);
         let permit = permit.map_err(|refusal| self.door.defer(refusal, declared))?;
         let ticket = self.door.enter(caller, declared).await?;
@@ -68,12 +68,21 @@ impl Bodies {
     async fn receive_and_decode(
         &self,
         format: Format,
-        body: Body,
+        mut body: Arrival,
         mut permit: Permit,
     ) -> Result<(Batch, Permit)> {
         let charge = |permit: &mut Permit, size| permit.resize(with_overhead(size) as u64);
-        let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
-        let bytes = receive(body, limits::REQUEST_BYTES, cure, |size| charge(&mut permit, size)).await?;
+        let settle = move |batch: Batch, mut permit| {
+            charge(&mut permit, batch.payloads.byte_len() + batch.len() * BYTES_PER_NODE)?;
+            Ok((batch, permit))
+        };
+        let room = if format == Format::Json { self.pool.share() as usize } else { usize::MAX };
+        let bytes = body.collect_within(room, |size| charge(&mut permit, size)).await?;
+        if body.size > room {
+            // It has a whole share, so there is one at a time.
+            return aside(move || settle(body.read_rest(|rest| decode_arriving_json(bytes, rest))?, permit))
+                .await;
+        }
         let declared = declared_size(format, &bytes)?;
         let mut size = declared.bytes.max(bytes.len());
         if declared.may_repeat {
@@ -83,11 +92,7 @@ impl Bodies {
             (size, permit) = self.in_turn(size, measure).await?;
         }
         charge(&mut permit, size)?;
-        let decode = move || {
-            let batch = decode_batch(format, bytes)?;
-            charge(&mut permit, batch.payloads.byte_len() + batch.len() * BYTES_PER_NODE)?;
-            Ok((batch, permit))
-        };
+        let decode = move || settle(decode_batch(format, bytes)?, permit);
         if size <= SMALL_BYTES { decode() } else { self.in_turn(size, decode).await }
     }
 
@@ -100,66 +105,34 @@ impl Bodies {
     ) -> Result<T> {
         let weight = size.min(limits::BATCH_BYTES).max(self.least_turn);
         let turn = self.decoding.clone().acquire_many_owned(weight as u32).await;
-        let decoded = tokio::task::spawn_blocking(move || {
+        aside(move || {
             let _turn = turn.expect("never closed");
-            crate::panics::run_contained(decode)
-        });
-        decoded.await.map_err(|_| Error::unavailable("decoding the batch failed inside the node"))?
+            decode()
+        })
+        .await
     }
 
     /// Small calls, such as lookups of parents, are never refused.
     pub async fn receive_peer_call(&self, body: Body) -> Result<(Bytes, Permit)> {
         let mut permit = self.pool.empty_permit(PEERS);
         let charge = |size| if size > SMALL_BYTES { permit.resize(size as u64) } else { Ok(()) };
-        Ok((receive(body, PEER_CALL_BYTES, "send smaller batches", charge).await?, permit))
+        Ok((Arrival::new(body, PEER_CALL_BYTES, "send smaller batches").collect(charge).await?, permit))
     }
+}
+
+async fn aside<T: Send + 'static>(decode: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let decoded = tokio::task::spawn_blocking(move || crate::panics::run_contained(decode));
+    decoded.await.map_err(|_| Error::unavailable("decoding the batch failed inside the node"))?
 }
 
 /// The body of a query, which its own permit covers.
 pub async fn receive_question(permit: &mut Permit, body: Body) -> Result<Bytes> {
     let charge = |size| permit.resize(query_places(PARSED_GROWTH * size));
-    receive(body, limits::UNION_REQUEST_BYTES, "ask for fewer paths", charge).await
+    Arrival::new(body, limits::UNION_REQUEST_BYTES, "ask for fewer paths").collect(charge).await
 }
 
 /// An append also holds its own state and its connection's buffers, which grow with the body up to a limit.
 /// Beside a body of 1 MiB they no longer matter.
 fn with_overhead(size: usize) -> usize {
     (size + (2 * size).min(128 << 10)).clamp(64 << 10, 1 << 20).max(size)
-}
-
-fn announced_size(body: &Body) -> usize {
-    usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX)
-}
-
-/// Collects a body. `charge` is asked before it takes memory: once if its length is declared, and
-/// otherwise as it grows.
-async fn receive(
-    mut body: Body,
-    most: usize,
-    cure: &str,
-    mut charge: impl FnMut(usize) -> Result<()>,
-) -> Result<Bytes> {
-    let mut admit = |size: usize| {
-        if size <= most {
-            return charge(size);
-        }
-        Err(Code::TooLarge.error(format!("a request's body may have at most {most} bytes; {cure}")))
-    };
-    let declared = announced_size(&body);
-    admit(declared)?;
-    let mut whole = Vec::new();
-    while let Some(frame) = body.frame().await {
-        let Ok(chunk) = frame.map_err(|error| body_error(&error))?.into_data() else { continue };
-        if whole.is_empty() {
-            if chunk.len() == declared && body.is_end_stream() {
-                return Ok(chunk);
-            }
-            whole.reserve_exact(declared);
-        }
-        if whole.len() + chunk.len() > declared {
-            admit(whole.len() + chunk.len())?;
-        }
-        whole.extend_from_slice(&chunk);
-    }
-    Ok(whole.into())
 }

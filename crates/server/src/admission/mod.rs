@@ -1,6 +1,7 @@
 //! What a node takes on at once. The excess is refused at the door with 429, before it costs anything.
 //! Appends and queries draw on separate pools, so that neither can starve the other.
 
+mod arrival;
 mod bodies;
 mod door;
 mod patterns;

@@ -67,6 +67,10 @@ impl Pool {
         })
     }
 
+    pub fn share(&self) -> u64 {
+        self.share
+    }
+
     pub fn admit(self: &Arc<Self>, caller: Caller, amount: u64) -> Result<Permit> {
         let mut permit = self.empty_permit(caller);
         permit.resize(amount)?;

@@ -108,3 +108,29 @@ async fn a_body_of_unknown_length_is_charged_and_capped_as_it_comes() {
     assert_eq!(read_reply(&mut sender).await.0, 413);
     rig.wait_for(APPENDS_HELD, 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn json_larger_than_its_pool_is_decoded_as_it_comes_and_saved_only_if_whole() {
+    let rig = Rig::with_tree(|limits| limits.body_bytes = MIB as u64).await;
+    let batch = chain(rig.open_stream().await, 3, "é\n".repeat(MIB / 4).as_bytes());
+    let body = ["\u{feff}".as_bytes(), &encode_batch(Format::Json, &batch)].concat();
+
+    let mut wrong = rig.announce("writer", 100 * MIB).await;
+    wrong.write_all(br#"{"nodes": [{"id": 7, "parent": null}"#).await.unwrap();
+    let (status, reply) = read_reply(&mut wrong).await;
+    assert!(status == 400 && reply.contains("nodes[0].id"), "{reply}");
+
+    let mut cut = rig.announce("writer", body.len() + 1).await;
+    cut.write_all(&body).await.unwrap();
+    rig.wait_for(APPENDS_HELD, MIB).await;
+    drop(cut);
+    rig.wait_for(APPENDS_HELD, 0).await;
+    refused(rig.get(&path_to(batch.first_id)), 404, "unknown_node").await;
+
+    let head = "POST /v1/trees/t/nodes HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked";
+    let mut chunked = rig.raw(&format!("{head}\r\n\r\n{:x}\r\n", body.len())).await;
+    chunked.write_all(&[&body, &b"\r\n0\r\n\r\n"[..]].concat()).await.unwrap();
+    assert_eq!(read_reply(&mut chunked).await.0, 200);
+    assert_saved(&rig, &batch).await;
+    json(rig.post("/v1/trees/t/nodes").body(body)).await;
+}
