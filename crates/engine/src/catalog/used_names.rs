@@ -3,7 +3,7 @@
 //! A descriptor is never deleted, and a second object is written after it. So that object, and *then* no
 //! descriptor, means that something else has deleted it. The name is `corrupt` until it is put back.
 
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, Error, Result};
 
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -13,13 +13,24 @@ use crate::format::record::Count;
 use crate::lsm::Storage;
 use crate::store::Store;
 
-/// The name must have a descriptor.
+/// Each attempt looks for the descriptor first, since the store may have gone back to before there was one.
 pub async fn note_name(storage: &Storage, name: &str) -> Result<()> {
-    let note = |uses: &mut Count| {
-        uses.count = 1;
-        Ok(())
+    let (store, used) = (&storage.store, names::used_name(name));
+    let is_noted = async || Result::<_>::Ok(store.load::<Count>(&used, &Trace::default()).await?.count > 0);
+    let check = || {
+        let (store, path) = (store.clone(), names::descriptor(name));
+        async move {
+            let is_there = store.load::<Descriptor>(&path, &Trace::default()).await?.version > 0;
+            is_there.then_some(()).ok_or_else(|| Error::unavailable(format!("{path} has been lost")))
+        }
     };
-    storage.store.swap(&names::used_name(name), note).await.map(drop)
+    if is_noted().await? {
+        return Ok(());
+    }
+    match store.offer_record(&used, |uses: &mut Count| uses.count = 1, check).await {
+        Err(error) if !is_noted().await? => Err(error),
+        _ => Ok(()),
+    }
 }
 
 pub(super) async fn load_descriptor(store: &Store, name: &str, trace: &Trace) -> Result<Descriptor> {

@@ -215,7 +215,7 @@ impl Messenger {
     }
 }
 
-fn decode(url: &str, reply: &[u8]) -> Result<Reply> {
+pub(super) fn decode(url: &str, reply: &[u8]) -> Result<Reply> {
     match Reply::decode(reply) {
         Some(Reply::Failed(error)) => Err(error),
         Some(reply) => Ok(reply),

@@ -1,15 +1,17 @@
 //! Keeps the order of an upgrade. A query node of 0.3.0 or 0.4.0 calls a newer format `corrupt`, so no node
-//! writes that format while one of them serves this store.
+//! writes that format while one of them serves this store. Query nodes are replaced first, and meanwhile
+//! forward commands to the old owners in those releases' own calls.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootline_protocol::{Result, Role};
+use rootline_protocol::{Error, Result, Role};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Reply;
+use super::messenger::decode;
 use super::timing::{ABANDONED_AFTER, RENEWAL};
+use super::{Command, Reply};
 use crate::base::{Environment, Peers, Runtime, Settings};
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId};
@@ -32,6 +34,40 @@ const POLL: OldCall = OldCall { message: 2, ..PROBE };
 
 impl Record for OldCall {
     const MAGIC: [u8; 4] = *b"RLRQ";
+}
+
+/// A `Request::Command` as those releases read it.
+#[derive(Serialize, Deserialize)]
+struct OldCommand {
+    request: u8,
+    tree: String,
+    command: Command,
+}
+
+impl Record for OldCommand {
+    const MAGIC: [u8; 4] = OldCall::MAGIC;
+}
+
+/// `None` unless both members are of an old release. The `coordinator` must have been seen to write this store's
+/// roster, which shows that they use this store.
+///
+/// An old node's reply does not say who gave it, so it counts only if the same life is there before and after.
+pub(super) async fn ask_old_owner(
+    peers: &dyn Peers,
+    [coordinator, owner]: [&Member; 2],
+    tree: &str,
+    command: &Command,
+) -> Option<Result<Reply>> {
+    let both = [coordinator.clone(), owner.clone()];
+    if those_that_agree(peers, &both, PROBE).await != both {
+        return None;
+    }
+    let call = OldCommand { request: 0, tree: tree.to_owned(), command: command.clone() };
+    let reply = peers.call(&owner.url, call.encode()).await;
+    if those_that_agree(peers, &both[1..], PROBE).await.is_empty() {
+        return Some(Err(Error::unavailable(format!("{} does not answer", owner.url))));
+    }
+    Some(reply.and_then(|reply| decode(&owner.url, &reply)))
 }
 
 /// For a node that is about to start in `role`.
@@ -98,6 +134,35 @@ mod tests {
         async fn call(&self, _: &str, call: Bytes) -> Result<Bytes> {
             let answers = call == PROBE.encode() && Instant::now() < self.1;
             Ok(if answers { Reply::Member(self.0.clone()) } else { Reply::Done }.encode())
+        }
+    }
+
+    /// Another life takes its address just as a command arrives, if `is_replaced`.
+    struct OldOwner {
+        member: parking_lot::Mutex<Member>,
+        is_replaced: bool,
+    }
+
+    #[async_trait::async_trait]
+    impl Peers for OldOwner {
+        async fn call(&self, _: &str, call: Bytes) -> Result<Bytes> {
+            if call == PROBE.encode() {
+                return Ok(Reply::Member(self.member.lock().clone()).encode());
+            }
+            assert_eq!(OldCommand::decode(&call).unwrap().tree, "main");
+            self.member.lock().id += u64::from(self.is_replaced);
+            Ok(Reply::Executed { value: 5, incarnation: 1 }.encode())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_life_that_the_roster_names_executes_an_old_command() {
+        let seated = Member { id: 7, role: Role::Ingest, url: "old".into() };
+        for (id, is_replaced, expected) in [(7, false, Some(true)), (7, true, Some(false)), (8, false, None)]
+        {
+            let peers = OldOwner { member: Member { id, ..seated.clone() }.into(), is_replaced };
+            let reply = ask_old_owner(&peers, [&seated; 2], "main", &Command::Open { partition: 0 }).await;
+            assert_eq!(reply.map(|reply| reply.is_ok()), expected);
         }
     }
 

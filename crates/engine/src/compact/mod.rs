@@ -77,6 +77,11 @@ enum Chore {
     Retire {
         tree: String,
     },
+    /// After a job that may have written to a dropped tree.
+    RetireAgain {
+        tree: String,
+        key: PartitionKey,
+    },
 }
 
 impl Chore {
@@ -230,7 +235,7 @@ impl Compactor {
                 let key = PartitionKey { tree: tree.id, number: *number };
                 self.note_waiting(&tree, key, None);
                 if !tree.is_still_live().await? {
-                    self.storage.runtime.spawn(collect::collect_stragglers(self.storage.clone(), key));
+                    self.request(Chore::RetireAgain { tree: tree.name.clone(), key });
                 } else if was_keeper && !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     self.outbox.nudge(&tree, Some(*number));
@@ -244,14 +249,14 @@ impl Compactor {
                 };
                 let result = self.levels.build(&tree).await;
                 if !tree.is_still_live().await? {
-                    // Its jobs may have written after the tree was emptied.
-                    sleep(self.storage.settings.store_deadline).await;
-                    return collect::collect_derived(&self.storage, tree.id).await;
+                    let key = PartitionKey { tree: tree.id, number: 0 };
+                    self.request(Chore::RetireAgain { tree: tree.name.clone(), key });
                 }
                 result
             }
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Retire { tree } => self.retire(tree).await,
+            Chore::RetireAgain { tree, key } => self.retire_again(tree.clone(), *key).await,
         }
     }
 
@@ -309,9 +314,10 @@ impl Compactor {
         let record = |descriptor: &mut Descriptor| {
             // A drop that is still closing the logs retires the incarnation itself.
             let is_retired = descriptor.current.id != key.tree || descriptor.state == State::Absent;
-            if is_retired
-                && !descriptor.retired.iter().any(|old| old.id == key.tree && old.partitions >= partitions)
-            {
+            // The collection of the first entry may be past its last listing.
+            let entries =
+                descriptor.retired.iter().filter(|old| old.id == key.tree && old.partitions >= partitions);
+            if is_retired && entries.count() < 2 {
                 descriptor.retired.push(Incarnation { id: key.tree, partitions });
             }
             Ok(())
@@ -336,7 +342,9 @@ impl Compactor {
             try_join_all(partitions.map(|key| collect::collect_dropped(&self.storage, name, key))).await?;
             collect::collect_derived(&self.storage, old.id).await?;
             let forget = |descriptor: &mut Descriptor| {
-                descriptor.retired.retain(|retired| *retired != old);
+                if let Some(first) = descriptor.retired.iter().position(|retired| *retired == old) {
+                    descriptor.retired.remove(first);
+                }
                 Ok(())
             };
             store.swap(&path, forget).await?;

@@ -2,6 +2,7 @@
 //!
 //! A store that has gone back must not be told of slots that it lacks. So an end is recorded only on top of a version
 //! of the record that was written after those slots: a copy that lacks them lacks that too, and refuses the write.
+//! Any writer's version will do, so a replaced owner and its successor do not hold each other up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +11,10 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
 use tokio::time::sleep;
 
+use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::log_end::LogEnd;
+use crate::jobs::Nudger;
 use crate::lsm::Partition;
 
 /// Some stores take only one write a second to an object.
@@ -27,13 +30,14 @@ struct Announced {
 pub struct EndRecorder {
     partition: Arc<Partition>,
     epoch: Epoch,
+    nudger: Arc<Nudger>,
     /// The log's end, for as long as a task looks after the record.
     end: Mutex<Option<u64>>,
 }
 
 impl EndRecorder {
-    pub fn new(partition: Arc<Partition>, epoch: Epoch) -> Arc<Self> {
-        Arc::new(EndRecorder { partition, epoch, end: Mutex::default() })
+    pub fn new(partition: Arc<Partition>, epoch: Epoch, nudger: Arc<Nudger>) -> Arc<Self> {
+        Arc::new(EndRecorder { partition, epoch, nudger, end: Mutex::default() })
     }
 
     pub fn raise_to(self: &Arc<Self>, end: u64) {
@@ -43,32 +47,48 @@ impl EndRecorder {
     }
 
     async fn keep_up(self: Arc<Self>) {
-        let mut announced = Announced::default();
+        let (mut announced, mut has_offered) = (Announced::default(), false);
         loop {
             sleep(INTERVAL).await;
             let Some(end) = *self.end.lock() else { return };
             // A manifest shows the end of a log that is all merged.
-            let is_done = end <= self.partition.known().manifest.floor
+            let is_merged = end <= self.partition.known().manifest.floor;
+            has_offered |= !is_merged;
+            let is_done = is_merged
                 || match self.record(announced).await {
                     Ok(version) => {
                         let last = std::mem::replace(&mut announced, Announced { version, end });
-                        last.end == end && last.version + 1 == version
+                        last.end == end && last.version < version
                     }
                     Err(error) => {
                         !error.is_retryable() || self.partition.storage.runtime.unless_stopped().is_err()
                     }
                 };
             if is_done && self.end.lock().take_if(|latest| *latest == end).is_some() {
-                return;
+                break;
             }
+        }
+        if has_offered && announced.version <= 1 {
+            self.report_if_dropped().await;
         }
     }
 
-    /// Writes the record's next version, with the announced end if the one before is still there.
+    /// The write that creates the record may have landed after a dropped tree was emptied.
+    async fn report_if_dropped(&self) {
+        let reloaded = self.partition.reload_manifest(&Trace::default()).await;
+        if reloaded.is_err() || self.partition.known().is_closed() {
+            self.nudger.nudge();
+        }
+    }
+
+    /// Writes the record's next version, with the announced end if the store still has the version that announced it.
     async fn record(&self, Announced { version, end }: Announced) -> Result<u64> {
         let (view, storage) = (self.partition.known(), &self.partition.storage);
         let raise = |stored: &mut LogEnd| {
-            if stored.version == version && (stored.end < end || end > 0 && view.has_left(stored.epoch)) {
+            // A replaced owner would take a successor's record for a stray.
+            let replaces_stray = end > 0 && view.epoch() == self.epoch && view.has_left(stored.epoch);
+            if stored.version >= version && (stored.end < end || replaces_stray) {
+                let version = stored.version;
                 *stored = LogEnd { version, end, epoch: self.epoch, voucher: storage.witness.voucher() };
             }
         };

@@ -150,7 +150,7 @@ impl Log {
             failed: false,
         };
         let recent = RecentSlots::after(partition.clone(), epoch.start);
-        let end = EndRecorder::new(partition.clone(), epoch);
+        let end = EndRecorder::new(partition.clone(), epoch, nudger.clone());
         Arc::new(Log {
             partition,
             epoch,

@@ -66,7 +66,15 @@ impl Ingest {
     async fn forward(&self, tree: &Tree, owner: &Member, command: &Command) -> Result<(NodeId, u64)> {
         let _copy = if let Command::Append(batch) = command { Some(self.room.reserve(batch)?) } else { None };
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
-        match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await? {
+        let reply = match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await {
+            Err(error) if error.code == Code::Unavailable => {
+                let old =
+                    timeout(COMMAND_DEADLINE, self.membership.ask_old_owner(owner, &tree.name, command));
+                old.await.ok().flatten().unwrap_or(Err(error))
+            }
+            reply => reply,
+        };
+        match reply? {
             Reply::Executed { value, incarnation } => Ok((value, incarnation)),
             _ => Err(Error::unavailable(format!("{} sent an unexpected reply", owner.url))),
         }

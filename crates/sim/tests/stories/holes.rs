@@ -129,6 +129,29 @@ fn the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it() {
 }
 
 #[test]
+fn a_replaced_owner_that_lives_on_lets_its_successor_record_the_end() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [2, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let replaced = pen.owner.clone();
+        cluster.pause(&replaced);
+        pen.write_slowly(1).await;
+        cluster.resume(&replaced);
+        pen.write_slowly(20).await;
+        wait(6.0).await;
+        let idle = world.store.requests_during(wait(10.0)).await;
+        assert!(!idle.iter().any(|request| request.writes(Object::LogEnd)));
+
+        let last = [world.commits().pop().unwrap()];
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        *cluster.excuses_corrupt.lock() = true;
+        lose(&world, &last);
+        cluster.restart_all().await;
+        assert_names(tree.describe("query-0").await, &last[0]);
+    });
+}
+
+#[test]
 fn a_lost_descriptor_gives_corrupt_and_no_new_tree() {
     story(|world| async move {
         let (tree, _) = busy_log(&world).await;

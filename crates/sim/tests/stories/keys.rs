@@ -162,7 +162,7 @@ fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
         let without_keys = usual_rounds(&tree, &pen, &faults(Keys::None)).await;
         for matching_only in [false, true] {
             let rounds = usual_rounds(&tree, &pen, &PathQuery { matching_only, ..faults(Keys::All) }).await;
-            assert!(rounds < without_keys + 0.5, "{rounds} rounds with keys and {without_keys} without");
+            assert!(rounds < without_keys + 0.25, "{rounds} rounds with keys and {without_keys} without");
         }
     });
 }

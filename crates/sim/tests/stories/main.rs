@@ -21,6 +21,7 @@ mod ids;
 mod keys;
 mod kinds;
 mod kit;
+mod late_writes;
 mod levels;
 mod lifecycle;
 mod liveness;

@@ -237,6 +237,25 @@ fn every_node_in_use_stops_within_seconds_of_the_store_being_emptied() {
 }
 
 #[test]
+fn a_takeover_leaves_no_trace_of_a_name_in_a_copy_from_before_the_tree() {
+    story(|world| async move {
+        let cluster = rootline_sim::Cluster::start(&world, Settings::tiny(), [1, 1, 0]).await;
+        wait(2.0).await;
+        let copy = world.store.bucket.lock().clone();
+        let tree = Tree::create(&cluster, "main", 1).await;
+        wait(6.0).await;
+        tree.describe("ingest-0").await.unwrap();
+        cluster.excuses_stops.store(true, Ordering::Relaxed);
+        *world.store.bucket.lock() = copy;
+
+        let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
+        cluster.call("ingest-0", open).await.expect_err("the tree is gone");
+        wait(1.0).await;
+        assert_eq!(world.stored(Object::UsedName), [""; 0]);
+    });
+}
+
+#[test]
 fn the_witness_of_a_node_that_has_ended_is_deleted_after_a_week() {
     stories(0..1, |world| async move {
         let (cluster, _) = scene(&world, [1, 1, 0]).await;
@@ -302,6 +321,15 @@ async fn assert_recovers(tree: &Arc<Tree>, backup: Backup) {
 async fn assert_recovers_with_a_repair(tree: &Arc<Tree>, backup: Backup) {
     tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
     wait(1.0).await;
+    // Until the repair, the tree is the copy or `corrupt`. The checked client judges a description.
+    *tree.model.lock() = backup.1.clone();
+    *tree.cluster.excuses_corrupt.lock() = true;
+    tree.cluster.restart("query-0").await;
+    if let Err(refusal) = persist(|| tree.describe("query-0")).await {
+        assert_eq!(refusal.code, Code::Corrupt);
+    }
+    *tree.cluster.excuses_corrupt.lock() = false;
+    tree.cluster.kill("query-0");
     assert_eq!(tree.cluster.repair("main").await.unwrap().problems, [""; 0]);
     assert_recovers(tree, backup).await;
 }

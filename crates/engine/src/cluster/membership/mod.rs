@@ -24,7 +24,7 @@ use super::gate::Gate;
 use super::load::{Busy, Meter};
 use super::messages::{Liveness, Plan, Report};
 use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK};
-use super::{Address, Messenger, Reply, Roster};
+use super::{Address, Command, Messenger, Reply, Roster, upgrade};
 use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
 use crate::format::names::PartitionKey;
@@ -39,6 +39,7 @@ const LEAVING_TIME: Duration = Duration::from_secs(6);
 pub struct Membership {
     pub me: Member,
     pub messenger: Messenger,
+    peers: Arc<dyn Peers>,
     gate: Arc<Gate>,
     witness: Arc<Witness>,
     store: Store,
@@ -66,7 +67,8 @@ impl Membership {
         let (store, me) = (witness.store.clone(), Member { id: witness.id, role, url });
         let (runtime, roster) = (store.runtime().clone(), Arc::default());
         let membership = Arc::new(Membership {
-            messenger: Messenger::new(peers, runtime.clone(), me.clone(), Arc::clone(&roster)),
+            messenger: Messenger::new(peers.clone(), runtime.clone(), me.clone(), Arc::clone(&roster)),
+            peers,
             me,
             gate: Gate::new(witness.clone(), runtime.clone()),
             witness,
@@ -131,6 +133,22 @@ impl Membership {
     pub fn address_of(&self, url: &str) -> Option<Address> {
         let to = self.roster().serving().iter().find(|member| member.url == url)?.id;
         Some(Address { from: self.me.id, to: Some(to) })
+    }
+
+    /// `None` unless nodes of an old release run the cluster. They give this one no seat.
+    pub async fn ask_old_owner(
+        &self,
+        owner: &Member,
+        tree: &str,
+        command: &Command,
+    ) -> Option<Result<Reply>> {
+        let coordinator = {
+            let state = self.state.lock();
+            // The first roster that this node has read may be a copy's.
+            let is_renewed = !state.has_had_seat && state.rosters_without_seat > 1;
+            state.stored.coordinator().filter(|_| is_renewed)?.clone()
+        };
+        upgrade::ask_old_owner(&*self.peers, [&coordinator, owner], tree, command).await
     }
 
     /// Whether the cluster goes on without this node, and out of its reach.

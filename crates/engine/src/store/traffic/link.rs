@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::{CLASSES, Class, transfer_time};
 
@@ -37,9 +38,16 @@ pub struct Link {
 struct State {
     width: usize,
     commit_width: usize,
-    /// What each byte of the last large commit took, if that was slow.
-    commit_seconds_a_byte: f64,
+    /// The last large commit, if that was slow.
+    slow_commit: Option<SlowCommit>,
     in_flight: [usize; CLASSES],
+}
+
+#[derive(Clone, Copy)]
+struct SlowCommit {
+    bytes: usize,
+    took: Duration,
+    ended: Instant,
 }
 
 /// Its bytes are on the link until it is dropped.
@@ -54,7 +62,7 @@ impl Default for Link {
         let state = State {
             width: *WIDTHS.end(),
             commit_width: *WIDTHS.end(),
-            commit_seconds_a_byte: 0.0,
+            slow_commit: None,
             in_flight: [0; CLASSES],
         };
         Link { state: Mutex::new(state), turns: Default::default(), freed: Notify::new() }
@@ -79,9 +87,11 @@ impl Link {
         self.state.lock().width < WIDTHS.end() / 2
     }
 
-    /// Zero unless commits are slow.
-    pub fn commit_time(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 * self.state.lock().commit_seconds_a_byte)
+    /// Zero unless commits were slow just before this one was `sent`, or have been since. A larger commit is given no
+    /// more time than the last took, since that may have been latency.
+    pub fn commit_time(&self, bytes: usize, sent: Instant) -> Duration {
+        let recent = self.state.lock().slow_commit.filter(|slow| sent < slow.ended + slow.took);
+        recent.map_or(Duration::ZERO, |slow| slow.took.mul_f64((bytes as f64 / slow.bytes as f64).min(1.0)))
     }
 
     async fn wait_for_room(&self, class: Class) -> tokio::sync::MutexGuard<'_, ()> {
@@ -116,12 +126,11 @@ impl Transfer<'_> {
     pub fn note_end(&self, took: Duration) {
         if is_large_commit(self.class, self.bytes) {
             let mut state = self.link.state.lock();
-            let (width, seconds) = match took > SLOW_COMMIT {
-                true => (state.commit_width / 2, took.as_secs_f64()),
-                false => (state.commit_width + self.bytes, 0.0),
-            };
+            let is_slow = took > SLOW_COMMIT;
+            let width = if is_slow { state.commit_width / 2 } else { state.commit_width + self.bytes };
             state.commit_width = width.clamp(*WIDTHS.start(), *WIDTHS.end());
-            state.commit_seconds_a_byte = seconds / self.bytes as f64;
+            state.slow_commit =
+                is_slow.then(|| SlowCommit { bytes: self.bytes, took, ended: Instant::now() });
         }
     }
 }

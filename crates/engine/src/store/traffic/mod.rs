@@ -52,6 +52,8 @@ const LONG_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// A large commit's share of the link is taken to be at least this, for less than the HTTP client's own limit.
 const LEAST_BYTES_A_SECOND: f64 = 4e3;
 const LONGEST_COMMIT: Duration = Duration::from_secs(280);
+/// It may be lost all the same, so a copy follows at least this often.
+const LONGEST_WITHOUT_COPY: Duration = Duration::from_secs(40);
 
 /// In the order in which they get the link. Each has places of its own, so no backlog holds up another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -192,11 +194,12 @@ impl Traffic {
         };
 
         // While the store or the link is short, only a request that seems lost is repeated.
-        let least_patience = |age_at_last_copy: Duration| {
+        let least_patience = |sent: Instant, copied: Instant| {
             let is_short = window.is_throttled() || link.is_full();
             let spacing = written.map_or(Duration::ZERO, |_| self.pacer.interval());
             // Each copy slows the others down, so these get rarer.
-            let moving = (2 * link.commit_time(bytes)).max(4 * age_at_last_copy) * is_large_commit.into();
+            let moving = (2 * link.commit_time(bytes, sent)).max(4 * copied.saturating_duration_since(sent));
+            let moving = moving.min(LONGEST_WITHOUT_COPY) * is_large_commit.into();
             spacing.max((DELAYS.end + 4 * transfer) * is_short.into()).max(moving)
         };
         let start = |is_copy| {
@@ -253,7 +256,7 @@ impl Traffic {
                         copies.note_request(bytes, true);
                     }
                     metrics.store_stalls.inc_by((Instant::now() >= stalled).into());
-                    let copy_due = copied + least_patience(copied.saturating_duration_since(sent));
+                    let copy_due = copied + least_patience(sent, copied);
                     if std::mem::take(&mut needs_retry) {
                         drop(place);
                         place = timeout_at(deadline, enter()).await.map_err(crowded)?;

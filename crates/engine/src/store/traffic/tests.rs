@@ -243,3 +243,30 @@ async fn a_large_commit_is_given_up_in_time_if_the_store_answers_nothing() {
     assert!(node.run(commit, std::future::pending::<Attempt<()>>).await.is_err());
     assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_commit_is_copied_soon_although_an_earlier_one_was_slow() {
+    for (slow_s, calm_s, most_s) in [(5, 15, 2), (5, 0, 12), (200, 0, 45)] {
+        let (node, path, seconds) = (traffic(false), Path::from("a"), Duration::from_secs);
+        let commit = |bytes| Request { class: Class::Commit, bytes, written: Some(&path) };
+        let commits = async {
+            let slow = || async move {
+                sleep(seconds(slow_s)).await;
+                Ok(())
+            };
+            node.run(commit(1 << 20), slow).await.unwrap();
+            sleep(seconds(calm_s)).await;
+            let lost = || async {
+                if super::is_copy_of_slow_request() { Ok(()) } else { std::future::pending().await }
+            };
+            timeout(seconds(most_s), node.run(commit(8 << 20), lost)).await.expect("no copy").unwrap();
+        };
+        let test_store = async {
+            loop {
+                node.run(READ, || async { Ok(()) }).await.unwrap();
+                sleep(seconds(1)).await;
+            }
+        };
+        tokio::select! { () = commits => {}, () = test_store => {} }
+    }
+}
