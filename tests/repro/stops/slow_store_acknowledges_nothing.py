@@ -8,8 +8,6 @@ its owner, where it took three. COMMAND_DEADLINE (ingest/mod.rs) is still 20 s, 
 Expected: the append is acknowledged, slowly.
 --control has requests of 2.5 s."""
 
-# Open: On a store that takes 5 s for each request, appends time out.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

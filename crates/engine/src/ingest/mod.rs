@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use growth::Growth;
 use owner::Owner;
 use parents::Parents;
@@ -42,8 +43,8 @@ use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
 pub use parents::confirmed_ancestries;
 
-/// One attempt at a command may span a takeover, a gap wait and a stalled commit.
-const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
+/// A command takes four rounds on a quiet log, and each is given 7 s. Clients wait for 30 s.
+const COMMAND_DEADLINE: Duration = Duration::from_secs(28);
 
 /// An answer, and the node that should get the stream's next append.
 pub struct Routed<T> {
@@ -108,17 +109,15 @@ impl Ingest {
         let run = async {
             let owner = self.owner(tree, partition).await?;
             let outcome = match command {
-                Command::Open { .. } => Box::pin(owner.open_stream(self.membership.digest())).await,
+                Command::Open { .. } => owner.open_stream(self.membership.digest()).boxed().await,
                 Command::Append(batch) => {
                     owner.append(&batch, &self.parents, &self.room).await.map(|()| batch.end_id())
                 }
-                Command::Seal { first_id } => Box::pin(owner.seal(first_id)).await,
+                Command::Seal { first_id } => owner.seal(first_id).boxed().await,
             };
             owner.prove(outcome).await
         };
-        timeout(COMMAND_DEADLINE, run)
-            .await
-            .map_err(|_| Error::unavailable("the append is taking too long"))?
+        in_time(run).await
     }
 
     /// Answers [`crate::cluster::Request::Tail`], if this node has been the owner.
@@ -169,6 +168,11 @@ impl Ingest {
             .cloned()
             .inspect(|owner| owner.note_use())
     }
+}
+
+fn in_time<T>(command: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    timeout(COMMAND_DEADLINE, command)
+        .map(|outcome| outcome.map_err(|_| Error::unavailable("the append is taking too long"))?)
 }
 
 fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {

@@ -2,14 +2,15 @@
 //!
 //! An owner may have been replaced without knowing it, and what it has queued may never be committed. So no
 //! answer leaves before a commit of its own, which comes after all that was queued and which a replaced owner
-//! cannot make. [`Owner::prove`] sees to that for every refusal.
+//! cannot make. [`Owner::prove`] sees to that for every refusal. Only the resend of a batch that it has
+//! committed needs none.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, try_join};
+use futures::future::{BoxFuture, join, try_join, try_join3};
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
@@ -139,7 +140,7 @@ impl Owner {
         room: &Arc<Room>,
     ) -> Result<()> {
         if let Some(outcome) = self.slow_appends.earlier_outcome(batch).await
-            && Box::pin(self.still_holds(&outcome, parents)).await?
+            && self.still_holds(&outcome, parents).boxed().await?
         {
             return outcome;
         }
@@ -164,7 +165,7 @@ impl Owner {
     /// Whether an earlier attempt's outcome is also this one's.
     async fn still_holds(&self, outcome: &Result<()>, parents: &Arc<Parents>) -> Result<bool> {
         match outcome {
-            Ok(()) => self.log.barrier().await.map(|()| true),
+            Ok(()) => self.is_still_stored().await,
             Err(Error { code: Code::Conflict | Code::TooLarge, .. }) => Ok(true),
             &Err(Error { code: Code::UnknownParent, parent: Some(parent), .. }) => {
                 // One of the batch's own stream may be only queued.
@@ -173,6 +174,13 @@ impl Owner {
             }
             Err(_) => Ok(false),
         }
+    }
+
+    /// Whether no drop and no restore has undone this owner's commits. That takes one round, and a commit three.
+    async fn is_still_stored(&self) -> Result<bool> {
+        let trace = &Trace::default();
+        let witnessed = self.tree.storage.witness.confirm(Duration::ZERO, trace);
+        Ok(try_join3(self.tree.is_still_live(), self.partition.confirm_view(trace), witnessed).await?.0)
     }
 
     /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.

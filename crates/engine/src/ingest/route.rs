@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, timeout};
 
-use super::{COMMAND_DEADLINE, Ingest, Routed, build, partition_of};
+use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of};
 use crate::base::Backoff;
 use crate::catalog::Tree;
 use crate::cluster::{Command, Reply, Request, Roster};
@@ -22,6 +22,10 @@ const COMMAND_WORK: usize = 32 << 10;
 
 impl Ingest {
     pub async fn route(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {
+        in_time(self.follow_owner(tree, command)).await
+    }
+
+    async fn follow_owner(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {
         let (partition, began, mut retries) = (partition_of(&tree, &command)?, Instant::now(), RETRIES);
         loop {
             self.membership.note_client();
@@ -68,9 +72,7 @@ impl Ingest {
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
         let reply = match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await {
             Err(error) if error.code == Code::Unavailable => {
-                let old =
-                    timeout(COMMAND_DEADLINE, self.membership.ask_old_owner(owner, &tree.name, command));
-                old.await.ok().flatten().unwrap_or(Err(error))
+                self.membership.ask_old_owner(owner, &tree.name, command).await.unwrap_or(Err(error))
             }
             reply => reply,
         };

@@ -110,6 +110,26 @@ fn a_partition_is_taken_over_on_a_store_that_takes_seconds_for_each_request() {
 }
 
 #[test]
+fn each_append_or_its_resend_is_acknowledged_on_a_store_that_takes_nearly_its_deadline() {
+    for delay_ms in [5500, 6500] {
+        stories(0..2, |world| async move {
+            let (_, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            let delay = Duration::from_millis(delay_ms);
+            world.store.faults.lock().slow_keys =
+                Some(rootline_sim::world::SlowKeys { one_in: 1, salt: 0, delay });
+            wait(10.0).await;
+            for _ in 0..5 {
+                let ids = pen.number(1);
+                if tree.append("ingest-0", ids.clone()).await.is_err() {
+                    tree.append("ingest-0", ids).await.unwrap();
+                }
+            }
+        });
+    }
+}
+
+#[test]
 fn appends_get_429_while_full_slots_queue_for_the_link_and_all_are_saved_in_the_end() {
     story(|world| async move {
         let settings = Settings { slot_bytes: 1, ..Settings::for_memory(256 << 20) };
