@@ -38,7 +38,10 @@ mod store;
 mod verify;
 
 pub use backup::{Copied, back_up, restore};
-pub use base::{Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, is_in_job};
+pub use base::{
+    Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
+    run_contained,
+};
 pub use cluster::{Address, wait_for_old_query_nodes};
 pub use format::inspect::inspect;
 pub use format::names::stripe_of;

@@ -2,12 +2,13 @@
 //!
 //! A panic in any task, thread or compute job ends the process: without its log's writer or a merge, a node
 //! would look healthy and do nothing. The exceptions are work that is **contained** in one client's connection,
-//! where it fails only that request, and a claimed job, which fails and is tried again.
+//! or done on its behalf, where it fails only that request, and a claimed job, which fails and is tried again.
 //! The hook decides, since it runs before anything can catch the panic.
 
 use std::sync::LazyLock;
 
 use prometheus_client::metrics::counter::Counter;
+pub use rootline_engine::{contained, run_contained};
 
 use crate::output;
 
@@ -16,23 +17,11 @@ const EXIT_CODE: i32 = 101;
 
 pub static SURVIVED: LazyLock<Counter> = LazyLock::new(Counter::default);
 
-tokio::task_local! {
-    static CONTAINED: ();
-}
-
-pub fn contained<F: Future>(task: F) -> impl Future<Output = F::Output> {
-    CONTAINED.scope((), task)
-}
-
-pub fn run_contained<T>(job: impl FnOnce() -> T) -> T {
-    CONTAINED.sync_scope((), job)
-}
-
 pub fn install_hook() {
     std::panic::set_hook(Box::new(|panic| {
         let (cause, place) = (panic.payload_as_str(), panic.location().map(ToString::to_string));
         let backtrace = std::backtrace::Backtrace::capture();
-        let ends_the_node = CONTAINED.try_with(|()| ()).is_err() && !rootline_engine::is_in_job();
+        let ends_the_node = !rootline_engine::is_contained();
         tracing::error!(cause, place, ends_the_node, %backtrace, "panic");
         if ends_the_node {
             output::exit(EXIT_CODE);

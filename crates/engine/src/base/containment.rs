@@ -1,8 +1,8 @@
-//! Keeps a bug in a claimed job from ending its node.
+//! Keeps a bug in a claimed job or in a client's request from ending its node.
 //!
-//! Stored data leads a job into the same bug on every node that takes it over, and those nodes work for other trees
-//! too. A job shares no state that it could leave half changed, and publishes nothing unless it succeeds. So a panic
-//! in it, in its child tasks or in its compute jobs is only its failure.
+//! Stored data leads a job into the same bug on every node that takes it over, and a client that retries does the same
+//! with its request. Neither shares state that it could leave half changed, and a job publishes nothing unless it
+//! succeeds. So a panic in such **contained** work, in its child tasks, its shared reads or its compute jobs is only its failure.
 
 use std::panic::AssertUnwindSafe;
 
@@ -13,28 +13,37 @@ use rootline_protocol::{Error, Result};
 use super::Runtime;
 
 tokio::task_local! {
-    static IN_JOB: ();
+    static CONTAINED: ();
 }
 
-/// For a panic hook: whether the engine will catch a panic here, and ask [`super::Host::survive`].
-pub fn is_in_job() -> bool {
-    IN_JOB.try_with(|()| ()).is_ok()
+/// For a panic hook: whether a panic here fails only one job or request.
+pub fn is_contained() -> bool {
+    CONTAINED.try_with(|()| ()).is_ok()
 }
 
-/// For a task that passes its panic on to the current one.
+/// For a task whose early end does no harm to others.
+pub fn contained<F: Future>(task: F) -> impl Future<Output = F::Output> {
+    CONTAINED.scope((), task)
+}
+
+pub fn run_contained<T>(job: impl FnOnce() -> T) -> T {
+    CONTAINED.sync_scope((), job)
+}
+
+/// For a task whose failure the current one will notice.
 pub(super) fn inherited<F: Future>(task: F) -> impl Future<Output = F::Output> {
-    if is_in_job() { Either::Left(IN_JOB.scope((), task)) } else { Either::Right(task) }
+    if is_contained() { Either::Left(contained(task)) } else { Either::Right(task) }
 }
 
 /// The same for a compute job.
 pub(super) fn inherited_by(job: impl FnOnce()) -> impl FnOnce() {
-    let is_in_job = is_in_job();
-    move || if is_in_job { IN_JOB.sync_scope((), job) } else { job() }
+    let is_contained = is_contained();
+    move || if is_contained { run_contained(job) } else { job() }
 }
 
 impl Runtime {
     pub async fn contain<T>(self, job: impl Future<Output = Result<T>>) -> Result<T> {
-        AssertUnwindSafe(IN_JOB.scope((), job)).catch_unwind().await.unwrap_or_else(|panic| {
+        AssertUnwindSafe(contained(job)).catch_unwind().await.unwrap_or_else(|panic| {
             self.host.survive(panic);
             Err(Error::unavailable("a bug ended the job"))
         })
@@ -51,7 +60,7 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
-    use crate::base::{Environment, Host, testing};
+    use crate::base::{Environment, Flights, Host, Trace, testing};
 
     /// Counts the panics that it survives.
     struct Survivor(AtomicUsize);
@@ -85,9 +94,20 @@ mod tests {
         };
         assert!(runtime.clone().contain(job(|| panic!("the bug"))).await.is_err());
         assert_eq!(host.0.load(SeqCst), 1);
-        assert!(runtime.clone().contain(job(is_in_job)).await.unwrap());
-        assert!(!job(is_in_job).await.unwrap());
-        let shared = async { Ok(runtime.spawn_detached(async { is_in_job() }).await) };
+        assert!(runtime.clone().contain(job(is_contained)).await.unwrap());
+        assert!(!job(is_contained).await.unwrap());
+        let shared = async { Ok(runtime.spawn_detached(async { is_contained() }).await) };
         assert!(!runtime.clone().contain(shared).await.unwrap(), "nothing would notice its end");
+    }
+
+    #[tokio::test]
+    async fn a_requests_compute_jobs_and_shared_reads_are_contained_as_it_is() {
+        let runtime = &Runtime::new(&testing::environment(Arc::new(InMemory::new()), 0));
+        let request = async || {
+            let inner = runtime.clone();
+            let read = |_| async move { Ok(inner.compute(usize::MAX, is_contained).await) };
+            Flights::default().run(runtime, (), &Trace::default(), read).await.unwrap()
+        };
+        assert!(contained(request()).await && !request().await);
     }
 }

@@ -9,7 +9,7 @@ use futures::future::Shared;
 use rootline_protocol::{Error, Result};
 use rustc_hash::FxHashMap;
 
-use super::Trace;
+use super::{Trace, containment};
 use crate::base::fault::Outcome;
 use crate::base::runtime::Runtime;
 use crate::base::sync::Mutex;
@@ -49,7 +49,7 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
             .clone();
         if first {
             let (running, strand) = (self.running.clone(), trace.shared());
-            let work = work(strand.clone()).boxed();
+            let work = containment::inherited(work(strand.clone())).boxed();
             runtime.spawn(async move {
                 let result = std::panic::AssertUnwindSafe(work).catch_unwind().await;
                 running.lock().remove(&key);

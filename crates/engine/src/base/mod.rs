@@ -24,7 +24,7 @@ pub mod wire;
 pub use backoff::Backoff;
 pub use budget::{Budget, Reservation};
 pub use callers::{Caller, Holdings};
-pub use containment::is_in_job;
+pub use containment::{contained, is_contained, run_contained};
 pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub(crate) use settings::Shares;

@@ -19,7 +19,7 @@ use super::part::Part;
 use super::path::Question;
 use super::pipeline::Pipeline;
 use super::segments::Recorder;
-use crate::base::{Budget, Reservation};
+use crate::base::{Budget, Reservation, contained};
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// A client has fallen behind once it is this much later than one that reads at `PACE` bytes a second.
@@ -32,7 +32,7 @@ type Message = Result<Option<Bytes>>;
 pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'static, Result<Bytes>> {
     let (client, messages) = mpsc::channel::<Message>(1);
     // A task of its own, because the body is not polled while its client does not read.
-    question.queries.runtime.clone().spawn(async move {
+    question.queries.runtime.clone().spawn(contained(async move {
         let mut sender = Sender {
             question,
             pipeline,
@@ -49,7 +49,7 @@ pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'st
         };
         drop(sender);
         let _gone = client.send(outcome.map(|()| None)).await;
-    });
+    }));
     let next = async |mut messages: mpsc::Receiver<Message>| {
         let chunk = messages.recv().await.ok_or_else(|| Error::unavailable("the reply was abandoned"))??;
         Ok(chunk.map(|chunk| (chunk, messages)))
