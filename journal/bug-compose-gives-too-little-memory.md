@@ -6,8 +6,8 @@
 
 **Cause.** A smaller ingest node has no share for merges.
 
-**Fix.** The file gives 3 GiB. **Still open:** a smaller node answers 429 after 2,048 commits to a partition.
+**Fix.** The file gives 3 GiB. A smaller node [now merges too](bug-small-ingest-node-needs-a-compact-node.md).
 
 **Cost.** The trial cluster may take 3 GiB more.
 
-**Test.** The script `small_ingest_node_needs_a_compact_node` shows what is open. The container was not run.
+**Test.** The container was not run.

@@ -389,9 +389,7 @@ impl Node {
 
             catalog.forget_idle();
             ingest.forget_idle();
-            if storage.whole_slots.is_some() {
-                ingest.owned().iter().for_each(|(tree, number)| compactor.look_at_own_log(tree, *number));
-            }
+            ingest.owned().iter().for_each(|(tree, number)| compactor.look_at_own_log(tree, *number));
             compactor.report_lag();
             sleep(storage.settings.housekeeping_interval).await;
         }

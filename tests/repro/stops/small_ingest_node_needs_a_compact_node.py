@@ -6,8 +6,6 @@ Cause: base/settings.rs gives an ingest node under 1.7 GiB no memory for merges,
 Expected: all 2,200 appends are saved. --control gives the node 2 GiB.
 """
 
-# Open: With no compact node, an ingest node under 1.7 GiB answers 429 after 2,048 commits to a partition.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "2GiB" if "--control" in sys.argv else "1GiB")

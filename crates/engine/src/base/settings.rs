@@ -97,7 +97,7 @@ pub struct Settings {
     pub store_deadline: Duration,
     /// Each holds a connection and its reply, or about 100 KB.
     pub store_reads_in_flight: usize,
-    /// The store is known to take one write a second to a name. Otherwise its first 429 tells.
+    /// The store is known to take one write a second to a name. Otherwise a 429 tells.
     pub one_write_a_second: bool,
     /// Of one query, so that a path with no spans leaves reads to the others.
     pub lookups_in_flight: usize,
@@ -270,11 +270,11 @@ impl Settings {
 
     pub(crate) fn shares(&self, role: Role) -> Shares {
         let percents: [u64; 12] = match role {
-            // Less would not hold the logs of a few partitions, so a small node leaves them to the compact nodes.
+            // Less would not hold the logs of a few partitions, so a small node merges only when no compact node does.
             Role::Ingest if self.memory_bytes >= 100 * self.full_run_bytes => {
                 [3, 22, 4, 2, 1, 2, 5, 3, 23, 9, 17, 0]
             }
-            Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 0, 0],
+            Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 12, 0],
             Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
             Role::Compact => [2, 0, 8, 1, 1, 1, 3, 0, 1, 0, 24, 56],
         };

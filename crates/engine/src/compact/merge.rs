@@ -52,6 +52,11 @@ impl Budgets {
     pub fn new(bytes: u64) -> Self {
         Budgets { logs: Budget::new(bytes / 3 * 2), runs: Budget::new(bytes / 3) }
     }
+
+    /// How much of a log one merge has the memory for, by [`log_merge_bytes`].
+    pub fn log_input_bytes(&self) -> u64 {
+        self.logs.bytes() / 4
+    }
 }
 
 pub struct Merged {

@@ -180,7 +180,6 @@ impl Compactor {
         }
     }
 
-    /// For an owner with the memory to merge its own logs.
     pub fn look_at_own_log(self: &Arc<Self>, tree: &Tree, number: u16) {
         let partition = tree.partition(number);
         if policy::needs_its_owner(&partition.known(), &self.storage.settings) {

@@ -170,8 +170,8 @@ pub fn is_light(view: &View, settings: &Settings) -> bool {
     is_small(view.tail_bytes(), settings) && view.tail.len() < LIGHT_SLOTS.min(settings.backlog_slots / 4)
 }
 
-/// The slots at the start of the log that are due to become a run.
-pub fn log_merge(view: &View, has_waited: bool, settings: &Settings) -> Option<Range<u64>> {
+/// The slots at the start of the log that are due to become a run. Only the last may pass `room` bytes.
+pub fn log_merge(view: &View, has_waited: bool, room: u64, settings: &Settings) -> Option<Range<u64>> {
     let floor = view.manifest.floor;
     let is_due = has_waited
         || view.tail_bytes() >= settings.log_bytes
@@ -181,7 +181,7 @@ pub fn log_merge(view: &View, has_waited: bool, settings: &Settings) -> Option<R
     }
     let mut bytes = 0;
     let fits = |slot: &&Arc<Slot>| {
-        let had_room = bytes < MOST_FILES_IN_A_LOG_MERGE * settings.file_bytes as u64;
+        let had_room = bytes < room.min(MOST_FILES_IN_A_LOG_MERGE * settings.file_bytes as u64);
         bytes += slot.bytes;
         had_room
     };

@@ -2,7 +2,7 @@
 //!
 //! | duty | takes | stays |
 //! |---|---|---|
-//! | the owner | a busy log's merge, from its memory. All else only if its appends would soon wait for that, and then also what others have claimed and do not finish | while the log is busy |
+//! | the owner | a busy log's merge, from its memory, unless that is small. All else only if its appends would soon wait for that, and then also what others have claimed and do not finish | while the log is busy |
 //! | the keeper | all that is left. It also collects garbage | until the partition has settled |
 //! | a helper | a large job that the keeper has offered, being busier | until that is published |
 
@@ -152,9 +152,12 @@ impl Visit<'_> {
             self.stamina.stand_in();
         }
         let is_alone = compactor.membership.roster().count(Role::Compact) == 0 || self.stamina.stands_in();
-        let takes_log =
-            follows_log || duty == Duty::Owner && (!self.stamina.watch_cpu(storage).is_resting() || is_alone);
-        let log_merge = policy::log_merge(&view, self.last_merged().elapsed() >= interval, settings);
+        let is_small_owner = duty == Duty::Owner && storage.whole_slots.is_none();
+        let takes_log = follows_log
+            || duty == Duty::Owner
+                && (!self.stamina.watch_cpu(storage).is_resting() && !is_small_owner || is_alone);
+        let room = if is_small_owner { compactor.budgets.log_input_bytes() } else { u64::MAX };
+        let log_merge = policy::log_merge(&view, self.last_merged().elapsed() >= interval, room, settings);
         self.update(duty, &view, log_merge.filter(|_| takes_log).map(Work::Merge)).await?;
 
         let known = partition.known();

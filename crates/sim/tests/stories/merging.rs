@@ -117,6 +117,22 @@ fn appends_go_on_through_a_quarter_of_an_hour_with_no_compact_node() {
 }
 
 #[test]
+fn a_small_owner_merges_its_log_only_while_no_compact_node_does() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let requests =
+            world.store.requests_during(async { _ = keep_writing(&tree, &mut pen, 60).await }).await;
+        assert_eq!(writers_of(&requests, Object::Data), ["compact-0"].into());
+        cluster.kill("compact-0");
+        keep_writing(&tree, &mut pen, 900).await;
+        assert!(world.commits().len() < 1024);
+        cluster.restart("compact-0").await;
+        tree.path("query-0", pen.leaf()).await.unwrap();
+    });
+}
+
+#[test]
 fn the_log_of_an_owner_that_dies_in_its_merge_is_merged_with_no_further_append() {
     story(|world| async move {
         let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
