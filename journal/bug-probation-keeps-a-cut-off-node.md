@@ -9,3 +9,4 @@
 - **Cost.** A node that keeps failing may get work back early. One node may get all the partitions.
 - **Tests.** `a_node_that_cannot_reach_the_store_does_not_wait_for_a_peers_probation`, `nodes_that_cannot_reach_the_store_lose_their_partitions_however_many_they_are`, and
   `an_outage_of_the_store_suspends_nobody_as_it_begins_or_ends` for what must stay.
+- **Later.** The first story failed at 5.08 s, against 5. The two nodes changed places in two writes of the roster, a second apart. They now do in one.

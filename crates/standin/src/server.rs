@@ -13,6 +13,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use crate::behaviour::{Behaviour, Faults, Profile};
@@ -23,6 +24,8 @@ use crate::{control, s3};
 
 /// A burst of cold queries opens thousands of connections at once, and a dropped SYN costs a second.
 const BACKLOG: u32 = 16_384;
+/// Of the limit on open files, those that are left for the runtime, the logs and the disk's writer.
+const OWN_FILES: u64 = 64;
 /// Requests in flight on one HTTP/2 connection, which is all that a client opens.
 const HTTP2_STREAMS: u32 = 16_384;
 const HTTP2_WINDOW_BYTES: u32 = 4 << 20;
@@ -101,11 +104,20 @@ fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
+/// Each may also have an object's file open. Those beyond wait in the backlog.
+fn most_connections() -> usize {
+    let files = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX).min(u32::MAX.into());
+    (files.saturating_sub(OWN_FILES) / 2).max(4) as usize
+}
+
 async fn accept(listener: TcpListener, state: Arc<State>) {
-    let mut connections = JoinSet::new();
+    let (mut connections, most) = (JoinSet::new(), most_connections());
+    let places = Arc::new(Semaphore::new(most));
     loop {
+        let place = places.clone().acquire_owned().await.expect("never closed");
+        let is_crowded = || place.semaphore().available_permits() < most / 4;
         match listener.accept().await {
-            Ok((socket, _)) => drop(connections.spawn(serve(socket, state.clone()))),
+            Ok((socket, _)) => drop(connections.spawn(serve(socket, state.clone(), !is_crowded(), place))),
             Err(error) => {
                 // Usually the limit on open files, which passes as connections close.
                 tracing::warn!(%error, "cannot accept a connection");
@@ -116,7 +128,8 @@ async fn accept(listener: TcpListener, state: Arc<State>) {
     }
 }
 
-async fn serve(socket: TcpStream, state: Arc<State>) {
+/// The last places serve one request each, so idle connections never keep out those that wait.
+async fn serve(socket: TcpStream, state: Arc<State>, keeps_alive: bool, _place: OwnedSemaphorePermit) {
     let caller = Arc::new(OnceLock::new());
     let socket = Socket::new(socket, state.clone(), caller.clone());
     let service = service_fn(|request: Request<Incoming>| {
@@ -133,6 +146,7 @@ async fn serve(socket: TcpStream, state: Arc<State>) {
         }
     });
     let mut http = auto::Builder::new(TokioExecutor::new());
+    http.http1().keep_alive(keeps_alive);
     http.http2()
         .max_concurrent_streams(HTTP2_STREAMS)
         .initial_stream_window_size(HTTP2_WINDOW_BYTES)

@@ -9,8 +9,6 @@ however long the reads stay bad.
 Expected: appends go on within 30 s.
 --control flips no bit."""
 
-# Open: A node whose witness is damaged stays ready, and refuses its partitions' appends.
-
 from rig_store import *
 
 c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

@@ -8,8 +8,6 @@ the others take for a store that has gone back, without a look at their witnesse
 Expected: nobody exits.
 --control starts the node 4 s later."""
 
-# Open: A lost roster ends every node if one starts just then.
-
 from rig import *
 
 c = Cluster("--ingest", "2", "--query", "2", "--compact", "1", *INSTANT, "--memory", "512MiB")

@@ -11,7 +11,6 @@ Expected: the old ingest nodes keep their partitions, and take over from each ot
 The query nodes are killed, as in scripts/check_upgrade.py. With --gently they get SIGTERM, and the store later pauses for 5 s.
 PREVIOUS_ROOTLINE names a build of 0.4.0. --control restarts the query nodes with that."""
 
-# Open: In the upgrade from 0.4.0, a majority of new query nodes suspends the old writers.
 # Needs: PREVIOUS_ROOTLINE
 
 import os

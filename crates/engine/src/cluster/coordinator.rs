@@ -117,6 +117,8 @@ impl Coordinator {
         roster.seats.retain(|seat| !self.is_leaving(stored, &seat.member));
         silent.iter().for_each(|&id| suspend(&mut roster, id));
         if is_sound {
+            // A slow member and the one that takes its place change in one write, as the next is a second away.
+            self.reinstate(&mut roster);
             self.suspend_slow(&mut roster);
             self.suspend_those_without_store(&mut roster);
         }

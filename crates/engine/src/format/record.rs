@@ -12,7 +12,11 @@ pub trait Record: Serialize + DeserializeOwned {
     const VERSION: u16 = VERSION;
 
     fn encode(&self) -> Bytes {
-        let header = [&Self::MAGIC[..], &Self::VERSION.to_le_bytes()].concat();
+        self.encode_as(Self::VERSION)
+    }
+
+    fn encode_as(&self, version: u16) -> Bytes {
+        let header = [&Self::MAGIC[..], &version.to_le_bytes()].concat();
         frame(postcard::to_extend(self, header).expect("records are plain data")).into()
     }
 

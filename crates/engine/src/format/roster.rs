@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use rootline_protocol::Role;
 use serde::{Deserialize, Serialize};
 
 use super::names::PartitionKey;
 use super::record::{Record, Versioned};
+use super::{VERSION, after_header};
+use crate::base::wire::unframe;
 
 /// That of the node's witness: random, and new at each start.
 pub type MemberId = u64;
@@ -32,6 +35,9 @@ pub struct StoredRoster {
     pub seats: Vec<Seat>,
     /// Partitions that were moved, to even out the load, from the ingest node that their hash names.
     pub pins: BTreeMap<PartitionKey, MemberId>,
+    /// Nodes of 0.4.0 or earlier keep it. They cannot read any other, so none of them starts after the upgrade.
+    #[serde(skip)]
+    pub is_of_old_release: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +65,20 @@ impl StoredRoster {
 
 impl Record for StoredRoster {
     const MAGIC: [u8; 4] = *b"RLRO";
+    const VERSION: u16 = 5;
+
+    fn encode(&self) -> Bytes {
+        self.encode_as(if self.is_of_old_release { VERSION } else { Self::VERSION })
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let record = unframe(bytes)?;
+        let roster = postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok()?;
+        Some(StoredRoster {
+            is_of_old_release: after_header(record, Self::MAGIC, VERSION).is_some(),
+            ..roster
+        })
+    }
 }
 
 impl Versioned for StoredRoster {

@@ -19,24 +19,19 @@ impl Store {
     }
 
     /// Writes `next` as the version after its own, if that is still the newest. Returns the newest either way.
-    pub async fn replace_roster(&self, mut next: StoredRoster) -> Result<StoredRoster> {
+    pub async fn replace_roster(&self, next: StoredRoster) -> Result<StoredRoster> {
+        self.supersede_roster(next.version, StoredRoster { version: next.version + 1, ..next }).await
+    }
+
+    /// Writes `next` as it is, if the store has this `version`. Returns the newest either way.
+    pub async fn supersede_roster(&self, version: u64, next: StoredRoster) -> Result<StoredRoster> {
         let path = Path::from(ROSTER);
         let (found, mode) =
             self.load_with_mode::<StoredRoster>(Class::Liveness, &path, &Trace::default()).await?;
-        if found.version != next.version {
+        if found.version != version {
             return Ok(found);
         }
-        next.version += 1;
-        self.put_roster(next, mode).await
-    }
-
-    /// Writes `roster` if there is none. Returns the newest either way.
-    pub async fn create_roster(&self, roster: StoredRoster) -> Result<StoredRoster> {
-        self.put_roster(roster, PutMode::Create).await
-    }
-
-    async fn put_roster(&self, next: StoredRoster, mode: PutMode) -> Result<StoredRoster> {
-        let (path, bytes) = (Path::from(ROSTER), next.encode());
+        let bytes = next.encode();
         let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
         if self.write(Class::Liveness, &path, bytes.len(), write).await? {
             Ok(next)

@@ -73,6 +73,11 @@ impl Store {
         &self.runtime().metrics
     }
 
+    /// Leaves the other `nodes` their part of what so many `stores` can take.
+    pub fn share(&self, stores: usize, nodes: usize) {
+        self.0.traffic.share(stores, nodes);
+    }
+
     /// Waits until no read of a manifest or a log is queueing.
     pub async fn until_it_has_room(&self) {
         self.0.traffic.until_it_has_room(Class::Record).await;

@@ -4,23 +4,26 @@
 //! own, whose count it raises while it is in use. A store with a lower count has lost writes, however much
 //! other nodes have written since, and the node stops. Of several stores any may go back alone, so each has one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 use parking_lot::Mutex;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Store;
+use crate::base::fault::Fault;
 use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
 use crate::format::names::{self, WITNESSES};
-use crate::format::record::Count;
+use crate::format::record::{Count, Record};
 
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
 const INTERVAL: Duration = Duration::from_secs(4);
@@ -31,6 +34,8 @@ const IN_USE_FOR: Duration = Duration::from_secs(6);
 /// An idle node raises its count this often, so that it is not taken for one that has ended.
 const IDLE_INTERVAL: Duration = Duration::from_hours(6);
 const ENDED_AFTER: Duration = Duration::from_hours(7 * 24);
+/// Raises that must fail in a row before the object itself is suspected.
+const FAILURES_BEFORE_DAMAGED: u32 = 3;
 
 pub struct Witness {
     pub store: Store,
@@ -114,6 +119,10 @@ impl Witness {
         Ok(outcome)
     }
 
+    pub fn stores(&self) -> usize {
+        self.paths.len()
+    }
+
     pub fn voucher(&self) -> Voucher {
         Voucher { witness: self.id, count: self.written.load(SeqCst) }
     }
@@ -131,9 +140,14 @@ impl Witness {
     async fn keep_raising(self: Arc<Self>) {
         while self.store.runtime().unless_stopped().is_ok() {
             let _either_way = timeout(IDLE_INTERVAL, self.in_use.notified()).await;
+            let mut failures = 0;
             loop {
                 let is_last = self.used.lock().elapsed() > IN_USE_FOR;
-                if self.raise().await.is_ok() && is_last || self.store.runtime().unless_stopped().is_err() {
+                failures = if self.raise().await.is_ok() { 0 } else { failures + 1 };
+                if failures >= FAILURES_BEFORE_DAMAGED {
+                    join_all(self.paths.iter().map(|path| self.stop_if_damaged(path))).await;
+                }
+                if failures == 0 && is_last || self.store.runtime().unless_stopped().is_err() {
                     break;
                 }
                 sleep(INTERVAL).await;
@@ -169,9 +183,29 @@ impl Witness {
         match stored {
             Ok(stored) if stored.count >= least => Ok(()),
             Ok(_) => Err(self.store.has_lost(path)),
-            // Garbled reads say nothing of what is stored.
+            // Garbled reads say nothing of what is stored, and a damaged witness nothing of any tree.
+            Err(error) if error.code == Code::Corrupt => Err(Error::unavailable(error.message)),
             Err(error) => Err(error),
         }
+    }
+
+    /// Stops the node if the stored bytes themselves are damaged: every read gives the same, while another object reads
+    /// well. The count that they had cannot be known, so to write it again might hide a restore.
+    async fn stop_if_damaged(&self, path: &Path) -> Result<()> {
+        let reads = Mutex::new(BTreeSet::new());
+        let decode = |bytes: Bytes| {
+            reads.lock().insert(bytes.clone());
+            Count::decode(&bytes)
+        };
+        self.store.load_roster().await?;
+        let content = self.store.examine(path, decode).await?.content;
+        if matches!(content, Err(Fault::Damaged(_))) && reads.lock().len() == 1 {
+            self.store.load_roster().await?;
+            self.store.runtime().stop(Error::unavailable(format!(
+                "{path} is damaged, so this node could not tell if the store lost writes. It must be started again"
+            )));
+        }
+        Ok(())
     }
 
     /// Only the store's own clock is read.

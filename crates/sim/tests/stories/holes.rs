@@ -277,6 +277,33 @@ fn a_witness_that_cannot_be_read_for_a_while_stops_no_node() {
 }
 
 #[test]
+fn a_node_whose_witness_is_damaged_for_good_leaves_its_partitions_to_another() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [2, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let owner = pen.owner.clone();
+        let requests = world.store.requests_during(wait(20.0)).await;
+        let raise =
+            requests.iter().find(|request| request.is_from(&owner) && request.writes(Object::Witness));
+        world
+            .store
+            .bucket
+            .lock()
+            .damage(raise.unwrap().key.as_ref(), |bytes| *bytes.last_mut().unwrap() ^= 1);
+        cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
+
+        let began = world.now();
+        pen.write(5).await;
+        assert!(pen.owner != owner && (world.now() - began).as_secs() < 20, "{:?}", world.now() - began);
+        assert_eq!(
+            Vec::from_iter(cluster.named(|_| true).into_iter().filter(|name| cluster.has_stopped(name))),
+            [owner]
+        );
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
 fn an_object_that_is_no_descriptor_hides_no_tree() {
     stories(0..1, |world| async move {
         let (cluster, _) = scene(&world, [1, 1, 0]).await;

@@ -305,6 +305,22 @@ fn a_lost_roster_is_written_again_and_stops_nobody() {
 }
 
 #[test]
+fn a_node_that_founds_a_lost_roster_anew_stops_nobody_and_joins_the_others() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        let renewal = hold(&world, "ingest-0", |request| request.reads(Object::Roster));
+        renewal.sprung().await;
+        world.store.bucket.lock().delete("members/roster");
+        writers.cluster.add(Role::Query).await;
+        renewal.release();
+        assert!(writers.write_for(10.0).await.wait < 3.0);
+        assert_eq!(serving(&writers.cluster, "query-1").await.len(), 6);
+        writers.assert_calm(10.0).await;
+        assert_intact(&writers.tree).await;
+    });
+}
+
+#[test]
 fn a_node_on_a_very_slow_network_loses_its_partitions() {
     for_each_victim(|world, mut writers, victim| async move {
         world.network.delays.lock().insert(victim.into(), Duration::from_millis(400));

@@ -39,18 +39,17 @@ impl Membership {
 
     /// `found` was read after the store had had version `known`.
     async fn install_from_store(&self, known: u64, mut found: StoredRoster) -> Result<()> {
-        if found.version == 0 && known > 0 {
-            // If the store has gone back to before there was a roster, it has lost the witness too.
+        while found.version < known {
+            let last = self.state.lock().stored.clone();
+            // One that was deleted has no seats, or those of nodes that have started since and founded it anew.
+            if found.seats.iter().any(|seat| last.seat(seat.member.id).is_some()) {
+                return Err(self.store.has_lost(&ROSTER.into()));
+            }
+            // If the store has gone back to before all these members, it has lost the witness too.
             self.witness.confirm(Duration::ZERO, &Trace::default()).await?;
             tracing::warn!("something has deleted the roster; writing it again");
-            let last = self.state.lock().stored.clone();
-            found = self
-                .store
-                .create_roster(StoredRoster { version: last.version + UNSEEN_ROSTERS, ..last })
-                .await?;
-        }
-        if found.version < known {
-            return Err(self.store.has_lost(&ROSTER.into()));
+            let again = StoredRoster { version: last.version + UNSEEN_ROSTERS, ..last };
+            found = self.store.supersede_roster(found.version, again).await?;
         }
         self.install(&mut self.state.lock(), found);
         Ok(())
@@ -70,15 +69,22 @@ impl Membership {
             state.pulse = if coordinator.is_none() || is_my_last_life { Pulse::gone() } else { Pulse::new() };
         }
         state.has_had_seat |= stored.seat(self.me.id).is_some();
+        if stored.is_of_old_release != state.stored.is_of_old_release {
+            state.rosters_without_seat = 0;
+        }
         state.rosters_without_seat =
             if stored.seat(self.me.id).is_some() { 0 } else { state.rosters_without_seat + 1 };
-        if state.rosters_without_seat == UNSEATED_ROSTERS && !state.has_left(self.me.id) {
+        if state.rosters_without_seat == UNSEATED_ROSTERS
+            && !state.has_left(self.me.id)
+            && !stored.is_of_old_release
+        {
             tracing::warn!(
                 url = self.me.url,
                 "this node gets no work, since the coordinator cannot call it; check --advertise"
             );
         }
         self.count_twin(state, &stored);
+        self.store.share(self.witness.stores(), stored.seats.len());
         state
             .silent
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));

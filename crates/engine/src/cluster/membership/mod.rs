@@ -145,7 +145,7 @@ impl Membership {
         let coordinator = {
             let state = self.state.lock();
             // The first roster that this node has read may be a copy's.
-            let is_renewed = !state.has_had_seat && state.rosters_without_seat > 1;
+            let is_renewed = state.stored.is_of_old_release && state.rosters_without_seat > 1;
             state.stored.coordinator().filter(|_| is_renewed)?.clone()
         };
         upgrade::ask_old_owner(&*self.peers, [&coordinator, owner], tree, command).await

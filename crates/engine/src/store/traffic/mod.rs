@@ -1,7 +1,7 @@
 //! Runs each idempotent store request to an end, in a way that never answers slowness with more load.
 //!
 //! A request has a [`Class`], and goes through four steps:
-//! 1. It takes a place in its class's `window`, which narrows while the store throttles.
+//! 1. It takes a place in its class's `window`, which narrows while the store throttles, or is slow in a large cluster.
 //! 2. If its class can wait, or it is a large commit, it waits for room on the node's `link`, which earlier classes get first.
 //! 3. It is sent. If it fails, it is sent again after a pause. Writes to one name keep their `pace`.
 //! 4. If it is slow, it is raced against one of a few `copies`. Those wait longer under throttling, and on a
@@ -18,6 +18,8 @@ mod pace;
 mod tests;
 mod window;
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use copies::is_copy_of_slow_request;
@@ -31,7 +33,7 @@ pub use pace::REWRITE_INTERVAL;
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result, Role};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use window::Window;
+use window::{NARROWEST, Window};
 
 use super::replies::Throttling;
 use crate::base::{Rank, Runtime, Settings, Stage};
@@ -44,6 +46,9 @@ const BACKOFFS: std::ops::Range<Duration> = Duration::from_millis(10)..Duration:
 const THROTTLED_BACKOFF: Duration = Duration::from_millis(100);
 /// A request that takes this long makes the node test its way to the store.
 const STALL: Duration = Duration::from_millis(500);
+/// What all nodes together have at a store in one lane, while stalls are usual there. Each is a connection, and a store
+/// that slows down under them would gather more and more.
+const CROWDED_PLACES: usize = 4096;
 /// The loser of a race is left to finish, which keeps its connection, unless it has this many bytes.
 const DROPPED_BYTES: usize = 1 << 20;
 /// From this commit interval on, a batch seldom waits for two writes, and fewer of them are worth a copy.
@@ -108,6 +113,7 @@ pub struct Request<'a> {
 
 /// One class's reads or its writes, which a store has separate quotas for.
 struct Lane {
+    places: usize,
     window: Window,
     copies: Copies,
 }
@@ -120,6 +126,7 @@ pub struct Traffic {
     lanes: [[Lane; 2]; CLASSES],
     links: [Link; 2],
     last_success: Mutex<Instant>,
+    places_when_crowded: AtomicUsize,
 }
 
 /// At the slowest speed that is not yet suspicious: half of what one connection to S3 moves.
@@ -130,7 +137,11 @@ fn transfer_time(bytes: usize) -> Duration {
 impl Traffic {
     pub fn new(runtime: Runtime, settings: &Settings, role: Role) -> Self {
         let lane = |places, share, least_delay| {
-            [(); 2].map(|()| Lane { window: Window::new(places), copies: Copies::new(share, least_delay) })
+            [(); 2].map(|()| Lane {
+                places,
+                window: Window::new(places),
+                copies: Copies::new(share, least_delay),
+            })
         };
         let (prompt, patient, reads) = (DELAYS.start, DELAYS.end / 2, settings.store_reads_in_flight);
         let slow_commits = if settings.commit_interval < LONG_COMMIT_INTERVAL { 0.4 } else { 0.1 };
@@ -153,7 +164,13 @@ impl Traffic {
             lanes,
             links: Default::default(),
             last_success: Instant::now().into(),
+            places_when_crowded: CROWDED_PLACES.into(),
         }
+    }
+
+    /// So many `nodes` use so many `stores`.
+    pub fn share(&self, stores: usize, nodes: usize) {
+        self.places_when_crowded.store((CROWDED_PLACES * stores / nodes.max(1)).max(NARROWEST), Relaxed);
     }
 
     /// Waits until no read of the class is queueing.
@@ -181,8 +198,14 @@ impl Traffic {
     {
         let (Request { class, bytes, written }, metrics) = (request, &self.runtime.metrics);
         let direction = usize::from(written.is_some());
-        let (Lane { window, copies }, link) =
+        let (Lane { places, window, copies }, link) =
             (&self.lanes[class as usize][direction], &self.links[direction]);
+        let is_crowded = class > Class::Commit && copies.delay() > STALL;
+        window.open_to(if is_crowded {
+            self.places_when_crowded.load(Relaxed).min(*places)
+        } else {
+            *places
+        });
         let (allowed, transfer) = (class.deadlines() * self.deadline, transfer_time(bytes));
         let crowded = |_| Error::overloaded("too many requests are waiting for the object store");
         let enter = || async { (window.enter().await, link.enter(class, bytes).await) };

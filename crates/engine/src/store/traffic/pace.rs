@@ -4,55 +4,67 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use object_store::path::Path;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep_until};
 
 /// A tenth more than the limit, since requests do not arrive as evenly as they leave.
 pub const REWRITE_INTERVAL: Duration = Duration::from_millis(1100);
 
-/// `None` while the store is not known to have the limit.
-pub struct Pacer(Mutex<Option<Recent>>);
+/// A 429 may also have had another cause. A store that does have the limit refuses one write in this time.
+const LEARNED_FOR: Duration = Duration::from_secs(60);
+
+pub struct Pacer {
+    is_limited: bool,
+    recent: Mutex<Recent>,
+}
 
 struct Recent {
+    refused: Option<Instant>,
     written: BTreeMap<Path, Instant>,
     pruned: Instant,
 }
 
 impl Pacer {
+    /// Unless it `is_limited` for certain, only a refusal shows that.
     pub fn new(is_limited: bool) -> Self {
-        Pacer(Mutex::new(is_limited.then(Recent::new)))
+        Pacer {
+            is_limited,
+            recent: Recent { refused: None, written: BTreeMap::new(), pruned: Instant::now() }.into(),
+        }
     }
 
     /// The least time between two writes to a name.
     pub fn interval(&self) -> Duration {
-        if self.0.lock().is_some() { REWRITE_INTERVAL } else { Duration::ZERO }
+        if self.while_pacing().is_some() { REWRITE_INTERVAL } else { Duration::ZERO }
     }
 
     /// The store has refused a write as those with the limit do.
     pub fn learn_limit(&self) {
-        self.0.lock().get_or_insert_with(|| {
-            tracing::info!("the store limits writes, so each name is now written at most once a second");
-            Recent::new()
-        });
+        if self.while_pacing().is_none() {
+            tracing::info!(
+                "the store limits writes, so for a while each name is written at most once a second"
+            );
+        }
+        self.recent.lock().refused = Some(Instant::now());
     }
 
     pub fn note_write(&self, path: &Path) {
-        if let Some(recent) = &mut *self.0.lock() {
+        if let Some(mut recent) = self.while_pacing() {
             recent.note(path);
         }
     }
 
     /// True at once if the caller may write now. Otherwise waits until it is worth asking again.
     pub async fn take_turn(&self, path: &Path) -> bool {
-        let next_turn = match &mut *self.0.lock() {
-            None => return true,
-            Some(recent) => match recent.written.get(path) {
+        let next_turn = {
+            let Some(mut recent) = self.while_pacing() else { return true };
+            match recent.written.get(path) {
                 Some(&last) if last.elapsed() < REWRITE_INTERVAL => last + REWRITE_INTERVAL,
                 _ => {
                     recent.note(path);
                     return true;
                 }
-            },
+            }
         };
         sleep_until(next_turn).await;
         false
@@ -61,13 +73,15 @@ impl Pacer {
     pub async fn wait_for_turn(&self, path: &Path) {
         while !self.take_turn(path).await {}
     }
+
+    fn while_pacing(&self) -> Option<MutexGuard<'_, Recent>> {
+        let recent = self.recent.lock();
+        (self.is_limited || recent.refused.is_some_and(|refused| refused.elapsed() < LEARNED_FOR))
+            .then_some(recent)
+    }
 }
 
 impl Recent {
-    fn new() -> Self {
-        Recent { written: BTreeMap::new(), pruned: Instant::now() }
-    }
-
     fn note(&mut self, path: &Path) {
         if self.pruned.elapsed() > REWRITE_INTERVAL {
             self.written.retain(|_, last| last.elapsed() < REWRITE_INTERVAL);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -96,6 +97,49 @@ async fn writes_to_one_name_keep_a_second_apart_from_the_start_or_from_the_first
         }
         assert_eq!(node.runtime.metrics.store_throttled.get(), u64::from(!is_known));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_429_slows_writes_for_a_minute_and_not_for_good() {
+    let (node, path) = (traffic(false), Path::from("a"));
+    let (write, refuses) =
+        (Request { class: Class::Record, bytes: 0, written: Some(&path) }, Mutex::new(true));
+    let attempt = || {
+        std::future::ready(if std::mem::take(&mut *refuses.lock()) {
+            Err("429 Too Many Requests".into())
+        } else {
+            Ok(())
+        })
+    };
+    for is_paced in [true, false] {
+        let began = Instant::now();
+        for _ in 0..3 {
+            node.run(write, attempt).await.unwrap();
+        }
+        assert_eq!(began.elapsed() > Duration::from_secs(1), is_paced);
+        sleep(Duration::from_secs(60)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_among_a_hundred_has_few_reads_at_a_store_for_as_long_as_that_is_slow() {
+    let (node, open) = (traffic(false), Arc::new(()));
+    node.share(1, 100);
+    let most_at_once = async |latency_ms| {
+        let most = Mutex::new(0);
+        let read = || {
+            let (connection, mut most) = (open.clone(), most.lock());
+            *most = Arc::strong_count(&open).max(*most);
+            sleep(Duration::from_millis(latency_ms)).map(move |()| Ok(connection.as_ref().to_owned()))
+        };
+        join_all((0..1000).map(|_| node.run(READ, read))).await;
+        sleep(Duration::from_secs(10)).await;
+        most.into_inner()
+    };
+    assert!(most_at_once(900).await >= 1000);
+    assert!(most_at_once(900).await < 100);
+    most_at_once(10).await;
+    assert!(most_at_once(10).await >= 1000);
 }
 
 /// A link that its transfers share evenly, as TCP's do.

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 /// The first refusal narrows the window to this: a little over what a new bucket's 5,500 reads a second keep in flight.
 const WIDEST_THROTTLED: f64 = 160.0;
 /// Others may be what uses up the quota, and this lane must go on.
-const NARROWEST: f64 = 16.0;
+pub const NARROWEST: usize = 16;
 const HEADROOM: f64 = 1.1;
 /// A period that straddles two of the store's seconds can see far less than the quota.
 const DEEPEST_CUT: f64 = 0.6;
@@ -26,11 +26,12 @@ const CALM: Duration = Duration::from_secs(3);
 
 pub struct Window {
     places: Semaphore,
-    open: usize,
     state: Mutex<State>,
 }
 
 struct State {
+    /// The width while nothing is throttled.
+    open: usize,
     width: f64,
     /// Free and taken. Above `width` while places that must go are still taken.
     places: usize,
@@ -53,8 +54,15 @@ pub struct Place<'a> {
 
 impl Window {
     pub fn new(open: usize) -> Self {
-        let state = State { width: open as f64, places: open, period: None };
-        Window { places: Semaphore::new(open), open, state: Mutex::new(state) }
+        let state = State { open, width: open as f64, places: open, period: None };
+        Window { places: Semaphore::new(open), state: Mutex::new(state) }
+    }
+
+    pub fn open_to(&self, open: usize) {
+        let state = &mut *self.state.lock();
+        if std::mem::replace(&mut state.open, open) != open {
+            self.resize(state, if state.period.is_some() { state.width } else { f64::MAX });
+        }
     }
 
     /// Callers are served in order.
@@ -91,12 +99,12 @@ impl Window {
                 false => GROWTH * state.width,
             };
             (period.began, period.served) = (Instant::now(), Duration::ZERO);
-            self.resize(state, NARROWEST.max(width));
+            self.resize(state, width.max(NARROWEST as f64));
         }
     }
 
     fn resize(&self, state: &mut State, width: f64) {
-        state.width = width.min(self.open as f64);
+        state.width = width.min(state.open as f64);
         let wanted = state.width as usize;
         if wanted > state.places {
             self.places.add_permits(wanted - state.places);
