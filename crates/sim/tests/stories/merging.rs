@@ -125,8 +125,9 @@ fn a_small_owner_merges_its_log_only_while_no_compact_node_does() {
             world.store.requests_during(async { _ = keep_writing(&tree, &mut pen, 60).await }).await;
         assert_eq!(writers_of(&requests, Object::Data), ["compact-0"].into());
         cluster.kill("compact-0");
-        keep_writing(&tree, &mut pen, 900).await;
-        assert!(world.commits().len() < 1024);
+        let requests =
+            world.store.requests_during(async { _ = keep_writing(&tree, &mut pen, 900).await }).await;
+        assert!(writers_of(&requests, Object::Data).contains("ingest-0"));
         cluster.restart("compact-0").await;
         tree.path("query-0", pen.leaf()).await.unwrap();
     });

@@ -10,7 +10,7 @@ use crate::cluster::coordinator::{Coordinator, suspend};
 use crate::cluster::health::LEAST_PROMPTNESS;
 use crate::cluster::messages::{Plan, Report};
 use crate::cluster::pulse::Pulse;
-use crate::cluster::timing::{PROMPT, SILENT_AFTER, SLOW_WINDOW, STORE_CHECK};
+use crate::cluster::timing::{SILENT_AFTER, SLOW_WINDOW};
 use crate::format::roster::{MemberId, StoredRoster};
 
 pub struct State {
@@ -82,8 +82,8 @@ impl State {
     }
 
     pub fn doubts_coordinator(&self, patience: Duration) -> bool {
-        let waits_alone = self.report.as_ref().is_some_and(|report| report.store.wait > STORE_CHECK)
-            && self.store_checks.has_passed_within(PROMPT);
+        let waits_alone =
+            self.report.as_ref().is_some_and(|report| self.store_checks.beats(report.store.wait));
         let is_slow = waits_alone || self.pulse.promptness() < LEAST_PROMPTNESS;
         self.pulse.silence() > patience || (self.is_sound() && is_slow)
     }

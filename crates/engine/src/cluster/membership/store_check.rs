@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Membership;
 use crate::cluster::messages::StoreCheck;
-use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW, STORE_CHECK};
+use crate::cluster::timing::{HEARTBEAT, PROMPT, SLOW_WINDOW, STEADY_AFTER, STORE_CHECK};
 
 /// From the end of one test to the start of the next.
 const PAUSE: Duration = Duration::from_millis(800);
@@ -21,11 +21,24 @@ pub struct StoreChecks {
     running_since: Option<Instant>,
     /// What the last one took, for as long as that is news.
     last: Option<Duration>,
+    /// When one last ended that took over `STORE_CHECK`.
+    was_slow: Option<Instant>,
 }
 
 impl StoreChecks {
-    pub fn has_passed_within(&self, time: Duration) -> bool {
-        self.last.is_some() && self.report().wait < time
+    /// Whether this node reaches the store so much better than one that has this `wait`.
+    ///
+    /// A store that is slow for all is quick now and then, so a node that has lately waited itself needs a wider lead.
+    pub fn beats(&self, wait: Duration) -> bool {
+        let has_waited = self.was_slow.is_some_and(|ended| ended.elapsed() < STEADY_AFTER);
+        self.last.is_some()
+            && self.report().wait < PROMPT
+            && wait > STORE_CHECK + SLOW_WINDOW * has_waited.into()
+    }
+
+    fn note_end(&mut self, took: Duration) {
+        let was_slow = (took > STORE_CHECK).then(Instant::now).or(self.was_slow);
+        *self = StoreChecks { last: Some(took), was_slow, ..StoreChecks::default() };
     }
 
     pub fn report(&self) -> StoreCheck {
@@ -53,7 +66,7 @@ impl Membership {
             self.state.lock().store_checks.running_since = Some(began);
             one_key = self.until_some_key_works(one_key).await;
             took = began.elapsed();
-            self.state.lock().store_checks = StoreChecks { last: Some(took), ..StoreChecks::default() };
+            self.state.lock().store_checks.note_end(took);
             sleep(PAUSE).await;
         }
     }
