@@ -8,7 +8,6 @@ Expected: the old node refuses the append.
 PREVIOUS_ROOTLINE names a build of 0.4.0. --control leaves the old node unstarted.
 """
 
-# Open: An ingest node of 0.4.0 takes appends on an upgraded store.
 # Needs: PREVIOUS_ROOTLINE
 
 from rig_store import *

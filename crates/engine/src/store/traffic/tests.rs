@@ -130,9 +130,9 @@ async fn a_node_among_a_hundred_has_few_reads_at_a_store_for_as_long_as_that_is_
         let read = || {
             let (connection, mut most) = (open.clone(), most.lock());
             *most = Arc::strong_count(&open).max(*most);
-            sleep(Duration::from_millis(latency_ms)).map(move |()| Ok(connection.as_ref().to_owned()))
+            sleep(Duration::from_millis(latency_ms)).map(move |()| Ok(connection))
         };
-        join_all((0..1000).map(|_| node.run(READ, read))).await;
+        join_all((0..1000).map(|_| node.run(READ, read).map(drop))).await;
         sleep(Duration::from_secs(10)).await;
         most.into_inner()
     };
