@@ -121,8 +121,10 @@ impl Costs {
         assert!(is_within, "{what}: {self:#?} against {young:#?}");
     }
 
-    pub fn assert_appends_as_cheap_as(&self, young: &Costs) {
+    /// The targets that an old tree misses.
+    pub fn assert_as_quick_as(&self, young: &Costs) {
         self.assert_within(young, 1.25, "an append's requests", &|costs| costs.append.requests);
+        self.assert_within(young, 1.25, "a path's rounds", &|costs| costs.path_rounds);
     }
 
     pub fn assert_close_to(&self, young: &Costs) {
@@ -135,7 +137,7 @@ impl Costs {
         assert_within(1.25, "listings", &|costs| costs.append.listings);
         assert_within(1.25, "a path's reads", &|costs| costs.path.requests);
         assert_within(2.0, "a path's bytes", &|costs| costs.path.read_bytes);
-        assert_within(1.25, "a path's rounds", &|costs| costs.path_rounds);
+        assert_within(1.3, "a path's rounds, at worst", &|costs| costs.path_rounds);
         assert_within(1.25, "a path's reads of spans", &|costs| costs.path.span_reads);
         for node in 0..NODES.len() {
             assert_within(1.25, "memory", &|costs| costs.memory[node] as f64);

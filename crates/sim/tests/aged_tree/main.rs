@@ -57,7 +57,7 @@ fn settings() -> Settings {
 #[test]
 fn aged_tree() {
     let costs = age_through(&AGES[..2]);
-    costs[1].assert_appends_as_cheap_as(&costs[0]);
+    costs[1].assert_as_quick_as(&costs[0]);
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn aged_tree() {
 #[should_panic(expected = "an append's requests: ")] // A known issue.
 fn aged_tree_for_a_year() {
     let costs = age_through(&AGES);
-    costs.iter().for_each(|later| later.assert_appends_as_cheap_as(&costs[0]));
+    costs.iter().for_each(|later| later.assert_as_quick_as(&costs[0]));
 }
 
 fn age_through(ages: &[(&str, u64)]) -> Vec<Costs> {
