@@ -9,7 +9,7 @@ writer without locks](python-writer-without-locks.md).
 
 **Fix.** Its appends do not wait, and count as progress. The saving goes round all writers until no callback has done anything.
 
-**Cost.** Callbacks that append without end keep the process from ending, as they keep `close` from returning.
+**Cost.** Callbacks that append without end kept the process from ending, [until later](bug-callback-chain-outlives-sigterm.md).
 
 **Test.** `test_what_a_callback_appends_at_exit_goes_in_one_batch` and `test_a_chain_of_callbacks_at_exit_does_not_recurse`; the script
 `appending_callback_is_taken_for_stuck`.

@@ -8,6 +8,6 @@
 
 **Fix.** A note names its worker's parent, and a fork of the process that imported the client takes only its own children's.
 
-**Cost.** Two programs that set the same `authkey` still share their notes.
+**Cost.** Two programs that set the same `authkey` still shared their notes, [until later](bug-workers-notes-go-astray.md).
 
 **Test.** `test_a_plain_fork_leaves_a_workers_loss_to_the_program`; the script `forked_child_takes_the_workers_loss`.

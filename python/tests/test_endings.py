@@ -302,3 +302,116 @@ def test_a_plain_fork_leaves_a_workers_loss_to_the_program(program: Program, pro
     """
     status, said = program.run(text)
     assert (status, "command: 0" in said) == (1, True), said
+
+
+@pytest.mark.parametrize(
+    "search",
+    [
+        "work(); asyncio.run(handle(signal.SIGTERM))",
+        "asyncio.run(handle(signal.SIGTERM, work))",
+        "work(); signal.signal(signal.SIGTERM, signal.SIG_DFL)",
+        "work(); asyncio.run(handle(signal.SIGINT))",
+    ],
+)
+@pytest.mark.parametrize("thread", ["threading.main_thread()", "threading.current_thread()"])
+def test_sigterm_saves_after_the_program_has_put_the_default_back(
+    program: Program, tree: Tree, search: str, thread: str
+) -> None:
+    text = f"""
+    import asyncio
+    async def handle(number, then=int):
+        asyncio.get_running_loop().add_signal_handler(number, int)
+        then()
+    def search():
+        {search}
+        threading.Timer(0.2, lambda: signal.pthread_kill({thread}.ident, signal.SIGTERM)).start()
+        context.Semaphore(0).acquire()
+    worker = context.Process(target=search)
+    worker.start(), worker.join()
+    """
+    assert (program.run(text), tree.describe().nodes) == ((0, ""), 100)
+
+
+def test_a_handler_that_puts_the_default_back_keeps_its_signal(program: Program, tree: Tree) -> None:
+    text = """
+    def search():
+        work()
+        signal.signal(signal.SIGTERM, lambda *_: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(2)
+    worker = context.Process(target=search)
+    worker.start(), worker.join()
+    sys.exit(worker.exitcode)
+    """
+    assert (program.run(text), tree.describe().nodes) == ((0, ""), 100)
+
+
+@pytest.mark.parametrize(
+    ("ending", "status"),
+    [("pass", 0), ("w.wait_durable(timeout=60)", 1), ("w.wait_durable(w.first_id, timeout=60); del w", 1)],
+)
+def test_a_missed_hand_over_fails_a_program_that_learns_that_its_node_is_saved(
+    program: Program, ending: str, status: int
+) -> None:
+    text = f"""
+    from rootline.streams import Stream
+    is_back, has_run, append = threading.Event(), threading.Event(), Stream.append
+    Stream.append = lambda *call: is_back.wait() and append(*call)
+    ids = work()
+    future = w.durable(ids[0])
+    future.add_done_callback(lambda saved: saved.result())
+    future.add_done_callback(lambda _: has_run.set())
+    w._outbox._stream.transport.retry_for = 1
+    try:
+        w.close()
+    except rootline.Unavailable:
+        has_run.wait(), is_back.set()
+    {ending}
+    """
+    ended = program.run(text)
+    assert (ended[0], "a callback of a writer" in ended[1]) == (status, status == 1), ended
+
+
+@pytest.mark.parametrize(
+    "step",
+    ["w.durable(append()).add_done_callback(step)", "[w.wait_durable(append()) for _ in iter(int, 1)]"],
+)
+@pytest.mark.parametrize(("ending", "status"), [("pass", 1), ("os.kill(os.getpid(), 15); time.sleep(99)", 0)])
+def test_callbacks_that_append_without_end_let_their_process_end(
+    program: Program, tree: Tree, step: str, ending: str, status: int
+) -> None:
+    text = f"""
+    appended = context.RawValue("i")
+    def append():
+        node = w.append(None)
+        appended.value += 1
+        return node
+    def step(_):
+        {step}
+    def search():
+        global w
+        w = rootline.Client(sys.argv[1], retry_for=5).tree(tree.name).writer(linger=0.5)
+        w.durable(append()).add_done_callback(step)
+        {ending}
+    worker = context.Process(target=search)
+    worker.start(), worker.join()
+    print("appended", appended.value, file=sys.stderr, end=".")
+    """
+    ended, said = program.run(text)
+    assert (ended, f"appended {tree.describe().nodes}." in said) == (status, True), said
+
+
+def test_a_worker_that_a_callback_forked_may_handle_a_refusal(program: Program) -> None:
+    text = """
+    def explore():
+        try:
+            with tree.writer() as w:
+                w.append(w.first_id - 1)
+        except rootline.FinalError:
+            pass
+    worker = context.Process(target=explore)
+    ids = work()
+    w.durable(ids[0]).add_done_callback(lambda _: worker.start())
+    w.close(), worker.join()
+    """
+    assert program.run(text) == (0, "")

@@ -86,3 +86,28 @@ def test_pandas_keeps_every_digit_of_a_nested_time(tree: Tree, tmp_path: Path) -
     pq.write_table(tables[0], file)
     assert [event["time"] for event in pandas.read_parquet(file)["events"][0]] == times
     subprocess.run([sys.executable, "-c", f"import pandas; pandas.read_parquet({str(file)!r})"], check=True)
+
+
+@pytest.mark.parametrize("name", ["time", "parent"])
+def test_pandas_takes_a_changed_column_as_from_any_table(tree: Tree, name: str) -> None:
+    with tree.writer() as w:
+        leaf = w.append(w.append(None, [("log", "")]), [("log", "", 1)])
+    numbers = pa.array([2**62 + 1, None])
+    columns: list[Any] = [numbers.cast(pa.timestamp("ns", zone)) for zone in (None, "UTC")]
+    columns += [pa.array(values) for values in ([0.5, None], ["a", None], [True, False])]
+    columns += [numbers.cast(pa.duration("ns")), pa.array(["a", "b"]).dictionary_encode()]
+    for table in (tree.paths([leaf]), rootline.events(tree.search("log"))):
+        for column in columns:
+            changed = table.select([c for c in table.column_names if c != name]).append_column(name, column)
+            plain = changed.replace_schema_metadata().to_pandas()
+            pandas.testing.assert_series_equal(changed.to_pandas()[name], plain[name])
+
+
+def test_a_file_keeps_its_flat_numbers_in_pandas_without_the_client(tree: Tree, tmp_path: Path) -> None:
+    with tree.writer() as w:
+        root = w.append(None, [("log", "")])
+        leaf = w.append(root, [("log", "", 2**62 + 1)])
+    pq.write_table(rootline.events(tree.paths([leaf])), tmp_path / "events.parquet")
+    read = "import pandas; e = pandas.read_parquet('events.parquet'); print(e.parent[1], e.time[1])"
+    said = subprocess.check_output([sys.executable, "-c", read], cwd=tmp_path, text=True)
+    assert said == f"{root} {2**62 + 1}\n"

@@ -4,7 +4,6 @@ import asyncio
 import heapq
 import itertools
 import math
-import threading
 from collections.abc import Callable, Generator
 from concurrent.futures import CancelledError, Future
 from typing import TYPE_CHECKING, Any
@@ -26,7 +25,7 @@ class Agenda:
         self._heap: list[tuple[int, int, list[Callable[[], None]]]] = []
         self._asked = itertools.count()
         self._is_calling = False
-        self.thread = threading.Thread(target=self._run, name=name, daemon=True)
+        self.thread = exits.WriterThread(self._run, name)
 
     def add(self, node: int, call: Callable[[], None]) -> None:
         """The caller makes it if it is due already, since the thread may have ended."""
@@ -121,7 +120,8 @@ class Durable(Future[int]):
             except BaseException as error:
                 if not self._outbox.is_in_callback():  # What was raised here has not reached the caller.
                     self._outbox.is_told = was_told
-                self._outbox.callback_failed(error, is_echo=is_same(error, self._outcome.get(self._node)))
+                is_echo = is_same(error, self._outcome.get(self._node))
+                self._outbox.callback_failed(self._node, error, is_echo=is_echo)
                 if isinstance(error, KeyboardInterrupt) and not self._outbox.is_in_callback():
                     raise
             finally:

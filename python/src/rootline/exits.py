@@ -12,16 +12,19 @@ Any other death by a signal is a failure already. A worker's loss also fails the
 
 import atexit
 import functools
+import gc
 import multiprocessing.util
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from types import ModuleType
+from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from rootline import workers
+from rootline import notes, workers
+from rootline.errors import BadRequest
 
 CALLBACK_THREAD = "rootline-callbacks"
 #: Grows whenever a callback on such a thread returns, or appends while the process ends.
@@ -32,12 +35,29 @@ _savers: set[Callable[[], None]] = set()
 _losses: set[str] = set()
 #: Two threads that find one loss print it once, and neither ends the process before it is printed.
 _reporting = threading.RLock()
-#: One token for each ending that is under way.
-_endings: set[object] = set()
+#: When each ending that is under way began.
+_endings: dict[object, float] = {}
+_SIGTERM = object()
 _is_saving_over = False
 
 #: In a list, where `_wrap_everywhere` does not find it.
 _unwrapped = [os._exit]
+
+
+class WriterThread(threading.Thread):
+    def __init__(self, run: Callable[[], None], name: str) -> None:
+        super().__init__(target=run, name=name, daemon=True)
+        self.pid = os.getpid()
+
+
+class Stopped(BadRequest):
+    """Ends a callback of a worker that was told to stop. That is no failure."""
+
+
+def writer_thread() -> str | None:
+    """This thread's name, if it is a writer's. In a child that it has forked it is the main thread."""
+    thread = threading.current_thread()
+    return thread.name if isinstance(thread, WriterThread) and thread.pid == os.getpid() else None
 
 
 def is_ending() -> bool:
@@ -47,13 +67,21 @@ def is_ending() -> bool:
 
 def count_callback_step() -> None:
     global callback_steps
-    if threading.current_thread().name == CALLBACK_THREAD:
+    if writer_thread() == CALLBACK_THREAD:
         callback_steps += 1
+
+
+def refuse_late_callback(allowed_s: float) -> None:
+    """Callbacks that append without end would keep the process from ending."""
+    endings, now = _endings.copy(), time.monotonic()
+    if writer_thread() == CALLBACK_THREAD and now - min(endings.values(), default=now) > allowed_s:
+        refusal = Stopped if _SIGTERM in endings else BadRequest
+        raise refusal(f"the process began to end over {allowed_s:g} s ago, so callbacks may append no more")
 
 
 def will_save_again() -> bool:
     """Whether the saving that is under way will come back for a node that this thread appends now."""
-    return threading.current_thread().name == CALLBACK_THREAD and not _is_saving_over
+    return writer_thread() == CALLBACK_THREAD and not _is_saving_over
 
 
 def watch(save: Callable[[], None]) -> bool:
@@ -66,8 +94,12 @@ def unwatch(save: Callable[[], None]) -> None:
     _savers.discard(save)
     if not _savers:
         _sigterm.let_go()
-        if _savers and workers.is_worker():  # Another thread has just opened one.
+        if _needs_sigterm():  # Another thread has just opened one.
             _sigterm.catch()
+
+
+def _needs_sigterm() -> bool:
+    return bool(_savers) and workers.is_worker()
 
 
 def report_loss(message: str) -> None:
@@ -77,7 +109,7 @@ def report_loss(message: str) -> None:
             _losses.add(message)
             with suppress(OSError):
                 os.write(2, f"rootline: {message}\n".encode(errors="backslashreplace"))
-            workers.leave_note("lost")
+            notes.leave(notes.LOST)
 
 
 def fail_if_saving_is_over() -> None:
@@ -88,11 +120,11 @@ def fail_if_saving_is_over() -> None:
 
 @contextmanager
 def _ending() -> Iterator[None]:
-    _endings.add(token := object())
+    _endings[token := object()] = time.monotonic()
     try:
         yield
     finally:
-        _endings.discard(token)
+        _endings.pop(token, None)
 
 
 def _save() -> bool:
@@ -111,8 +143,8 @@ def _save() -> bool:
 
 
 def _report_workers() -> None:
-    for pid in workers.take_notes():
-        report_loss(f"the worker {pid} has ended, and may have lost nodes or their hand-overs")
+    for pid in notes.take():
+        report_loss(f"the worker {pid} may have lost nodes or their hand-overs")
 
 
 def _fail_if_lost() -> None:
@@ -124,16 +156,16 @@ def _fail_if_lost() -> None:
         _unwrapped[0](1)
 
 
-def _save_for_good() -> bool:
+def _save_for_good(ending: object) -> bool:
     global _is_saving_over
-    _endings.add(object())
+    _endings[ending] = time.monotonic()
     have_callbacks_run = _save()
     _is_saving_over = True
     return have_callbacks_run
 
 
 def _at_exit() -> None:
-    _save_for_good()
+    _save_for_good(object())
     _report_workers()
     try:
         if _losses:
@@ -143,7 +175,7 @@ def _at_exit() -> None:
 
 
 def _at_sigterm() -> None:
-    if _save_for_good():
+    if _save_for_good(_SIGTERM):
         workers.flush_queues()  # What nobody reads from a worker that was told to stop is not wanted.
     _fail_if_lost()
 
@@ -161,14 +193,24 @@ def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _wrap_everywhere(*ends: Callable[..., Any]) -> None:
-    """Also in the modules that have run `from os import _exit` already."""
+    """Also where they are kept already: in modules' names, in closures and in default arguments."""
+    holders = gc.get_referrers(*ends)  # Before the wrappers are among them.
+    containers = [each for each in holders if type(each) in (tuple, dict) and each is not ends]
     wrappers = {id(end): _saving_first(end) for end in ends}
+
+    def wrap_values(names: dict[str, Any]) -> None:
+        names.update({name: wrappers[id(old)] for name, old in names.copy().items() if id(old) in wrappers})
+
     for module in sys.modules.copy().values():
         if issubclass(type(module), ModuleType):
-            names = object.__getattribute__(module, "__dict__")  # `vars` would load a lazy module.
-            names.update(
-                {name: wrappers[id(old)] for name, old in names.copy().items() if id(old) in wrappers}
-            )
+            wrap_values(object.__getattribute__(module, "__dict__"))  # `vars` would load a lazy module.
+    for holder in holders + gc.get_referrers(*containers):
+        if type(holder) is CellType:
+            holder.cell_contents = wrappers.get(id(holder.cell_contents), holder.cell_contents)
+        elif type(holder) is FunctionType:
+            wrap_values(holder.__kwdefaults__ or {})
+            if any(id(old) in wrappers for old in holder.__defaults__ or ()):
+                holder.__defaults__ = tuple(wrappers.get(id(old), old) for old in holder.__defaults__ or ())
 
 
 def _before_queues_close() -> None:
@@ -196,7 +238,7 @@ def _forget_parent() -> None:
 
 
 # On import and not with the first writer: `os._exit(work())` looks the function up before the work.
-_sigterm = workers.Sigterm(_at_sigterm, _unwrapped[0])
+_sigterm = workers.Sigterm(_needs_sigterm, _at_sigterm, _unwrapped[0])
 atexit.register(_at_exit)
 _wrap_everywhere(os._exit, os.execv, os.execve)
 _add_finalizers()

@@ -1,7 +1,8 @@
 """Keeps 64-bit numbers exact on their way into pandas, which makes floats of integers with a null among them.
 
-A schema's metadata can name a dtype for each column. For `parent` and a flat `time` pandas has nullable ones.
-For the times inside `events` it has none that metadata can name, so this module registers a conversion.
+A schema's metadata can name dtypes for each column, and pyarrow takes the first that converts. Ours comes
+first: it reaches the times inside `events`, and also takes a column whose type the caller has changed. Where
+the client is not imported, pandas's own nullable ones serve for `parent` and a flat `time`.
 """
 
 import json
@@ -12,29 +13,42 @@ import pyarrow as pa
 
 #: A dtype of NumPy's that nobody uses. pyarrow passes over those, and fails on an unknown name, so a file
 #: with this metadata also opens where the client is not imported.
-_EVENTS_DTYPE = "V7400"
+_EXACT = "V7400"
 
-_DTYPES = {"parent": ("uint64", "UInt64"), "time": ("int64", "Int64"), "events": ("object", _EVENTS_DTYPE)}
+_DTYPES = {
+    "parent": ("uint64", [_EXACT, "UInt64"]),
+    "time": ("int64", [_EXACT, "Int64"]),
+    "events": ("object", [_EXACT]),
+}
 
 
 def for_pandas(*names: str) -> dict[bytes, bytes]:
     """Names only these columns, since a caller may add any other, of any type."""
     columns = [
         {"name": name, "field_name": name, "pandas_type": kind, "numpy_type": dtype, "metadata": None}
-        for name, (kind, dtype) in _DTYPES.items()
+        for name, (kind, dtypes) in _DTYPES.items()
+        for dtype in dtypes
         if name in names
     ]
     return {b"pandas": json.dumps({"index_columns": [], "columns": columns}).encode()}
 
 
 with suppress(ImportError):
+    import pandas
     from pandas.api.extensions import ExtensionDtype, register_extension_dtype
 
+    _NULLABLE: dict[pa.DataType, Any] = {pa.uint64(): pandas.UInt64Dtype(), pa.int64(): pandas.Int64Dtype()}
+
     @register_extension_dtype
-    class _ExactEvents(ExtensionDtype):
-        """No frame has this dtype: the column comes as plain objects, as it would without it."""
+    class _Exact(ExtensionDtype):
+        """No frame has this dtype: a column comes as it would without it, but for its integers."""
 
-        name, type = _EVENTS_DTYPE, object
+        name, type = _EXACT, object
 
-        def __from_arrow__(self, events: "pa.Array[Any] | pa.ChunkedArray[Any]") -> Any:
-            return events.to_pandas(integer_object_nulls=True).to_numpy(copy=True).reshape(1, -1)
+        def __from_arrow__(self, column: "pa.Array[Any] | pa.ChunkedArray[Any]") -> Any:
+            if column.type in _NULLABLE:
+                return _NULLABLE[column.type].__from_arrow__(column)
+            values = pa.table([column], ["values"]).to_pandas(integer_object_nulls=True)["values"]
+            if isinstance(values.dtype, ExtensionDtype):
+                return values.array
+            return values.to_numpy(copy=True).reshape(1, -1)

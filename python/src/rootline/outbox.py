@@ -39,11 +39,13 @@ class Outbox:
         #: Two threads, so that a callback may take its time, append, and wait for another future.
         self.completions = Agenda(self._senders, "rootline-futures")
         self.callbacks = Agenda(self._senders, exits.CALLBACK_THREAD)
-        self._keeper = threading.Thread(target=self._finish_if_abandoned, name="rootline-keeper", daemon=True)
+        self._keeper = exits.WriterThread(self._finish_if_abandoned, "rootline-keeper")
         #: The first that a callback raised, until `close` raises it or it is reported.
         self._callback_error: BaseException | None = None
-        #: What a callback raised since `close` had given its node up. It counts if a later `close` succeeds.
-        self._missed_hand_over: BaseException | None = None
+        #: By node, what callbacks raised since `close` had given it up. It counts once a later `close` or
+        #: `wait_durable` says that the node is saved after all, as they have for those before `_confirmed`.
+        self._missed_hand_overs: dict[int, BaseException] = {}
+        self._confirmed: float = 0
         self._is_closing = self._is_abandoned = False
         #: The caller knows that nodes are unsaved: a call has raised the failure, or `close` has timed out.
         self.is_told = False
@@ -54,6 +56,10 @@ class Outbox:
     def durable_until(self) -> int:
         return self._senders.durable_until
 
+    @property
+    def _callback_wait_s(self) -> float:
+        return max(self._stream.transport.retry_for, 1)
+
     def start(self) -> None:
         for thread in (self.callbacks.thread, self._keeper, self.completions.thread, *self._senders.threads):
             thread.start()
@@ -61,6 +67,8 @@ class Outbox:
 
     def add(self, parent: int | None, key: str | None, events: EventFields, size: int) -> int:
         self._check_process()
+        if exits.is_ending():
+            exits.refuse_late_callback(self._callback_wait_s)
         senders, stream_end = self._senders, self.first_id + limits.STREAM_IDS
         while True:
             batch, slot, used = senders.tail()
@@ -103,7 +111,10 @@ class Outbox:
         return None
 
     def wait_durable(self, node: int | None = None, timeout: float | None = None) -> None:
-        self._wait_until(self._end_of(node), timeout)
+        self._wait_until(end := self._end_of(node), timeout)
+        self._confirmed = max(self._confirmed, end)
+        if self._senders.given_up and end == self._end_of(None) and self._can_tell():
+            self._confirmed, self.is_told = math.inf, False  # The caller takes the outage for over.
 
     def durable(self, node: int) -> Durable:
         self._end_of(node)
@@ -124,8 +135,7 @@ class Outbox:
         if self.is_in_callback():
             return
         self.wait_for(self.completions.is_idle, COMPLETION_WAIT_S)
-        self._callback_error, self._missed_hand_over = self._callback_error or self._missed_hand_over, None
-        if failed := self._callback_error:
+        if failed := self._failed_callback():
             if not self._can_tell():
                 self._report_callback_error()
             self._callback_error = None
@@ -162,10 +172,12 @@ class Outbox:
     def is_in_callback(self) -> bool:
         return threading.current_thread() is self.callbacks.thread
 
-    def callback_failed(self, error: BaseException, *, is_echo: bool) -> None:
+    def callback_failed(self, node: int, error: BaseException, *, is_echo: bool) -> None:
+        if isinstance(error, exits.Stopped):
+            return
         if is_echo:  # Of its future's error. That the node is not saved is for the writer to tell.
             if isinstance(error, RetryableError):
-                self._missed_hand_over = fresh(error)
+                self._missed_hand_overs[node] = fresh(error)
             return
         self._callback_error = self._callback_error or error
         # At once, since someone may wait for ever for the node that the callback was to hand over.
@@ -197,6 +209,7 @@ class Outbox:
                 self._wait_for_callbacks_or_more_than(end)
             if batch.ends_stream or batch.put(slot, Batch(end, ends_stream=True)):
                 break
+        self._confirmed = math.inf
         self._senders.is_stopped = True
         self._senders.bell.ring()
 
@@ -216,7 +229,9 @@ class Outbox:
         senders.bell.ring()
         self.callbacks.thread.join()
         # A `close` may be about to raise the error.
-        self.wait_for(lambda: self._is_abandoned or not self._callback_error, math.inf)
+        self.wait_for(
+            lambda: self._is_abandoned or not (self._callback_error or self._missed_hand_overs), math.inf
+        )
         self._report_callback_error()
         exits.unwatch(self._save_at_exit)
 
@@ -229,7 +244,7 @@ class Outbox:
             self._report_loss(error)
         while not (self._is_stuck or self.is_in_callback()):
             steps = exits.callback_steps
-            if self.wait_for(self.callbacks.is_idle, max(self._stream.transport.retry_for, 1)):
+            if self.wait_for(self.callbacks.is_idle, self._callback_wait_s):
                 break
             if steps == exits.callback_steps:
                 exits.report_loss(f"a callback of a writer of {self._stream.tree} has not returned")
@@ -244,8 +259,15 @@ class Outbox:
             exits.fail_if_saving_is_over()
             raise
 
+    def _failed_callback(self) -> BaseException | None:
+        for node, error in self._missed_hand_overs.copy().items():
+            if node < self._confirmed:
+                self._callback_error = self._callback_error or error
+                self._missed_hand_overs.pop(node, None)
+        return self._callback_error
+
     def _report_callback_error(self) -> None:
-        if error := self._callback_error:
+        if error := self._failed_callback():
             exits.report_loss(f"a callback of a writer of {self._stream.tree} raised {error!r}")
             self._callback_error = None
 
@@ -266,7 +288,7 @@ class Outbox:
         """What is raised on a writer's thread, or while the process ends, cannot reach the exit status."""
         thread = threading.current_thread()
         is_in_exit_hook = thread is threading.main_thread() and not thread.is_alive()
-        return not (exits.is_ending() or is_in_exit_hook or thread.name.startswith("rootline-"))
+        return not (exits.is_ending() or is_in_exit_hook or exits.writer_thread())
 
     def _is_on_sender(self) -> bool:
         """The garbage collector runs destructors on any thread."""

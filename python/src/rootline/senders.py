@@ -14,8 +14,9 @@ from collections import deque
 from rootline.batch import Batch, EncodedBatch, Tail
 from rootline.bell import Bell
 from rootline.errors import Overloaded, RetryableError, SequenceGap, TooLarge, Unavailable
+from rootline.exits import WriterThread
+from rootline.notes import UnsavedNotes
 from rootline.streams import Stream
-from rootline.workers import UnsavedNotes
 
 #: A batch that took longer may have filled the link, so no more are let in beside it.
 BRISK_S = 10.0
@@ -50,10 +51,7 @@ class Senders:
         self._sendable = in_flight
         #: The smallest body that was refused for its size.
         self._refused_bytes = math.inf
-        self.threads = [
-            threading.Thread(target=self._send_batches, name="rootline-writer", daemon=True)
-            for _ in range(in_flight)
-        ]
+        self.threads = [WriterThread(self._send_batches, "rootline-writer") for _ in range(in_flight)]
 
     def has_ended(self) -> bool:
         return self.is_stopped or self.failure is not None

@@ -17,7 +17,7 @@ EVENTS = pa.list_(pa.struct({"kind": pa.string(), "time": pa.int64(), "body": pa
 #: One row for each node, in paths and diffs.
 NODE_SCHEMA = pa.schema({"depth": pa.uint32(), "id": pa.uint64(), "key": pa.string(), "events": EVENTS})
 
-_FOR_FORESTS = for_pandas("parent", "time", "events")
+_FOR_FORESTS = for_pandas("parent", "events")
 #: The same for nodes that are not one path. A root's parent is null.
 FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64())).with_metadata(_FOR_FORESTS)
 
@@ -35,7 +35,7 @@ def events(nodes: pa.Table, *, text: bool = False) -> pa.Table:
     kind, time, body = (pc.struct_field(flat, name) for name in ("kind", "time", "body"))
     table = owners.append_column("kind", kind).append_column("time", time.cast(pa.int64()))
     table = table.append_column("body", _as_text(body) if text else body)
-    return table.replace_schema_metadata({**(nodes.schema.metadata or {}), **for_pandas("parent", "time")})
+    return table.replace_schema_metadata({**(nodes.schema.metadata or {}), **for_pandas(*table.column_names)})
 
 
 def summary(path: pa.Table) -> PathSummary:

@@ -1,7 +1,5 @@
 """What a worker of `multiprocessing` needs to end well. A pool ends it by SIGTERM, and ignores its status."""
 
-import hashlib
-import itertools
 import multiprocessing
 import multiprocessing.queues
 import multiprocessing.util
@@ -12,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
+from typing import Any
 
 from rootline.bell import Bell
 
@@ -22,79 +20,15 @@ HANDLER_WAIT_S = 1.0
 _SAVE_NOW = 0
 #: How long the queues have to pass on what they hold, which they cannot while nobody reads them.
 FLUSH_WAIT_S = 5.0
-#: Not `tempfile.gettempdir`, which takes a lock that SIGTERM's handler could find held.
-_TEMPORARY = Path(
-    next(filter(os.path.isdir, (os.environ.get(name, "") for name in ("TMPDIR", "TEMP"))), "/tmp")
-).absolute()
-_IMPORTED_BY = os.getpid()
+#: `signal.signal` looks its C function up here at each call, so a wrapper here also reaches earlier imports.
+_C_SIGNALS: Any = vars(signal)["_signal"]
+_set_handler, _set_wakeup_fd = _C_SIGNALS.signal, signal.set_wakeup_fd
 
 
 def is_worker() -> bool:
     # A spawned worker has no parent yet while it imports the main module.
     is_starting = getattr(multiprocessing.current_process(), "_inheriting", False)
     return is_starting or multiprocessing.parent_process() is not None
-
-
-def leave_note(topic: str) -> None:
-    """For the program's first process, which fails at its end if the note is still there."""
-    if is_worker():
-        with suppress(OSError):
-            _notes().mkdir(mode=0o700, exist_ok=True)
-            _note(topic).touch()
-
-
-class UnsavedNotes:
-    """A note for each unsaved batch of a writer that SIGTERM would end unseen, since it has no handler."""
-
-    _numbers = itertools.count()
-
-    def __init__(self) -> None:
-        self.are_needed = False
-        self._first_ids: dict[str, int] = {}
-
-    def leave(self, first_id: int) -> str | None:
-        if not self.are_needed:
-            return None
-        topic = str(next(self._numbers))
-        self._first_ids[topic] = first_id
-        leave_note(topic)
-        return topic
-
-    def withdraw(self, topic: str | None) -> None:
-        if topic:
-            with suppress(OSError):
-                _note(topic).unlink()
-            self._first_ids.pop(topic, None)
-
-    def withdraw_before(self, end: float) -> None:
-        for topic, first_id in self._first_ids.copy().items():
-            if first_id < end:
-                self.withdraw(topic)
-
-
-def take_notes() -> set[str]:
-    """The process ids of the workers that have ended and left one. A plain fork takes only its children's."""
-    ended = set()
-    with suppress(OSError):
-        if not is_worker() and _notes().exists():
-            running = {str(child.pid) for child in multiprocessing.active_children()}
-            for note in _notes().iterdir():
-                pid, parent, _ = note.name.split("-")
-                if pid not in running and os.getpid() in (_IMPORTED_BY, int(parent)):
-                    ended.add(pid)
-                    note.unlink()
-            _notes().rmdir()
-    return ended
-
-
-def _note(topic: str) -> Path:
-    return _notes() / f"{os.getpid()}-{os.getppid()}-{topic}"
-
-
-def _notes() -> Path:
-    # The key is random, and every start method passes it on.
-    program = hashlib.sha256(b"rootline" + multiprocessing.current_process().authkey).hexdigest()
-    return _TEMPORARY / f"rootline-{program[:32]}"
 
 
 def flush_queues() -> bool:
@@ -132,10 +66,15 @@ class Sigterm:
 
     A thread of its own does that, and learns of the signal through a pipe. The main thread could not: it may
     hold a lock that a callback needs, or block just after the signal has come, and so never run the handler.
+
+    While `is_needed`, a program that puts the default back, as a closing event loop does, gets this instead.
     """
 
-    def __init__(self, save: Callable[[], None], exit_now: Callable[[int], object]) -> None:
-        self._save, self._exit_now = save, exit_now
+    def __init__(
+        self, is_needed: Callable[[], bool], save: Callable[[], None], exit_now: Callable[[int], object]
+    ) -> None:
+        self._is_needed, self._save, self._exit_now = is_needed, save, exit_now
+        _C_SIGNALS.signal, vars(signal)["set_wakeup_fd"] = self._set_handler, self._set_wakeup_fd
         self._is_saved = self._has_gone_on = self._has_let_go = False
         self._bell = Bell()
         self._pipe: tuple[socket.socket, socket.socket] | None = None
@@ -149,6 +88,10 @@ class Sigterm:
             return True
         if threading.current_thread() is not threading.main_thread():
             return False
+        self._install()
+        return True
+
+    def _install(self) -> object:
         if not self._pipe:
             self._pipe = socket.socketpair()  # Under gevent, reading a real pipe would block every thread.
             self._pipe[0].settimeout(None)
@@ -156,14 +99,27 @@ class Sigterm:
             threading.Thread(target=self._stand_by, args=self._pipe[:1], daemon=True).start()
         _replace_wakeup_fd(-1, self._pipe[1].fileno())
         self._has_let_go = False
-        signal.signal(signal.SIGTERM, self._handle)
-        return True
+        return _set_handler(signal.SIGTERM, self._handle)
+
+    def _set_handler(self, number: int, handler: object, /) -> object:
+        if number != signal.SIGTERM or threading.current_thread() is not threading.main_thread():
+            return _set_handler(number, handler)
+        if handler in (signal.SIG_DFL, self._handle) and self._is_needed():
+            return self._install()
+        if self._pipe:  # The signal is now the program's own business.
+            _replace_wakeup_fd(self._pipe[1].fileno(), -1)
+        return _set_handler(number, handler)
+
+    def _set_wakeup_fd(self, fd: int, /, **options: bool) -> int:
+        if fd == -1 and self._pipe and self._is_caught():
+            return _set_wakeup_fd(self._pipe[1].fileno(), warn_on_full_buffer=False)
+        return _set_wakeup_fd(fd, **options)
 
     def let_go(self) -> None:
         """No thread can act on the signal while C code holds Python's lock, so the default is better."""
         if self._pipe and self._is_caught() and threading.current_thread() is threading.main_thread():
             self._has_let_go = True
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            _set_handler(signal.SIGTERM, _C_SIGNALS.SIG_DFL)
             _replace_wakeup_fd(self._pipe[1].fileno(), -1)
 
     def _is_caught(self) -> bool:
@@ -173,7 +129,7 @@ class Sigterm:
         if self._pipe:
             self._pipe[1].send(bytes([_SAVE_NOW]))
         if not self._pipe or self._bell.wait_for(lambda: self._is_saved, HANDLER_WAIT_S):
-            signal.signal(number, signal.SIG_DFL)
+            _set_handler(number, _C_SIGNALS.SIG_DFL)
             signal.raise_signal(number)
         self._has_gone_on = True
 
@@ -202,7 +158,7 @@ class Sigterm:
         if self._pipe:
             _replace_wakeup_fd(self._pipe[1].fileno(), -1)
             if self._is_caught():
-                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+                _set_handler(signal.SIGTERM, _C_SIGNALS.SIG_DFL)
             for end in self._pipe:
                 end.close()
             self._pipe, self._is_saved = None, False
@@ -211,5 +167,6 @@ class Sigterm:
 
 def _replace_wakeup_fd(old: int, new: int) -> None:
     """Leaves an event loop's in place, which wakes the main thread itself."""
-    if (other := signal.set_wakeup_fd(new, warn_on_full_buffer=False)) != old:
-        signal.set_wakeup_fd(other)
+    if (other := _set_wakeup_fd(new, warn_on_full_buffer=False)) != old:
+        with suppress(OSError, ValueError):  # A loop that is closing has closed it first.
+            _set_wakeup_fd(other)

@@ -9,8 +9,6 @@ callbacks, which then ran at once, had reached Python's recursion limit.
 --control: the search ends by itself after 20 nodes.
 """
 
-# Open: A process whose callbacks keep appending and asking for more callbacks never ends, even at SIGTERM.
-
 from rig import *
 
 PROGRAM = """

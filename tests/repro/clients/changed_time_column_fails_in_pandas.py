@@ -9,8 +9,6 @@ Expected: a frame, as for any Arrow table.
 --control: the columns have other names.
 """
 
-# Open: pandas refuses a table of a search or of events to which a `time` or `parent` of another type was added.
-
 import pyarrow as pa
 import rootline
 from rig import *

@@ -10,8 +10,6 @@ Expected: status 0 and no message, as with 0.4.0's client.
 --control: the main thread submits the task.
 """
 
-# Open: A worker that was forked from a writer's callback fails its program for an error that it has handled.
-
 from rig import *
 
 PROGRAM = """

@@ -1,0 +1,107 @@
+"""A worker's loss fails its own program, and nothing else does, whenever the client is imported."""
+
+import subprocess
+import sys
+from pathlib import Path
+from textwrap import dedent
+
+import pytest
+from proxy import Proxy
+from test_exits import refuse_appends
+
+from rootline import Tree
+
+START = """
+import multiprocessing, os, sys
+def work():
+    global w
+    import rootline
+    w = rootline.Client(sys.argv[1]).tree(sys.argv[2]).writer(linger=3600)
+    w.append(None)
+def work_in_a_pool():
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        pool.apply(work)
+"""
+
+
+def has_failed(text: str, url: str, tree: Tree) -> bool:
+    """By the client's verdict, and not by an exception."""
+    command = [sys.executable, "-c", START + dedent(text), url, tree.name]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    if "Traceback" in ended.stderr:
+        pytest.fail(ended.stderr)
+    return ended.returncode != 0
+
+
+@pytest.mark.parametrize(
+    "leave",
+    [
+        "(lambda end: lambda: end(0))(os._exit)",
+        "lambda end=os._exit: end(0)",
+        "lambda *, end=os._exit: end(0)",
+    ],
+)
+def test_an_exit_that_a_function_took_before_the_import_saves(tree: Tree, proxy: Proxy, leave: str) -> None:
+    assert not has_failed(f"leave = {leave}; work(), leave()", proxy.url, tree)
+    assert tree.describe().nodes == 1
+
+
+def test_a_workers_loss_fails_a_program_that_has_changed_its_temporary_folder(
+    tree: Tree, proxy: Proxy, tmp_path: Path
+) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    text = f"""
+    import rootline
+    os.environ["TMPDIR"] = {str(tmp_path)!r}
+    worker = multiprocessing.get_context("spawn").Process(target=exec, args=[{START + "work()"!r}, {{}}])
+    worker.start(), worker.join()
+    """
+    assert has_failed(text, proxy.url, tree)
+
+
+def test_a_workers_loss_fails_its_own_program_among_two_with_one_authkey(tree: Tree, proxy: Proxy) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    start = f"import multiprocessing as m, rootline; m.current_process().authkey = b'{tree.name}'"
+    text = f"""
+    {start}
+    import subprocess
+    work_in_a_pool()
+    subprocess.run([sys.executable, "-c", {start!r}], check=True)
+    """
+    assert has_failed(text, proxy.url, tree)
+
+
+@pytest.mark.parametrize("text", ["import rootline; work_in_a_pool()", "work_in_a_pool(); import rootline"])
+def test_a_workers_loss_fails_a_program_whose_temporary_folder_takes_no_file(
+    tree: Tree, proxy: Proxy, text: str
+) -> None:
+    """Permissions would not stop the superuser."""
+    refuse_appends(proxy, 409, "conflict")
+    assert has_failed(f"os.environ['TMPDIR'] = '/proc'; {text}", proxy.url, tree)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_grandchilds_unsaved_nodes_are_lost_only_once_it_has_ended(
+    tree: Tree, proxy: Proxy, is_lost: bool
+) -> None:
+    text = f"""
+    import atexit, threading
+    context = multiprocessing.get_context("fork")
+    has_appended, is_ready, has_looked = (context.Semaphore(0) for _ in range(3))
+    atexit.register(has_looked.release)
+    import rootline
+    def work_on_a_thread():
+        thread = threading.Thread(target=work)
+        thread.start(), thread.join()
+        has_appended.release(), has_looked.acquire(timeout=20)
+    def start_a_grandchild():
+        grandchild = context.Process(target=work_on_a_thread)
+        grandchild.start(), has_appended.acquire()
+        if {is_lost}:
+            grandchild.terminate()
+            os.waitid(os.P_PID, grandchild.pid, os.WEXITED | os.WNOWAIT)
+        is_ready.release()
+    context.Process(target=start_a_grandchild).start()
+    is_ready.acquire()
+    """
+    assert (has_failed(text, proxy.url, tree), tree.describe().nodes) == (is_lost, int(not is_lost))
