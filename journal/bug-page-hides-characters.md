@@ -8,6 +8,6 @@
 
 **Fix.** They are Unicode's controls, formats, separators and default ignorables. A body that is not UTF-8 keeps its line ends.
 
-**Cost.** An emoji with a joiner or a variation selector shows those as escapes.
+**Cost.** An emoji with a joiner or a variation selector showed those as escapes, [until later](bug-page-escapes-emoji.md).
 
 **Test.** `test_messages_that_look_alike_are_spelled_out`, `test_a_trace_with_a_stray_byte_keeps_its_lines`.

@@ -41,7 +41,7 @@ def test_a_tree_that_is_created_again_replaces_the_old_one(
     append(again, *[("crash", "of the new tree")] * 9)
     expect(page.locator(".results")).to_contain_text(re.compile("9 (crashes|nodes|new nodes)"))
     expect(page.get_by_text("of the old tree")).to_have_count(0)
-    expect(page.locator(".facts")).not_to_contain_text("1 node")
+    expect(page.locator(".facts")).to_contain_text("9 nodes")
     expect(page.get_by_role("alert")).to_have_count(0)
 
 

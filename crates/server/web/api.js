@@ -36,17 +36,47 @@ export async function readIncarnation(tree, signal) {
   }
 }
 
-/** `paging` may have `limit`, `cursor` and `since`. */
+/** The server takes 32 KiB of address and headers, and a pattern may need 12 of them. */
+const KINDS_BYTES = 18_000;
+
+/** `kinds` in lists that each fit a request. There is at least one. */
+function fittingLists(kinds) {
+  const lists = [[]];
+  let bytes = 0;
+  for (const kind of kinds) {
+    const size = String(new URLSearchParams({ "": `${kind},` })).length;
+    if (bytes + size > KINDS_BYTES) {
+      lists.push([]);
+      bytes = 0;
+    }
+    lists.at(-1).push(kind);
+    bytes += size;
+  }
+  return lists;
+}
+
+/** `paging` may have `limit`, `cursor` and `since`. Kinds that are too many to send are picked out here. */
 export async function searchEvents(tree, filter, paging, signal) {
-  const page = await get(`/${tree}/events`, { ...filterValues(filter), digest: null, ...paging }, signal);
-  const nodes = page.nodes.map((node) => ({ ...node, events: withDigest(node.events, filter) }));
+  const picked = fittingLists(filter.kinds).length > 1 ? new Set(filter.kinds) : null;
+  const query = { ...filterValues(filter), digest: null, ...(picked && { kinds: null }), ...paging };
+  const page = await get(`/${tree}/events`, query, signal);
+  const wanted = (events) => withDigest(events, filter).filter(({ kind }) => picked?.has(kind) ?? true);
+  const nodes = page.nodes.map((node) => ({ ...node, events: wanted(node.events) }));
   return { ...page, nodes: nodes.filter((node) => node.events.length > 0) };
 }
 
 export async function countEvents(tree, filter, grouping, signal) {
-  const counts = await get(`/${tree}/counts`, { ...filterValues(filter), digest: null, ...grouping }, signal);
-  const groups = withDigest(counts.groups, filter);
-  return { ...counts, groups, total: sum(groups.map((group) => group.count)) };
+  const replies = [];
+  for (const kinds of fittingLists(filter.kinds)) {
+    const query = { ...filterValues({ ...filter, kinds }), digest: null, ...grouping };
+    replies.push(await get(`/${tree}/counts`, query, signal));
+  }
+  const groups = replies.flatMap((reply) => withDigest(reply.groups, filter));
+  return {
+    groups: groups.sort((a, b) => b.count - a.count),
+    total: sum(groups.map((group) => group.count)),
+    unknown_kinds: Object.assign({}, ...replies.map((reply) => reply.unknown_kinds)),
+  };
 }
 
 export function readChildren(tree, id, paging, signal) {

@@ -97,11 +97,15 @@ export function byteSize(bytes) {
 }
 
 /** Controls, what is drawn as nothing, and what is drawn as a plain space. */
-const HIDDEN = /(?![\t\n \u3000])[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]/gu;
+const HIDDEN = /(?![\t\n \u3000])[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]/v;
+/** Its joiners and selectors change what is drawn. The look ahead spares other text the long list. */
+const EMOJI = /(?=\p{Extended_Pictographic}|.\ufe0f\u20e3)\p{RGI_Emoji}/v;
+const EMOJI_OR_HIDDEN = new RegExp(`(${EMOJI.source})|${HIDDEN.source}`, "gv");
 
 /** Spells out the characters that are invisible or that reorder the text around them. CRLF is a line's end. */
 export function visibleLines(text) {
-  return text.replaceAll("\r\n", "\n").replace(HIDDEN, (character) => escapeCode(character.codePointAt(0)));
+  const spelled = (found, emoji) => emoji ?? escapeCode(found.codePointAt(0));
+  return text.replaceAll("\r\n", "\n").replace(EMOJI_OR_HIDDEN, spelled);
 }
 
 /** The same on one line, for kinds, keys and messages. */

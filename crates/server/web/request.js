@@ -52,6 +52,8 @@ async function requestOnce(url, token, json, mostBytes, signal) {
     body = parse(await readText(response, mostBytes));
   } catch (error) {
     if (error instanceof ApiError) throw error;
+    if ([414, 431].includes(response?.status))
+      throw new ApiError({ code: "too_large", message: "The request is too long. Choose fewer kinds." });
     const message = response
       ? `The reply (HTTP ${response.status}) was not whole.`
       : "The server does not answer.";

@@ -17,9 +17,10 @@ let previous = null;
  * Returns the bar, and `showKinds(description, chosen)` to fill it with the tree's kinds.
  * `extras` stand at its end, and a change of filter also sets the parameters in `resets`.
  */
-export function filterBar({ tree, filter }, { extras = null, resets = {} } = {}) {
+export function filterBar({ view, tree, ids, filter }, { extras = null, resets = {} } = {}) {
   let kinds = filter.kinds;
-  const draft = previous?.tree === tree && previous.element.isConnected ? previous.draft(filter) : null;
+  const place = String([view, tree, ids]);
+  const draft = previous?.place === place && previous.element.isConnected ? previous.draft(filter) : null;
   const given = draft?.given ?? (filter.contains || filter.regex);
   let isPattern = draft?.isPattern ?? (filter.regex !== "" && filter.contains === "");
   let asked = filter;
@@ -31,7 +32,7 @@ export function filterBar({ tree, filter }, { extras = null, resets = {} } = {})
   };
   const apply = (values) => {
     const typed = fromBox(text.value, given);
-    const [contains, regex] = isPattern ? ["", typed] : [typed, filter.contains && filter.regex];
+    const [contains, regex] = isPattern ? ["", typed] : [typed, typed && filter.contains && filter.regex];
     change({ contains, regex, digest: regex === filter.regex ? filter.digest : null, ...values });
   };
   const placeholder = () => (isPattern ? "Regular expression" : "Exact text in the body");
@@ -142,7 +143,7 @@ export function filterBar({ tree, filter }, { extras = null, resets = {} } = {})
   };
   showKinds(lastDescription(tree));
   previous = {
-    tree,
+    place,
     element,
     draft: (next) =>
       ["contains", "regex"].every((name) => next[name] === (asked[name] ?? ""))

@@ -7,9 +7,15 @@ const HUES = 7;
 const CRASH_WORDS = [
   "crash(ed|es)?|panic(ked|s)?|fatal|fail(ed|s|ures?)?|violat\\w+|assert(s|ions?)?|errors?|bugs?",
   "abort(ed|s)?|exceptions?|oom(kill(ed)?)?|deadlock(ed|s)?|coredump(ed|s)?",
-  "(a|hwa|ka|l|m|t|ub)san|saniti[sz]ers?|seg(mentation)?faults?|segv|sig(segv|abrt|bus|ill|fpe|kill|trap|sys)",
+  "(a|hwa|ka|l|m|t|ub)san|seg(mentation)?faults?|segv|sig(segv|abrt|bus|ill|fpe)",
 ];
 const CRASH = new RegExp(`^(${CRASH_WORDS.join("|")})$`);
+/** These are crashes only as the whole name: `send_SIGKILL` and `sanitizer_coverage` are none. */
+const CRASH_NAMES = [
+  "sig(kill|trap|sys)",
+  "((hw|kernel)?address|thread|memory|leak|undefined(behaviou?r)?)?saniti[sz]ers?(reports?)?",
+];
+const CRASH_NAME = new RegExp(`^(${CRASH_NAMES.join("|")})$`, "i");
 const PASS = /^(pass(ed|es)?|ok|success|succeeded)$/;
 
 /**
@@ -23,7 +29,8 @@ function hasWord(kind, word) {
 }
 
 export const soundsLikePass = (kind) => hasWord(kind, PASS);
-export const soundsLikeCrash = (kind) => hasWord(kind, CRASH) && !soundsLikePass(kind);
+export const soundsLikeCrash = (kind) =>
+  (hasWord(kind, CRASH) && !soundsLikePass(kind)) || CRASH_NAME.test(kind.replace(/[^a-z]/gi, ""));
 
 /** The kinds that end a run badly and well: those that the address names, or else those that sound so. */
 export function outcomeKinds({ events_by_kind }, params = new URLSearchParams()) {

@@ -36,36 +36,58 @@ export class Arrivals {
     Object.assign(this.#kept, { began: since, since, kinds });
   }
 
-  /** Takes what is new. Kinds that were not followed so far are sought from the beginning. */
+  /** Takes what is new. Nothing changes until all is read, so a failure loses and repeats nothing. */
   async take(kinds) {
     const kept = this.#kept;
     if (kept.began === null) return;
-    await this.#read(kept.since, kept.kinds, ({ since }) => (kept.since = since));
-    const added = kinds.filter((kind) => !kept.kinds.includes(kind));
-    if (added.length > 0) await this.#read(kept.began, added, () => (kept.kinds = kinds));
-  }
-
-  /** Nothing counts until all pages are here, so a failure among them loses and repeats nothing. */
-  async #read(since, kinds, done) {
-    const { search, row, isListed, signal } = this.#view;
-    const shown = new Set(this.#kept.nodes.map(({ id }) => id));
-    let [page, latest, found] = [{ cursor: null }, [], 0];
     try {
-      do {
-        page = await search({ since, cursor: page.cursor, limit: READ_AT_ONCE }, kinds);
-        const fresh = page.nodes.filter(({ id }) => !shown.has(id) && !isListed(id));
-        [latest, found] = [[...latest, ...fresh].slice(-MOST_ARRIVALS), found + fresh.length];
-        await afterClick(signal);
-        if (page.cursor !== null) this.#showHead(` Reading more: ${number(found)} so far…`);
-      } while (page.cursor !== null);
-      done(page);
-      this.#kept.count += found;
-      this.#kept.nodes = [...latest.reverse(), ...this.#kept.nodes].slice(0, MOST_ARRIVALS);
-      this.#list.prepend(...latest.map(row));
-      while (this.#list.childElementCount > MOST_ARRIVALS) this.#list.lastChild.remove();
+      const again = String(kinds.toSorted()) !== String(kept.kinds.toSorted()) ? await this.#readAgain(kinds) : null;
+      const fresh = await this.#read(kept.since, kinds);
+      // What has come since `again` is listed now, and counted next time.
+      const { count, since } = again ?? { count: kept.count + fresh.count, since: fresh.since };
+      const all = [...fresh.latest, ...(again?.latest ?? kept.nodes)];
+      const nodes = [...Map.groupBy(all, (node) => node.id).values()].map(([first]) => first);
+      this.#showRows(nodes.slice(0, MOST_ARRIVALS));
+      Object.assign(kept, { count, since, kinds });
     } finally {
       this.#showHead();
     }
+  }
+
+  /** A new kind may have come before it was followed: in nodes that were missed, or in those that are counted. */
+  async #readAgain(kinds) {
+    const kept = this.#kept;
+    const [followed, shown] = [new Set(kept.kinds), new Map(kept.nodes.map((node) => [node.id, node]))];
+    const again = await this.#read(kept.began, kinds, (node) => {
+      if (node.events.length > shown.get(node.id)?.events.length) shown.set(node.id, node);
+      return !node.events.some(({ kind }) => followed.has(kind));
+    });
+    return { ...again, latest: [...again.latest, ...shown.values()] };
+  }
+
+  /** The `count` of all that came after the token, the `latest` of those that are wanted, and the next token. */
+  async #read(since, kinds, isWanted = () => true) {
+    const { search, isListed, signal } = this.#view;
+    let [page, latest, found] = [{ cursor: null }, [], 0];
+    do {
+      page = await search({ since, cursor: page.cursor, limit: READ_AT_ONCE }, kinds);
+      const nodes = page.nodes.filter(({ id }) => !isListed(id));
+      [latest, found] = [[...latest, ...nodes.filter(isWanted)].slice(-MOST_ARRIVALS), found + nodes.length];
+      await afterClick(signal);
+      if (page.cursor !== null) this.#showHead(` Reading more: ${number(found)} so far…`);
+    } while (page.cursor !== null);
+    return { count: found, latest: latest.reverse(), since: page.since };
+  }
+
+  /** The row of a node that stays is left alone, with its selection and its opened trace. */
+  #showRows(nodes) {
+    const rows = new Map(this.#kept.nodes.map((node, at) => [node, this.#list.children[at]]));
+    const staying = new Set(nodes);
+    for (const [node, row] of rows) if (!staying.has(node)) row.remove();
+    nodes.forEach((node, at) => {
+      if (!rows.has(node)) this.#list.insertBefore(this.#view.row(node), this.#list.children[at] ?? null);
+    });
+    this.#kept.nodes = nodes;
   }
 
   #showHead(progress = "") {

@@ -25,6 +25,7 @@ export class TreeHead {
   #signal;
   #bar;
   #kinds;
+  #saysNoNodes = false;
   #facts = h("span", { class: "facts" });
   #tabs = h("nav", { class: "tabs", "aria-label": "Views of the tree" });
   #follow = h("button", { class: "follow", title: "Show new matches as they are appended" }, "Follow");
@@ -70,6 +71,8 @@ export class TreeHead {
       if (wasEmpty && !isEmpty()) this.#setFollowing(true);
     };
     keepPolling({ poll: pollAndStay, isWanted, notices: this.notices }, this.#signal);
+    // The first nodes may have come between the description and the list.
+    keepPolling({ poll: describe, isWanted: () => this.#saysNoNodes && !isWanted() }, this.#signal);
     keepVerdictsFresh(isWanted, this.#signal);
     this.tools.append(this.#follow);
   }
@@ -99,6 +102,7 @@ export class TreeHead {
       ? [...new Set([...this.#kinds, ...outcomeKinds(description).crash])]
       : this.#kinds;
     put(this.#facts, treeFacts(description));
+    this.#saysNoNodes = description.nodes === 0;
     this.#bar.showKinds(description, kinds);
     this.#kinds = kinds;
     this.#showTabs();

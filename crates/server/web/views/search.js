@@ -108,7 +108,7 @@ class Search {
   #loadUpTo(wanted, { top, last } = {}) {
     const found = this.#found;
     const isBefore = (node, id) => /^\d+$/.test(id) && (!node || BigInt(node.id) < BigInt(id));
-    const isBeforePlace = (node) => isBefore(node, top) && isBefore(node, last);
+    const isBeforePlace = (node) => isBefore(node, top) && !this.#arrivals.has(top);
     const missing = () => {
       const [rows, end] = [found.nodes.length, found.nodes.at(-1)];
       if (rows + found.skipped < wanted) return wanted - rows - found.skipped;
