@@ -6,4 +6,5 @@
 - **Fix.** `used-names/NAME` is written after it, by `PUT` and by each takeover. With that and no descriptor, the name is `corrupt`.
 - **Cost.** A read for each takeover and each unknown name, and two for a `PUT`.
 - **Test.** `a_lost_descriptor_gives_corrupt_and_no_new_tree`; the script `lost_descriptor_gives_an_empty_tree`.
-- **Left.** A tree of 0.4.0, or a restored one, has no second record until its first append or `PUT`. The list of trees leaves such a name out. A store that denies both objects, as MinIO may with too few drives, still gives an unknown tree.
+- **Left.** A tree of 0.4.0 has no second record until its first append or `PUT`.
+- **Since.** The list of trees includes such a name, at the cost of a second listing. [MinIO may deny both objects.](bug-minio-denies-a-tree.md)

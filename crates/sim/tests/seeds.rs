@@ -1,6 +1,7 @@
 //! The random simulation: a quick fixed set of seeds, and every seed that ever failed.
 //! `examples/sweep.rs` runs more.
 
+use rootline_sim::workload::{FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES};
 use rootline_sim::workload::{FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
 use rootline_sim::world::Ending;
 
@@ -51,6 +52,18 @@ fn a_hundred_seeds_with_nodes_of_other_clusters_keep_every_promise() {
 #[test]
 fn a_hundred_seeds_with_large_events_keep_every_promise() {
     run_hundred_from(FIRST_SEED_WITH_LARGE_EVENTS);
+}
+
+#[test]
+fn seeds_that_lose_objects_of_every_kind_keep_every_promise() {
+    let total = run(FIRST_SEED_WITH_LOSSES..FIRST_SEED_WITH_LOSSES + 42);
+    assert!(total.saved_nodes > 800 && total.incidents > 120, "{total:?}");
+}
+
+#[test]
+fn seeds_whose_store_goes_back_keep_every_promise() {
+    let total = run(FIRST_SEED_THAT_GOES_BACK..FIRST_SEED_THAT_GOES_BACK + 42);
+    assert!(total.saved_nodes > 800 && total.answered_reads > 400, "{total:?}");
 }
 
 #[test]

@@ -5,8 +5,6 @@ Promise R14. Cause: lsm/continuity.rs finds the epoch of the view's end from the
 Expected: the node answers, or names the fence, and runs on.
 --control deletes nothing."""
 
-# Open: A node whose view of a log is two takeovers old stops if the first of those fences is lost.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

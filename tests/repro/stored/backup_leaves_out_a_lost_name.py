@@ -8,8 +8,6 @@ Cause: backup/files.rs `copy_names` lists only `streams/`, and never the copies 
 Expected: the same stream, or a backup that fails.
 --control loses nothing."""
 
-# Open: A backup leaves out a lost stream name whose copy is there.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -1,14 +1,13 @@
 """The store fails over to a replica that lags, while the collector's delete of merged slots is on its way. The replica has not got that merge.
 
 Promise R12 and B1: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised", and says `corrupt`.
-But the copy's nodes are gone with no error, and `verify` calls the tree sound.
 
-Cause: jobs/collect.rs, delete, is unconditional, and nothing in the copy says how long its log was.
+Cause: jobs/collect.rs, delete, is unconditional.
 
 Expected: the five nodes that the replica held are there.
 --control lets the delete land just before the failover."""
 
-# Open: A delete that a failover overtakes leaves 0 of 5 nodes, with status 200.
+# Open: A delete that a failover overtakes destroys the replica's nodes, and the tree is `corrupt`.
 
 from rig_gateway import *
 
@@ -33,4 +32,5 @@ total, path = json.loads(body).get("total"), call(query, "GET", f"/v1/trees/t/no
 print(
     f"counts: {status} {body[:150]}; the last node's path: {path}; verify exits {c.verify('t', gateway.store)[0]}"
 )
+assert status != 200 or total == 5, "the loss passes for a smaller tree"
 verdict(total != 5, f"of the replica's 5 nodes, counts give {total} with status {status}")

@@ -6,8 +6,6 @@ Cause: the record of a log's end lags by about 3 s.
 Expected: all six nodes, or an error. --control deletes nothing.
 """
 
-# Open: If a log's last 3 s are lost together with its owner, the rest reads as the whole log.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -9,8 +9,6 @@ although the partition has no watermark, so that nothing was collected. store/mo
 Expected: the copy's one node, if need be after `verify --repair`.
 --control kills the compact node before the restore."""
 
-# Open: An upload that is repeated into a restored copy makes a partition with no log `corrupt`.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

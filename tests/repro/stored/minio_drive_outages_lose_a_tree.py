@@ -10,7 +10,6 @@ apart; and Store::swap replaces a descriptor on one NoSuchKey, although the list
 Expected: the nodes refuse such a store, or the acknowledged node is there at the end. Needs MINIO.
 --control has four drives, where a quorum is left."""
 
-# Open: A lost descriptor gives an unknown tree, and `PUT` an empty one.
 # Needs: MINIO
 
 from rig_minio import *

@@ -10,8 +10,6 @@ first_that_is_no_stray, takes the lost slot for a hole.
 Expected: the tree answers, and takes appends.
 --control lets the commit land just before the failover."""
 
-# Open: A quiet log's commit that a short restore overtakes leaves the tree `corrupt`.
-
 from rig_gateway import *
 
 

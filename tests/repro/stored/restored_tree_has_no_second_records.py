@@ -9,8 +9,6 @@ next opening of that name and the next commit, which a tree that is only read ne
 Expected: each loss gives an error or the right answer.
 --control loses the same objects of the original tree."""
 
-# Open: A restored tree has no record of its logs' ends, so the loss of a last slot goes unnoticed.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

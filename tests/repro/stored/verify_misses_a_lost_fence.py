@@ -5,8 +5,6 @@ Promise R14. Cause: `verify` reads the fences that are there, and does not check
 Expected: `verify` reports the loss.
 --control deletes nothing, and expects a sound tree."""
 
-# Open: `verify` does not report a merged fence that is lost.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -8,8 +8,6 @@ reads neither: `load_descriptor` skips the record while the descriptor is there,
 Expected: the call succeeds, or `verify` names the object.
 --control flips no bit."""
 
-# Open: A damaged second record of a name stops takeovers or that name, and `verify` says sound.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -81,6 +81,8 @@ pub struct Copier {
     to_tree: u64,
     /// The prints of what the other side should have, archived runs aside, by its keys there.
     there: Mutex<FxHashMap<FileKey, (u64, Check)>>,
+    /// For any other file.
+    of_others: Mutex<Check>,
     copied: Mutex<Copied>,
 }
 
@@ -90,15 +92,17 @@ impl Copier {
         let check =
             |name| if matches!(name, FileName::Data(_)) { Check::Nothing } else { Check::SizeAndStart };
         let there = there.into_iter().map(|Listed { file, print }| (file, (print, check(file.name))));
-        Arc::new(Copier { from, to, to_tree, there: Mutex::new(there.collect()), copied: Mutex::default() })
+        let (there, of_others) = (Mutex::new(there.collect()), Mutex::new(Check::SizeAndStart));
+        Arc::new(Copier { from, to, to_tree, there, of_others, copied: Mutex::default() })
     }
 
     pub fn copied(&self) -> Copied {
         *self.copied.lock()
     }
 
-    /// From here on it looks for each file, and reads those that it has taken for copied.
+    /// From here on it reads each file that it would have taken for copied.
     pub fn doubt_what_is_there(&self) {
+        *self.of_others.lock() = Check::Whole;
         self.there.lock().values_mut().for_each(|(_, check)| *check = Check::Whole);
     }
 
@@ -175,7 +179,7 @@ impl Copier {
 
     async fn copy_one(&self, listed: Listed) -> Outcome<()> {
         let known = self.there.lock().get(&self.copy_of(listed.file)).copied();
-        let (print, check) = known.unwrap_or((listed.print, Check::SizeAndStart));
+        let (print, check) = known.unwrap_or((listed.print, *self.of_others.lock()));
         if print != listed.print {
             return Err(another_history().into());
         }

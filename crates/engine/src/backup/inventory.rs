@@ -5,12 +5,14 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::Result;
 use rustc_hash::FxHashSet;
+use tokio::sync::Semaphore;
 
-use super::files;
+use super::files::{self, COPIES_IN_FLIGHT};
 use super::image::PartitionImage;
 use crate::base::fault::Outcome;
 use crate::compact::is_archived;
 use crate::format::names::{FileKey, FileName};
+use crate::format::soundness::if_sound;
 use crate::jobs::collect::is_fence;
 use crate::lsm::{Partition, Storage};
 use crate::store::PAGE_OBJECTS;
@@ -18,7 +20,7 @@ use crate::store::PAGE_OBJECTS;
 const CHECKS_IN_FLIGHT: usize = 128;
 
 /// The files that no later image can need either, so another backup may be at work meanwhile. `None` if a file
-/// that this one needs is missing, or has another size.
+/// that this one needs is missing or damaged. It reads them all, as a restore would.
 pub async fn replaced_files(backup: &Arc<Storage>, image: &PartitionImage) -> Result<Option<Vec<FileKey>>> {
     match compare(backup, image).await {
         Err(fault) if fault.is_damage() => Ok(None),
@@ -37,7 +39,8 @@ async fn compare(backup: &Arc<Storage>, image: &PartitionImage) -> Outcome<Optio
     let recent = files::recent(backup, std::slice::from_ref(image)).await?;
     let recent: FxHashSet<_> = recent.into_iter().map(|listed| listed.file).collect();
     let (manifest, files) = (&*image.manifest, Partition::new(backup.clone(), image.key).files());
-    // It reads no data file that it judges, since one that is not needed may be damaged.
+    let reads = Semaphore::new(COPIES_IN_FLIGHT);
+    // The verdict does not rest on a data file's bytes, since one that is not needed may be damaged.
     let judge = async |(file, bytes): (FileKey, u64)| {
         let verdict = match file.name {
             _ if recent.contains(&file) => Verdict::Needed,
@@ -49,6 +52,10 @@ async fn compare(backup: &Arc<Storage>, image: &PartitionImage) -> Outcome<Optio
             FileName::Data(name) if is_archived(&manifest.archive, &files, name).await? => Verdict::Needed,
             _ => Verdict::Replaced,
         };
+        if matches!(verdict, Verdict::Needed) {
+            let _place = reads.acquire().await;
+            backup.store.read_whole(file, if_sound).await?;
+        }
         Outcome::Ok((file, bytes, verdict))
     };
     // The archive's files are too many to keep their names, so they are counted.

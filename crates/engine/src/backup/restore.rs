@@ -3,23 +3,26 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::try_join;
 use object_store::ObjectStore;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep_until};
 
 use super::claim::{claim_an_incarnation, confirm_claim, free_name, name_is_taken};
 use super::copier::{Copier, Destination, Origin};
-use super::image::Image;
+use super::image::{Image, PartitionImage};
 use super::{Copied, MOST_SNAPSHOTS, files, outrun, storages};
 use crate::base::{Environment, Trace};
 use crate::catalog::{Tree, note_name};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
+use crate::format::log_end::LogEnd;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, PartitionKey};
 use crate::format::rows::Term;
 use crate::format::stream_name::StreamName;
+use crate::format::watermark::Watermark;
 use crate::jobs::nudge_from_outside;
-use crate::lsm::Storage;
+use crate::lsm::{Storage, View};
 
 pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, name: &str) -> Result<Copied> {
     let [target, backup] = storages(&environment, backups, name)?;
@@ -78,7 +81,7 @@ impl Restore {
         self.copied = Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes };
         outcome?;
         self.publish(name, &image, &descriptor).await?;
-        note_name(&self.target, name).await?;
+        note_name(&self.target, name, tree.id).await?;
         Ok(tree)
     }
 
@@ -98,6 +101,10 @@ impl Restore {
                 Ok(())
             };
             self.target.store.swap(&tree.key(part.key.number).manifest(), create).await?;
+        }
+        let views = tree.prove_all(&Trace::default()).await?;
+        for (part, view) in image.partitions.iter().zip(views) {
+            write_second_records(&self.target, part, &view).await?;
         }
         restore_stream_names(copier, tree).await
     }
@@ -131,10 +138,27 @@ impl Restore {
     }
 }
 
+/// They show the loss of the manifest or of the log's last slots, also in a tree that is only ever read.
+async fn write_second_records(target: &Storage, part: &PartitionImage, view: &View) -> Result<()> {
+    let end = |stored: &mut LogEnd| {
+        if stored.end < view.end() {
+            (stored.end, stored.epoch) = (view.end(), view.epoch());
+        }
+        Ok(())
+    };
+    let mark = |stored: &mut Watermark| {
+        if part.manifest.floor > 0 {
+            stored.least = stored.least.max(part.manifest.version);
+        }
+        Ok(())
+    };
+    let (store, log_end, watermark) = (&target.store, view.key.log_end(), view.key.watermark());
+    try_join(store.swap(&log_end, end), store.swap(&watermark, mark)).await.map(drop)
+}
+
 /// Leaves out those whose streams were opened after the snapshot, so that these names can be used again.
 async fn restore_stream_names(copier: &Copier, tree: &Tree) -> Result<()> {
     let trace = &Trace::default();
-    tree.prove_all(trace).await?;
     let was_opened = async |name: StreamName| {
         let Some((first_id, number)) = name.first_id.and_then(|id| Some((id, tree.known_partition_of(id)?)))
         else {

@@ -43,11 +43,13 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
         let whole = match copy_all(&tree, &backup, &copier, previous.as_ref(), archived_to).await? {
             Some(whole) => whole,
             None => {
-                tracing::warn!("the backup has lost files; looking for each, and copying what is missing");
+                tracing::warn!(
+                    "files of the backup are lost or damaged; comparing each, and copying those again"
+                );
                 copier.doubt_what_is_there();
                 let whole = copy_all(&tree, &backup, &copier, previous.as_ref(), Vec::new()).await?;
                 whole.ok_or_else(|| {
-                    Error::unavailable("something deletes the backup's files as they are copied")
+                    Error::unavailable("something deletes or damages the backup's files as they are copied")
                 })?
             }
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -135,10 +136,11 @@ impl Catalog {
 
     /// Every name that has a descriptor, live or not.
     pub async fn names(&self) -> Result<Vec<String>> {
-        let listed = self.list().await?;
+        let listed = self.list(names::CATALOG).await?;
         Ok(listed.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
     }
 
+    /// A name whose descriptor is lost counts as live.
     pub async fn live_names(&self) -> Result<Vec<String>> {
         let (store, known) = (&self.storage.store, &self.liveness.lock().clone());
         let look = |ObjectMeta { location, e_tag, .. }| async move {
@@ -146,25 +148,37 @@ impl Catalog {
             // What is read may be newer than the ETag, which then never comes back: versions rise.
             let is_live = match cached {
                 Some(&is_live) => is_live,
-                None => store.load::<Descriptor>(&location, &Trace::default()).await?.state == State::Live,
+                None => {
+                    let name = location.filename().unwrap_or_default();
+                    load_descriptor(store, name, &Trace::default()).await?.state == State::Live
+                }
             };
             Result::<_>::Ok(((location, e_tag.unwrap_or_default()), is_live))
         };
-        let listed = stream::iter(self.list().await?);
+        let (listed, used) = try_join(self.list(names::CATALOG), self.list(names::USED_NAMES)).await?;
+        let mut lost: BTreeSet<_> = used.iter().filter_map(|used| used.location.filename()).collect();
+        listed.iter().filter_map(|object| object.location.filename()).for_each(|name| _ = lost.remove(name));
+        let listed = stream::iter(listed);
         let liveness: BTreeMap<_, _> =
             listed.map(look).buffered(DESCRIPTOR_READS_IN_FLIGHT).try_collect().await?;
         let live = liveness.iter().filter(|(_, is_live)| **is_live);
-        let names = live.filter_map(|((path, _), _)| path.filename()).map(String::from).collect();
+        let names = live
+            .filter_map(|((path, _), _)| path.filename())
+            .chain(lost)
+            .sorted()
+            .map(String::from)
+            .collect();
         *self.liveness.lock() = Arc::new(liveness);
         Ok(names)
     }
 
     /// Leaves out what something else has put there under a key that no tree can have.
-    async fn list(&self) -> Result<Vec<ObjectMeta>> {
-        let mut listed = self.storage.store.list(&names::CATALOG.into()).await?;
+    async fn list(&self, folder: &str) -> Result<Vec<ObjectMeta>> {
+        let mut listed = self.storage.store.list(&folder.into()).await?;
         listed.retain(|ObjectMeta { location, .. }| {
             let name = location.filename().unwrap_or_default();
-            rootline_protocol::validate_tree_name(name).is_ok() && *location == names::descriptor(name)
+            rootline_protocol::validate_tree_name(name).is_ok()
+                && *location == Path::from_iter([folder, name])
         });
         Ok(listed)
     }

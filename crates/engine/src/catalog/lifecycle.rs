@@ -9,17 +9,17 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rootline_protocol::{Code, Result, limits};
+use rootline_protocol::{Code, Error, Result, limits};
 use tokio::time::sleep;
 
 use super::closing::close;
-use super::used_names::load_descriptor;
+use super::used_names::{load_descriptor, noted_incarnation};
 use super::{Tree, note_name, unknown_tree};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
-use crate::format::names;
+use crate::format::names::{self, PartitionKey};
 use crate::format::record::Record;
 use crate::lsm::Storage;
 
@@ -38,7 +38,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
         let seen = load_descriptor(&storage.store, name, &Trace::default()).await?.version;
         let change = |descriptor: &mut Descriptor| {
             if descriptor.version < seen {
-                return Err(Fault::Missing(names::descriptor(name).into()).into());
+                return Err(lost_descriptor(name));
             } else if descriptor.state == State::Absent {
                 descriptor.state = State::Live;
                 descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
@@ -54,7 +54,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
             Ok(())
         };
         let descriptor = storage.store.swap(&names::descriptor(name), change).await?;
-        note_name(storage, name).await?;
+        note_name(storage, name, descriptor.current.id).await?;
         if descriptor.state != State::Live {
             finish_drop(storage, name, &descriptor).await?;
         } else if let Some(partitions) = Some(descriptor.current.partitions).filter(|&has| Some(has) < wanted)
@@ -86,9 +86,15 @@ pub async fn add_bank(tree: &Tree, partition: u16, full: u16) -> Result<()> {
     Ok(())
 }
 
+fn lost_descriptor(name: &str) -> Error {
+    Fault::Missing(names::descriptor(name).into()).into()
+}
+
 async fn change_live(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()> {
     let change = |descriptor: &mut Descriptor| {
-        if descriptor.state != State::Live || descriptor.current.id != tree.id {
+        if descriptor.version == 0 {
+            return Err(lost_descriptor(&tree.name));
+        } else if descriptor.state != State::Live || descriptor.current.id != tree.id {
             return Err(unknown_tree(&tree.name));
         }
         change(descriptor);
@@ -102,10 +108,8 @@ async fn change_live(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()
 pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<Descriptor> {
     let path = names::descriptor(name);
     let found = match load_descriptor(&storage.store, name, &Trace::default()).await {
-        Err(error)
-            if error.code == Code::Corrupt && only.is_none() && give_up_if_damaged(storage, name).await? =>
-        {
-            return Ok(Descriptor::default());
+        Err(error) if error.code == Code::Corrupt && only.is_none() => {
+            return give_up_if_damaged(storage, name).await?.ok_or(error);
         }
         found => found?,
     };
@@ -113,7 +117,9 @@ pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Res
         return Err(unknown_tree(name));
     }
     let change = |descriptor: &mut Descriptor| {
-        if descriptor.state == State::Live && descriptor.current.id == found.current.id {
+        if descriptor.version == 0 {
+            return Err(lost_descriptor(name));
+        } else if descriptor.state == State::Live && descriptor.current.id == found.current.id {
             descriptor.state = State::Dropping;
         }
         Ok(())
@@ -140,16 +146,35 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
     storage.store.swap(&names::descriptor(name), change).await.map(drop)
 }
 
-/// Nothing says which files were the tree's, so they stay. No node can renew the descriptor, and the wait outlasts
-/// what any remembers of it. Versions rise more slowly than the clock, so the new one is above theirs.
-async fn give_up_if_damaged(storage: &Storage, name: &str) -> Result<bool> {
+/// Step 1 for a damaged descriptor. No node can renew it, and the wait outlasts what any remembers of it. Versions rise
+/// more slowly than the clock, so the new one is above theirs. The files stay unless the name's second record has their
+/// incarnation.
+async fn give_up_if_damaged(storage: &Storage, name: &str) -> Result<Option<Descriptor>> {
     let path = names::descriptor(name);
     let found = storage.store.examine(&path, |bytes| Descriptor::decode(&bytes)).await?;
     if !matches!(found.content, Err(Fault::Damaged(_))) {
-        return Ok(false);
+        return Ok(None);
     }
     sleep(storage.settings.descriptor_lifetime).await;
-    let mut absent = Descriptor { version: storage.runtime.unix_ms(), ..Descriptor::default() };
-    absent.banks.first = storage.runtime.random() as u16 % BANKS;
-    storage.store.replace(&path, found, absent.encode()).await
+    let mut given_up = Descriptor { version: storage.runtime.unix_ms(), ..Descriptor::default() };
+    given_up.banks.first = storage.runtime.random() as u16 % BANKS;
+    if let Some(id) = noted_incarnation(&storage.store, name).await? {
+        (given_up.state, given_up.current.id) = (State::Dropping, id);
+        given_up.grow_to(stored_partitions(storage, id).await?);
+    }
+    Ok(storage.store.replace(&path, found, given_up.encode()).await?.then_some(given_up))
+}
+
+/// Enough to cover each that has an object. It lists one object of each.
+async fn stored_partitions(storage: &Storage, tree: u64) -> Result<u16> {
+    let folder = names::tree_folder(tree);
+    let (mut after, mut count) = (folder.clone(), 1);
+    while let Some(object) = storage.store.list_page(&folder, &after, 1).await?.pop()
+        && let Some(Ok(number)) = object.location.parts().nth(2).map(|part| part.as_ref().parse::<u16>())
+    {
+        count = count.max(number.saturating_add(1));
+        // This sorts after all that a partition has.
+        after = PartitionKey { tree, number }.folder().path().join("z").max(object.location);
+    }
+    Ok(count)
 }

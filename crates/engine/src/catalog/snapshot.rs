@@ -137,7 +137,8 @@ impl Tree {
             return Ok(true);
         }
         for (number, end) in ends.into_iter().filter(|&(number, _)| number < self.partition_count()) {
-            self.partition(number).check_fences_around(end, trace).await?;
+            let partition = self.partition(number);
+            partition.check_fences_around(&partition.known().manifest, end, trace).await?;
         }
         Ok(false)
     }

@@ -70,6 +70,10 @@ impl Root for Manifest {
         self.jobs.discard_files(replaced.iter().copied());
     }
 
+    fn irreplaceable_files(&self) -> Vec<u64> {
+        self.named_files().collect()
+    }
+
     fn searched_to(&mut self) -> &mut String {
         &mut self.searched_to
     }

@@ -338,8 +338,12 @@ impl Compactor {
         lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
         for old in store.load::<Descriptor>(&path, &Trace::default()).await?.retired {
             let partitions = (0..old.partitions).map(|number| PartitionKey { tree: old.id, number });
-            try_join_all(partitions.map(|key| collect::collect_dropped(&self.storage, name, key))).await?;
+            let collect = |key| collect::collect_dropped(&self.storage, name, key);
+            let had_claims = try_join_all(partitions.clone().map(collect)).await?;
             collect::collect_derived(&self.storage, old.id).await?;
+            let with_jobs = partitions.zip(had_claims).filter(|(_, had_claims)| *had_claims);
+            try_join_all(with_jobs.map(|(key, _)| collect::collect_stragglers(self.storage.clone(), key)))
+                .await?;
             let forget = |descriptor: &mut Descriptor| {
                 if let Some(first) = descriptor.retired.iter().position(|retired| *retired == old) {
                     descriptor.retired.remove(first);

@@ -1,4 +1,4 @@
-//! A second record of how long a log is. It lags by a few seconds.
+//! A second record of how long a log is. It covers every commit that was acknowledged.
 
 use serde::{Deserialize, Serialize};
 

@@ -16,6 +16,7 @@ pub const FILES_IN_FLIGHT: usize = 8;
 pub const BACKUP_RECORD: &str = "snapshot";
 pub const DISPLACED: &str = "displaced";
 pub const CATALOG: &str = "catalog";
+pub const USED_NAMES: &str = "used-names";
 pub const ROSTER: &str = "members/roster";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
@@ -42,7 +43,7 @@ pub fn descriptor(tree: &str) -> Path {
 
 /// It shows that the name has a descriptor.
 pub fn used_name(tree: &str) -> Path {
-    Path::from_iter(["used-names", tree])
+    Path::from_iter([USED_NAMES, tree])
 }
 
 /// Second copies of the streams' names.
@@ -115,6 +116,11 @@ pub fn is_value_file(data_file: u64) -> bool {
 
 pub fn job_of(data_file: u64) -> u64 {
     data_file >> FILE_NUMBER_BITS
+}
+
+/// Format 4 counted jobs, and no count is near the milliseconds of the year 2004.
+pub fn is_numbered_by_clock(data_file: u64) -> bool {
+    job_of(data_file) >= 1 << 40
 }
 
 /// The directory of a partition that a listing meets after the key `after`'s. Empty after the last.

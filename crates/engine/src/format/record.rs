@@ -27,7 +27,7 @@ pub trait Record: Serialize + DeserializeOwned {
 
 /// A record that is replaced with If-Match. An ETag is a hash of the content, so each version carries a
 /// rising number: otherwise a value that came back would pass a stale swap.
-pub trait Versioned: Record + Clone + Default + PartialEq {
+pub trait Versioned: Record + Clone + Default + PartialEq + Sync {
     fn version(&mut self) -> &mut u64;
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A store that was restored takes any slot, though no reader could reach it. So a commit also needs reads,
 //! begun after its batches came, which show that the slots before are still there. On a busy log they run beside
-//! the write.
+//! the write. Last comes the record of the log's end, beside the next slot.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -72,7 +72,6 @@ pub struct Log {
     epoch: Epoch,
     pub nudger: Arc<Nudger>,
     pub recent: RecentSlots,
-    end: Arc<EndRecorder>,
     state: Mutex<State>,
     /// Told when a group becomes worth a slot of its own.
     filled: Notify,
@@ -86,8 +85,18 @@ struct State {
     pace: Pace,
     waiting: VecDeque<Group>,
     writing: bool,
+    /// The commits that wait for the record of the log's end.
+    unrecorded: Vec<Landed>,
+    /// A task has it while any does.
+    recorder: Option<EndRecorder>,
     /// A write lost its slot or may still land, so this log may never write again.
     failed: bool,
+}
+
+struct Landed {
+    number: u64,
+    at: Instant,
+    succeeded: oneshot::Sender<()>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -147,19 +156,12 @@ impl Log {
             pace: Pace::new(partition.storage.settings.commit_interval),
             waiting: VecDeque::new(),
             writing: false,
+            unrecorded: Vec::new(),
+            recorder: Some(EndRecorder::new(partition.clone(), epoch)),
             failed: false,
         };
         let recent = RecentSlots::after(partition.clone(), epoch.start);
-        let end = EndRecorder::new(partition.clone(), epoch, nudger.clone());
-        Arc::new(Log {
-            partition,
-            epoch,
-            nudger,
-            recent,
-            end,
-            state: Mutex::new(state),
-            filled: Notify::new(),
-        })
+        Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled: Notify::new() })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -225,18 +227,48 @@ impl Log {
     async fn write_waiting(self: Arc<Self>) {
         while let Some(group) = self.next_group().await {
             let began = Instant::now();
-            if let Err(error) = self.write(group.entries, group.bytes).await {
-                tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
-                // The slot may have landed all the same.
-                self.nudger.nudge();
-                let mut state = self.state.lock();
-                state.failed = true;
-                return state.waiting.clear();
-            }
-            let _ = group.succeeded.send(());
+            let number = match self.write(group.entries, group.bytes).await {
+                Ok(number) => number,
+                Err(error) => return self.give_up(error),
+            };
             self.nudger.nudge();
-            self.state.lock().pace.note_slot(began);
+            let mut state = self.state.lock();
+            state.pace.note_slot(began);
+            state.unrecorded.push(Landed { number, at: Instant::now(), succeeded: group.succeeded });
+            if let Some(recorder) = state.recorder.take() {
+                self.partition.storage.runtime.spawn(self.clone().record_ends(recorder));
+            }
         }
+    }
+
+    async fn record_ends(self: Arc<Self>, mut recorder: EndRecorder) {
+        loop {
+            let (end, seen, commits) = {
+                let mut state = self.state.lock();
+                let Some(last) = state.unrecorded.last() else { return state.recorder = Some(recorder) };
+                (last.number + 1, last.at, std::mem::take(&mut state.unrecorded))
+            };
+            let offered = Instant::now();
+            match recorder.raise_to(end, seen).await {
+                Ok(()) => commits.into_iter().for_each(|commit| _ = commit.succeeded.send(())),
+                Err(error) => self.give_up(error),
+            }
+            // It may have landed in a tree that was dropped and emptied meanwhile.
+            self.nudger.nudge();
+            let interval = self.partition.storage.store.rewrite_interval();
+            if !interval.is_zero() {
+                sleep_until(offered + interval).await;
+            }
+        }
+    }
+
+    fn give_up(&self, error: Error) {
+        tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
+        // The slot may have landed all the same.
+        self.nudger.nudge();
+        let mut state = self.state.lock();
+        state.failed = true;
+        state.waiting.clear();
     }
 
     fn is_full(&self, group: &Group) -> bool {
@@ -268,7 +300,8 @@ impl Log {
         group
     }
 
-    async fn write(&self, mut entries: Entries, bytes: usize) -> Result<()> {
+    /// Returns the slot's number.
+    async fn write(&self, mut entries: Entries, bytes: usize) -> Result<u64> {
         let storage = &self.partition.storage;
         let (mut items, mut rows, mut tally, mut held) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
@@ -304,13 +337,12 @@ impl Log {
         let start = RecentSlots::start_of(&file);
         self.commit(file, number, turn).await?;
         self.recent.push(start);
-        self.end.raise_to(number + 1);
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
         blocks.for_each(|block| storage.cache_parents(self.partition.key.tree, block.clone()));
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&self.nudger.tree.name)).inc_by(nodes);
         storage.metrics.log_slots.inc();
-        Ok(())
+        Ok(number)
     }
 
     async fn commit(&self, file: File, number: u64, turn: Turn) -> Result<()> {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{ready, try_join};
 use object_store::path::Path;
 use rootline_protocol::{NodeId, Result, Role};
 
@@ -15,7 +15,7 @@ use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::names;
 use crate::format::stream_name::StreamName;
-use crate::store::Store;
+use crate::store::{Store, denied};
 
 /// Returns the offer that has won.
 async fn claim(store: &Store, path: &Path, offer: NodeId) -> Result<NodeId> {
@@ -30,14 +30,22 @@ impl Ingest {
     pub async fn open_named(self: &Arc<Self>, tree: Arc<Tree>, name: &str) -> Result<Routed<NodeId>> {
         let (store, path, trace) = (&self.storage.store, names::stream_name(tree.id, name), Trace::default());
         let copy = names::stream_name_copies(tree.id).join(name);
-        let load = |path| store.load::<StreamName>(path, &trace);
-        let (named, copied) = try_join(load(&path), load(&copy)).await?;
-        let value = match (named.first_id, copied.first_id) {
+        let (named, mut copied) =
+            try_join(store.load::<StreamName>(&path, &trace), store.hold::<StreamName>(&copy)).await?;
+        let value = match (named.first_id, copied.record.first_id) {
             (Some(first_id), _) => first_id,
             (None, Some(lost)) => claim(store, &path, lost).await?,
-            (None, None) => claim(store, &path, self.open_stream(tree.clone()).await?.value).await?,
+            (None, None) => {
+                if store.lists(&path).await? && store.load::<StreamName>(&path, &trace).await?.version == 0 {
+                    return Err(denied(&path));
+                }
+                claim(store, &path, self.open_stream(tree.clone()).await?.value).await?
+            }
         };
-        if copied.first_id.is_none() {
+        // This also mends a damaged copy.
+        if copied.record.first_id.replace(value).is_none()
+            && store.offer_record(&copy, copied, || ready(Ok(()))).await?.is_none()
+        {
             claim(store, &copy, value).await?;
         }
         let partition = tree.partition_of(value, &trace).await?.key.number;

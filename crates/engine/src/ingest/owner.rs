@@ -62,9 +62,9 @@ impl Owner {
         growth: Arc<Growth>,
     ) -> Result<Owner> {
         let partition = tree.partition(number);
-        // Trees of release 0.4.0 and restored ones get the second record of their names here.
+        // Trees of release 0.4.0 get the second record of their names here.
         let (fenced, noted) =
-            join(fence(&partition, SlotKind::Fence), note_name(&tree.storage, &tree.name)).await;
+            join(fence(&partition, SlotKind::Fence), note_name(&tree.storage, &tree.name, tree.id)).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.nudge();
         let (view, epoch) = noted.and(fenced)?;

@@ -33,7 +33,9 @@ const CLOSING: &str = "closing";
 ///
 /// Closing forgets the runs, and the write may reach a store that has gone back to before the drop. So it replaces
 /// only a version of the manifest that is younger than the drop.
-pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionKey) -> Result<()> {
+///
+/// Says whether a job had a claim, and so may have an upload on its way.
+pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionKey) -> Result<bool> {
     let (store, path) = (&storage.store, key.manifest());
     let announce = |manifest: &mut Manifest| {
         if !manifest.closed {
@@ -41,7 +43,7 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
         }
         Ok(())
     };
-    store.swap(&path, announce).await?;
+    let had_claims = !store.swap(&path, announce).await?.jobs.claims.is_empty();
     let descriptor: Descriptor = store.load(&names::descriptor(name), &Trace::default()).await?;
     let is_retired = descriptor.retired.iter().any(|old| old.id == key.tree);
     let close = |manifest: &mut Manifest| {
@@ -52,7 +54,7 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
         Ok(())
     };
     store.swap(&path, close).await?;
-    empty(storage, key).await
+    empty(storage, key).await.map(|()| had_claims)
 }
 
 /// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.

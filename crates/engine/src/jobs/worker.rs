@@ -8,22 +8,26 @@
 //! 3. A revoked job goes on uploading after its files were collected. Its worker records them as garbage
 //!    again, unless a swap of its own may have published them.
 //! 4. The root goes back to before a claim. Later jobs have later numbers, and a worker knows its own by their tokens.
+//! 5. The store goes back to after a claim, and loses what the job has uploaded. The swap that publishes it first looks
+//!    for each of its files.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{RemoteHandle, select_all};
+use futures::future::{RemoteHandle, select_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use rootline_protocol::Result;
+use itertools::Itertools;
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::garbage::Collector;
 use super::gate::gone_back;
 use crate::base::fault::Outcome;
-use crate::base::{Settings, Stage};
+use crate::base::{Settings, Stage, Trace};
+use crate::format::file::Extent;
 use crate::format::jobs::{Claim, ClaimId, Jobs};
-use crate::format::names::{FileName, Folder};
+use crate::format::names::{self, FileName, Folder};
 use crate::format::record::Versioned;
 use crate::lsm::Storage;
 use crate::lsm::table::Files;
@@ -41,6 +45,11 @@ pub trait Root: Versioned + Send + Sync + 'static {
     fn stage(work: &Self::Work, root: &Self) -> Stage;
     /// Takes in the result of a job whose claim has stood, and discards the files that it replaces.
     fn publish(&mut self, work: &Self::Work, output: &Self::Output, settings: &Settings);
+
+    /// The data files that the record itself names. None if it is made again when it lacks files.
+    fn irreplaceable_files(&self) -> Vec<u64> {
+        Vec::new()
+    }
 
     /// The key in the folder after which the search for orphans goes on.
     fn searched_to(&mut self) -> &mut String;
@@ -65,7 +74,30 @@ pub(super) async fn swap<T: Root>(
         change(root);
         Ok(())
     };
-    storage.store.swap(&path, change).await
+    let check = |before: &T, after: &T| {
+        let (store, files) = (storage.store.clone(), published_files(before, after));
+        async move {
+            let look = async |name| {
+                store.read(&folder.data(name).path(), Extent::first(1), &Trace::default(), |_| Some(())).await
+            };
+            store
+                .steadily(|| async {
+                    Ok(try_join_all(files.clone().into_iter().map(&look).collect_vec()).await.map(drop)?)
+                })
+                .await
+        }
+    };
+    storage.store.swap_if(&path, change, check).await
+}
+
+/// A job numbers its files from zero, and the root names its last one.
+fn published_files<T: Root>(before: &T, after: &T) -> Vec<u64> {
+    let named = after.irreplaceable_files();
+    let files_of = |job| {
+        let last = named.iter().copied().filter(|&name| names::job_of(name) == job).max()?;
+        Some(names::data_file(job, 0)..=last)
+    };
+    before.jobs().claims.iter().filter_map(|claim| files_of(claim.job)).flatten().collect()
 }
 
 /// A member must have only one for each root: it revokes the member's claims that are not its own.
@@ -160,7 +192,12 @@ impl<T: Root> Worker<T> {
         let (seen, change) = (*rehearsal.version(), |root: &mut T| change(root, false));
         let root = match rehearsal == *known {
             true => None,
-            false => Some(swap(&storage, self.folder, seen, change).await?),
+            false => match swap(&storage, self.folder, seen, change).await {
+                Err(error) if error.code == Code::Corrupt && self.has_finished() => {
+                    return Err(self.abandon_finished(error));
+                }
+                swapped => Some(swapped?),
+            },
         };
 
         self.jobs.retain(|_, job| matches!(job, Job::Running(_)));
@@ -199,6 +236,18 @@ impl<T: Root> Worker<T> {
         if let Ok((id, result)) = ended {
             self.end(id, result);
         }
+    }
+
+    fn has_finished(&self) -> bool {
+        self.jobs.values().any(|job| matches!(job, Job::Finished { .. }))
+    }
+
+    /// One of them may have lost a file, and none can be published alone.
+    fn abandon_finished(&mut self, error: Error) -> Error {
+        for job in self.jobs.values_mut().filter(|job| matches!(job, Job::Finished { .. })) {
+            *job = Job::Abandoned;
+        }
+        Error::unavailable(error.message)
     }
 
     /// Takes the results that are ready, so that one swap publishes them all.

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectMeta;
@@ -82,8 +83,17 @@ impl Partition {
         self.continuity.confirmations.fresh(&self.storage.runtime, trace, confirm).await
     }
 
-    /// For an owner that has won this slot. It may have been free only because a successor's fence was lost.
+    /// For an owner that has won this slot. It may have been free only because a successor's fence was lost, and
+    /// the store may have gone back since.
     pub async fn confirm_in_log(self: &Arc<Self>, number: u64, epoch: Epoch) -> Result<()> {
+        let check = || {
+            try_join(self.confirm_not_passed_over(number, epoch), self.confirm_slots_before(number + 1))
+                .map_ok(drop)
+        };
+        self.storage.store.steadily(check).await
+    }
+
+    async fn confirm_not_passed_over(self: &Arc<Self>, number: u64, epoch: Epoch) -> Result<()> {
         let (trace, end) = (&Trace::default(), number + 1);
         let read_next = async { Ok(self.read_slot(end, trace).await?) };
         let (next, ()) = try_join(read_next, self.reload_manifest(trace)).await?;
@@ -142,7 +152,8 @@ impl Partition {
         });
     }
 
-    /// Whether a `manifest`, read after the `view` was taken, is of the same history.
+    /// Whether a `manifest`, read after the `view` was taken, is of the same history. A lost fence that leaves it in
+    /// doubt is an error.
     pub(super) async fn continues(&self, manifest: &Manifest, view: &View, trace: &Trace) -> Result<bool> {
         if manifest.version < view.manifest.version {
             return Ok(false);
@@ -150,11 +161,15 @@ impl Partition {
         let ends_alike = view.epoch_before(manifest.floor.min(view.end())) == Some(manifest.epoch.id);
         // A fence after the last commit may have refilled a slot that was collected.
         let end = manifest.floor.min(view.end_of_commits());
-        Ok(manifest.closed
-            || end >= view.manifest.floor
-                && (ends_alike
-                    || view.epoch_before(end)
-                        == self.merged_epoch_before(manifest.epoch, end, trace).await?))
+        if manifest.closed || end < view.manifest.floor {
+            return Ok(manifest.closed);
+        }
+        if ends_alike
+            || view.epoch_before(end) == self.merged_epoch_before(manifest.epoch, end, trace).await?
+        {
+            return Ok(true);
+        }
+        self.check_fences_around(manifest, end, trace).await.map(|()| false)
     }
 
     /// The id of the epoch of the slot before `end`. `None` if the view is not that long.
@@ -183,10 +198,10 @@ impl Partition {
         }
     }
 
-    /// Fails if the fences around a merged `end` do not follow one another, so that its epoch is in doubt.
-    pub async fn check_fences_around(&self, end: u64, trace: &Trace) -> Result<()> {
-        let view = self.known();
-        if end >= view.manifest.epoch.start {
+    /// Fails if the fences around an `end` that the `manifest` has merged do not follow one another, so that its
+    /// epoch is in doubt.
+    pub async fn check_fences_around(&self, manifest: &Manifest, end: u64, trace: &Trace) -> Result<()> {
+        if end >= manifest.epoch.start {
             return Ok(());
         }
         let listed = self.storage.store.list(&self.key.log()).await?;
@@ -199,7 +214,7 @@ impl Partition {
             }
         }
         // A stalled contender's fence is no part of the log, but names the epoch that is.
-        let after = self.epoch_before(&view, end, trace).await?;
+        let after = self.merged_epoch_before(manifest.epoch, end, trace).await?;
         if after == Some(before.id) || after == Some(before.follows) {
             return Ok(());
         }

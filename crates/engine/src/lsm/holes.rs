@@ -4,12 +4,13 @@
 //! a write that was on its way when the store went back to an older copy. A slot counts as one only on evidence:
 //!
 //! - the log has left its epoch behind,
-//! - or its writer's witness is there, with a lower count than the slot vouches for.
+//! - its writer's witness is there, with a lower count than the slot vouches for,
+//! - or its writer's own [`LogEnd`] stops short of the missing slot. Then none from there on was acknowledged.
 //!
 //! Readers pass strays over, and writers replace them. Any other slot past the end makes the log `corrupt`, until
 //! the missing ones are put back or an operator has it set aside.
 //!
-//! No slot follows the last ones, so the owner also keeps a [`LogEnd`], which is judged in the same way.
+//! No slot follows the last ones, so there the [`LogEnd`] shows a hole, unless it is a stray by the first two rules.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use futures::future::try_join;
 use rootline_protocol::{Code, Error, Result};
 
 use super::partition::unless_closed;
+use super::slots::StoredSlot;
 use super::{Partition, View};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
@@ -61,9 +63,9 @@ impl Partition {
     /// Ends the log at its hole, if a restore can have left what follows that. Those slots move out of the log's
     /// folder. Returns what it has done.
     pub async fn set_strays_aside(self: &Arc<Self>, trace: &Trace) -> Result<Vec<String>> {
-        let doubtful = self.doubtful_slots(MOST_STRAYS as usize + 1, trace).await?;
+        let (doubtful, recorded) = self.past_the_view(MOST_STRAYS as usize + 1, trace).await?;
         let end = self.prove_up_to_a_hole(trace).await?.end();
-        if self.recorded_end(trace).await? > end
+        if recorded > end
             || doubtful.len() > MOST_STRAYS as usize
             || doubtful.iter().any(|&number| number < end)
         {
@@ -97,42 +99,54 @@ impl Partition {
         let list = |trace: Trace| {
             let partition = self.clone();
             async move {
-                let (own, beside) = (trace.fork(), trace.fork());
-                let (later, recorded) =
-                    try_join(partition.doubtful_slots(1, &own), partition.recorded_end(&beside)).await?;
+                let (later, recorded) = partition.past_the_view(1, &trace).await?;
                 Ok(later.first().map_or(0, |first| first + 1).max(recorded))
             }
         };
         self.log_listings.fresh(&self.storage.runtime, &trace, list).await
     }
 
-    async fn recorded_end(&self, trace: &Trace) -> Outcome<u64> {
-        let LogEnd { end, epoch, voucher, .. } = self.storage.store.load(&self.key.log_end(), trace).await?;
-        let is_stray =
-            end > self.known().end() && self.is_of_lost_history(epoch, Some(voucher), trace).await?;
-        Ok(if is_stray { 0 } else { end })
-    }
-
-    /// The first slots past the view that are not shown to be strays, and that do not simply continue it.
-    async fn doubtful_slots(&self, most: usize, trace: &Trace) -> Outcome<Vec<u64>> {
-        let (view, mut doubtful) = (self.known(), Vec::new());
-        let mut from = view.end();
+    /// The first slots past the view that are not shown to be strays and do not simply continue it; and the recorded
+    /// end, or 0.
+    async fn past_the_view(&self, most: usize, trace: &Trace) -> Outcome<(Vec<u64>, u64)> {
+        let (view, path, mut doubtful) = (self.known(), self.key.log_end(), Vec::new());
+        let (own, beside) = (trace.fork(), trace.fork());
+        let list = self.list_slots_from(view.end(), LISTED_SLOTS, &own);
+        let (mut listed, record): (_, LogEnd) =
+            try_join(list, self.storage.store.load(&path, &beside)).await?;
+        drop((own, beside));
+        let is_stray = record.end > view.end() && self.is_stray_record(&record, trace).await?;
+        let recorded = if is_stray { 0 } else { record.end };
+        let is_unacknowledged =
+            |epoch| epoch == record.epoch && epoch != Epoch::default() && record.end <= view.end();
         loop {
-            let listed = self.list_slots_from(from, LISTED_SLOTS, trace).await?;
             for &number in &listed {
-                let Some(read) = self.read_slot(number, trace).await? else { continue };
-                let header = &read.slot.header;
-                let is_next = number == view.end() && header.follows() == view.epoch().id;
-                if !is_next && !self.is_stray(header, trace).await? {
-                    doubtful.push(number);
-                }
+                let is_doubtful = match self.read_slot(number, trace).await? {
+                    Some(StoredSlot { slot, .. }) => {
+                        let is_next = number == view.end() && slot.header.follows() == view.epoch().id;
+                        !is_next
+                            && !is_unacknowledged(slot.header.epoch)
+                            && !self.is_stray(&slot.header, trace).await?
+                    }
+                    // Unless it has been collected since, the store denies an object that it has.
+                    None => true,
+                };
+                doubtful.extend(is_doubtful.then_some(number));
                 if doubtful.len() == most {
-                    return Ok(doubtful);
+                    return Ok((doubtful, recorded));
                 }
             }
-            let Some(last) = listed.get(LISTED_SLOTS - 1) else { return Ok(doubtful) };
-            from = last + 1;
+            let Some(last) = listed.get(LISTED_SLOTS - 1) else { return Ok((doubtful, recorded)) };
+            listed = self.list_slots_from(last + 1, LISTED_SLOTS, trace).await?;
         }
+    }
+
+    /// For a record that is not behind the view.
+    pub async fn is_stray_record(&self, record: &LogEnd, trace: &Trace) -> Result<bool> {
+        if record.epoch == self.known().epoch() && record.voucher.witness == self.storage.witness.id {
+            return Ok(false);
+        }
+        self.is_of_lost_history(record.epoch, Some(record.voucher), trace).await
     }
 
     /// For a slot that does not follow the view.

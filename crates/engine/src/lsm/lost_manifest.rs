@@ -5,10 +5,11 @@
 //! Any later version is whole, and what it does not name is of no use.
 //!
 //! Format 4 kept no watermark. But a job is claimed in the manifest before it writes, so there a data file and
-//! *then* no manifest says the same. Unless the log still holds every node: a store that has gone back to before the
+//! *then* no manifest says the same. Unless nothing was collected: a store that has gone back to before the
 //! first merge may get a file that was on its way.
 
 use futures::future::try_join;
+use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
@@ -18,8 +19,9 @@ use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
-use crate::format::names::PartitionKey;
+use crate::format::names::{self, FileName};
 use crate::format::watermark::Watermark;
+use crate::store::PAGE_OBJECTS;
 
 /// The manifest as of now.
 pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
@@ -58,11 +60,12 @@ impl Unwritten {
         let (storage, key, began) = (&partition.storage, partition.key, Instant::now());
         if self.listed.lock().is_some_and(|listed| listed.elapsed() < storage.settings.collection_grace) {
             return Ok(Manifest::default());
-        } else if !has_data_files(storage, key, trace).await? {
+        } else if listed(storage, key.folder().path().join("data"), 1, trace).await?.is_empty() {
             *self.listed.lock() = Some(began);
             return Ok(Manifest::default());
         }
-        let is_whole = is_uncollected(partition, trace).await?;
+        let is_whole =
+            has_first_commit(partition, trace).await? || has_only_late_files(partition, trace).await?;
         let manifest: Manifest = storage.store.load(&key.manifest(), trace).await?;
         if manifest.version > 0 || is_whole {
             Ok(manifest)
@@ -72,8 +75,7 @@ impl Unwritten {
     }
 }
 
-/// Whether the log has its first commit still.
-async fn is_uncollected(partition: &Partition, trace: &Trace) -> Outcome<bool> {
+async fn has_first_commit(partition: &Partition, trace: &Trace) -> Outcome<bool> {
     let mut number = 0;
     while let Some(read) = partition.read_slot(number, trace).await? {
         if read.slot.header.kind == SlotKind::Commit {
@@ -84,10 +86,22 @@ async fn is_uncollected(partition: &Partition, trace: &Trace) -> Outcome<bool> {
     Ok(false)
 }
 
-async fn has_data_files(storage: &Storage, key: PartitionKey, trace: &Trace) -> Result<bool> {
-    let folder = key.folder().path().join("data");
+/// Jobs that are numbered by the clock came with the watermark. So if there are only theirs, with no watermark, nothing
+/// was collected. A listing says so, since a store that denies an object may still list it.
+async fn has_only_late_files(partition: &Partition, trace: &Trace) -> Result<bool> {
+    let key = partition.key;
+    let paths = listed(&partition.storage, key.folder().path(), PAGE_OBJECTS, trace).await?;
+    let is_late_or_slot = |path| match key.folder().file_at(path).map(|file| file.name) {
+        Some(FileName::Data(name)) => names::is_numbered_by_clock(name),
+        Some(FileName::Slot(_)) => true,
+        None => false,
+    };
+    Ok(paths.len() < PAGE_OBJECTS && paths.iter().all(is_late_or_slot))
+}
+
+async fn listed(storage: &Storage, folder: Path, most: usize, trace: &Trace) -> Result<Vec<Path>> {
     trace.count_read();
-    let listed = storage.store.list_page(&folder, &folder, 1).await?;
+    let listed = storage.store.list_page(&folder, &folder, most).await?;
     trace.add_rounds(1);
-    Ok(!listed.is_empty())
+    Ok(listed.into_iter().map(|object| object.location).collect())
 }

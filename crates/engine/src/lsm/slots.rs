@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{join, try_join_all};
+use futures::future::join;
 use object_store::{PutMode, UpdateVersion};
 use rootline_protocol::Result;
 
@@ -109,18 +109,6 @@ impl Partition {
         let whole = memory.map(|memory| (file.bytes, memory));
         self.install_slot(&Arc::new(Slot { header, nonce, index: Arc::new(file.index), bytes, whole }));
         Ok(true)
-    }
-
-    /// Whether the store has the slots that show the log to reach `end`.
-    pub async fn reaches(self: &Arc<Self>, end: u64) -> Result<bool> {
-        let (view, trace) = (self.known(), &Trace::default());
-        if end <= view.manifest.floor {
-            return self.reload_manifest(trace).await.map(|()| true);
-        }
-        let last = (end.saturating_sub(MOST_STRAYS)..end).filter_map(|number| view.slot(number));
-        let found =
-            try_join_all(last.map(|slot| self.still_has(slot.header.number, slot.nonce, trace))).await?;
-        Ok(found.into_iter().all(|is_there| is_there))
     }
 
     /// Succeeds if a slot of this number would follow the store's log. The one before may be a stray itself.

@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use rootline_protocol::Result;
+use rootline_protocol::{Error, Result};
 
 use super::Store;
 use super::traffic::{Attempt, Class, Request};
@@ -30,6 +30,23 @@ tokio::task_local! {
 /// For a store's client, when it asks for a listing's next page.
 pub fn note_next_page() {
     let _is_no_listing_of_ours = PAGES_TURNED.try_with(|pages| pages.set(pages.get() + 1));
+}
+
+/// For an object that the store lists, and then says is absent.
+pub fn denied(path: &Path) -> Error {
+    Error::unavailable(format!(
+        "the object store lists {path} but does not give it; it may have too few drives"
+    ))
+}
+
+/// A name that sorts before this one, with few others between.
+fn just_before(name: &str) -> String {
+    let (stem, last) = name.split_at(name.floor_char_boundary(name.len() - 1));
+    let lower = "-_".chars().chain('0'..='9').chain('A'..='Z').chain('a'..='z');
+    match lower.filter(|&lower| Some(lower) < last.chars().next()).max() {
+        Some(lower) => format!("{stem}{lower}zzzz"),
+        None => stem.to_owned(),
+    }
 }
 
 struct Walk {
@@ -88,6 +105,21 @@ impl Store {
     /// The first objects under `prefix` whose keys follow `after`. Fewer than asked for are the last.
     pub async fn list_page(&self, prefix: &Path, after: &Path, most: usize) -> Result<Vec<ObjectMeta>> {
         Ok(self.walk(None, || self.0.objects.list_with_offset(Some(prefix), after), most).await?.found)
+    }
+
+    /// Whether a listing has the object. MinIO with too few drives says that an object is absent and ignores the
+    /// conditions of a write to it, but lists it.
+    pub async fn lists(&self, path: &Path) -> Result<bool> {
+        let (folder, name) = path.as_ref().rsplit_once('/').expect("every record is in a folder");
+        let folder = Path::from(folder);
+        let mut after =
+            Path::parse(format!("{folder}/{}", just_before(name))).unwrap_or_else(|_| folder.clone());
+        loop {
+            match self.list_page(&folder, &after, 1).await?.pop() {
+                Some(next) if next.location < *path => after = next.location,
+                next => return Ok(next.is_some_and(|next| next.location == *path)),
+            }
+        }
     }
 
     /// The next objects of an `open` listing, or of one that `begin` gives in its place.

@@ -15,12 +15,13 @@ mod witness;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-pub use listing::{PAGE_OBJECTS, note_next_page};
+pub use listing::{PAGE_OBJECTS, denied, note_next_page};
 pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -28,6 +29,8 @@ use object_store::{PutMode, UpdateVersion};
 pub use replies::Throttling;
 use replies::found;
 use rootline_protocol::{Code, Error, Result, Role};
+pub use slots::Held;
+use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
 pub use traffic::{REWRITE_INTERVAL, is_copy_of_slow_request};
 pub use witness::{WITNESSED_AFTER, Witness};
@@ -44,6 +47,7 @@ use crate::format::record::Versioned;
 const READS_BEFORE_DAMAGED: usize = 10;
 /// A swap that loses this many times in a row reports `unavailable`.
 const SWAP_ATTEMPTS: usize = 32;
+const SHORTEST_OUTAGE: Duration = Duration::from_millis(400);
 /// Of one caller. With all 512 partitions of a dropped tree at it, each still gets its turn in seconds.
 const DELETES_IN_FLIGHT: usize = 16;
 
@@ -130,8 +134,21 @@ impl Store {
     pub async fn swap<T: Versioned>(
         &self,
         path: &Path,
-        mut change: impl FnMut(&mut T) -> Result<()>,
+        change: impl FnMut(&mut T) -> Result<()>,
     ) -> Result<T> {
+        self.swap_if(path, change, |_, _| ready(Ok(()))).await
+    }
+
+    /// The same, but the write, and each repeat after a failure, waits for a `check` of the record before and after.
+    pub async fn swap_if<T: Versioned, F>(
+        &self,
+        path: &Path,
+        mut change: impl FnMut(&mut T) -> Result<()>,
+        check: impl Fn(&T, &T) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
         for _ in 0..SWAP_ATTEMPTS {
             let (before, mode) = self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?;
             let mut after = before.clone();
@@ -139,18 +156,29 @@ impl Store {
             if after == before {
                 return Ok(after);
             }
+            check(&before, &after).await?;
             if !self.0.traffic.pacer.take_turn(path).await {
                 continue;
             }
             *after.version() += 1;
             let bytes = after.encode();
             let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
+            let write = checking_repeats(|| check(&before, &after), write);
             let request = Request { class: Class::Record, bytes: bytes.len(), written: Some(path) };
             if self.0.traffic.run_in_turn(request, write).await? {
                 return Ok(after);
             }
         }
         Err(Error::unavailable(format!("{path} keeps changing")))
+    }
+
+    /// For a check that the store has not gone back, which takes several reads. If an outage has come between them,
+    /// the first ones say nothing of the store after it, so it is made again.
+    pub async fn steadily<F: Future<Output = Result<()>>>(&self, check: impl Fn() -> F) -> Result<()> {
+        let (began, failures) = (Instant::now(), self.metrics().store_errors.get());
+        check().await?;
+        let had_outage = began.elapsed() > SHORTEST_OUTAGE && self.metrics().store_errors.get() > failures;
+        if had_outage { check().await } else { Ok(()) }
     }
 
     /// Stops this node, which has seen a later state of the object than the store has.
@@ -305,11 +333,16 @@ impl Store {
 
     /// One request. False if its condition failed, or if it clashed with another write.
     async fn put(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<bool> {
+        Ok(self.put_version(path, bytes, mode).await?.is_some())
+    }
+
+    /// The same, with the version that it has written.
+    async fn put_version(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<Option<UpdateVersion>> {
         self.metrics().count_request(Verb::Put);
         self.metrics().count_written_bytes(bytes.len());
         match self.0.objects.put_opts(&path, bytes.into(), mode.into()).await {
-            Ok(_) => Ok(true),
-            Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(false),
+            Ok(written) => Ok(Some(written.into())),
+            Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }

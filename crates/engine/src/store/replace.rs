@@ -14,18 +14,27 @@ use crate::base::fault::{Fault, Outcome};
 pub struct Examined<T> {
     /// An error says that it is missing or damaged.
     pub content: Outcome<T>,
-    unchanged: PutMode,
+    pub(super) unchanged: PutMode,
 }
 
 impl Store {
     /// Reads a whole object until `decode` accepts it.
     pub async fn examine<T>(&self, path: &Path, decode: impl Fn(Bytes) -> Option<T>) -> Result<Examined<T>> {
+        self.examine_in(Class::Bulk.outside_jobs(), path, decode).await
+    }
+
+    pub(super) async fn examine_in<T>(
+        &self,
+        class: Class,
+        path: &Path,
+        decode: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<Examined<T>> {
         let last_read = Mutex::new(PutMode::Create);
         let decode = |Fetched { bytes, meta }| {
             *last_read.lock() = PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version });
             decode(bytes)
         };
-        match self.read_in(Class::Bulk.outside_jobs(), path, None, &Trace::default(), decode).await {
+        match self.read_in(class, path, None, &Trace::default(), decode).await {
             Err(Fault::Other(error)) => Err(error),
             content @ Err(Fault::Missing(_)) => Ok(Examined { content, unchanged: PutMode::Create }),
             content => Ok(Examined { content, unchanged: last_read.into_inner() }),

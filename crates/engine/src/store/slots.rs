@@ -1,8 +1,10 @@
 //! Writes a log slot, and learns whose it is; and the record of a log's end.
 
+use std::time::Duration;
+
 use object_store::PutMode;
 use object_store::path::Path;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::Result;
 
 use super::traffic::Class;
 use super::{Fetched, Store, checking_repeats};
@@ -10,6 +12,12 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
 use crate::format::record::Versioned;
+
+/// A record as this node has last read or written it.
+pub struct Held<T> {
+    pub record: T,
+    unchanged: PutMode,
+}
 
 impl Store {
     /// Offers a file to a slot under the condition `mode`, and says whether the slot holds it or another
@@ -48,24 +56,34 @@ impl Store {
         self.write(Class::Commit, path, file.bytes.len(), checking_repeats(before_repeat, attempt)).await
     }
 
-    /// Changes a record and returns its version, unless another write comes between. Each attempt waits for `check`.
+    /// Reads a record that only repeats what others say. So one that is damaged counts as absent, and can be replaced.
+    pub async fn hold<T: Versioned>(&self, path: &Path) -> Result<Held<T>> {
+        let found = self.examine_in(Class::Record, path, |bytes| T::decode(&bytes)).await?;
+        Ok(Held { record: found.content.unwrap_or_default(), unchanged: found.unchanged })
+    }
+
+    /// Writes a record's next version. `None` if another write has come between, perhaps an attempt of this very call.
+    /// After a failure, an attempt waits for `before_repeat`.
     pub async fn offer_record<T: Versioned, F>(
         &self,
         path: &Path,
-        change: impl FnOnce(&mut T),
-        check: impl Fn() -> F,
-    ) -> Result<u64>
+        Held { mut record, unchanged }: Held<T>,
+        before_repeat: impl Fn() -> F,
+    ) -> Result<Option<Held<T>>>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        let (mut record, mode) = self.load_with_mode(Class::Record, path, &Trace::default()).await?;
-        change(&mut record);
         *record.version() += 1;
         let bytes = record.encode();
-        check().await?;
-        let attempt = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
-        let won = self.write(Class::Record, path, bytes.len(), checking_repeats(check, attempt)).await?;
-        if won { Ok(*record.version()) } else { Err(Error::unavailable(format!("{path} has changed"))) }
+        let attempt = || self.clone().put_version(path.clone(), bytes.clone(), unchanged.clone());
+        let written =
+            self.write(Class::Commit, path, bytes.len(), checking_repeats(before_repeat, attempt)).await?;
+        Ok(written.map(|version| Held { record, unchanged: PutMode::Update(version) }))
+    }
+
+    /// The least time between two writes to a name.
+    pub fn rewrite_interval(&self) -> Duration {
+        self.0.traffic.pacer.interval()
     }
 
     /// The nonce of a log slot, if it is there.

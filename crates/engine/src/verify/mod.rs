@@ -2,12 +2,13 @@
 //! cluster, and writes nothing unless it is asked to repair.
 
 mod excerpts;
+mod fences;
 mod levels;
 mod links;
 mod records;
 mod tables;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,7 +21,7 @@ use crate::catalog::{Catalog, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
 use crate::format::file::Item;
-use crate::format::names::{self, FileName, Folder};
+use crate::format::names::{FileName, Folder};
 use crate::format::rows::sum_row;
 use crate::format::tally::Sum;
 use crate::levels::Repairer;
@@ -84,6 +85,11 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
             if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
         }
     }
+    if !options.levels_only {
+        found.problems.extend(verify_records(&tree).await?);
+        found.problems.sort();
+        found.problems.dedup();
+    }
     Ok(found)
 }
 
@@ -92,7 +98,8 @@ async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
         let (partition, trace) = (tree.partition(number), &Trace::default());
         let repaired = match partition.prove(trace).await {
             Err(error) if error.code == Code::Corrupt => partition.set_strays_aside(trace).await,
-            proven => proven.map(|_| Vec::new()),
+            Err(error) => Err(error),
+            Ok(_) => fences::repair(&partition).await.map(Vec::from_iter),
         };
         // The check that follows names what is still damaged.
         repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
@@ -113,23 +120,14 @@ async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
         total.files += checked.files;
         total.problems.extend(checked.problems);
     }
-    total.problems.extend(lost_stream_names(tree).await?);
-    total.problems.extend(records::damaged_names(tree).await?);
-    total.problems.sort();
-    total.problems.dedup();
     Ok(total)
 }
 
-/// A name's copy is written after it, so the copies are listed first.
-async fn lost_stream_names(tree: &Tree) -> Result<Vec<String>> {
-    let copies = tree.storage.store.list(&names::stream_name_copies(tree.id)).await?;
-    let stored = tree.storage.store.list(&names::stream_names(tree.id)).await?;
-    let stored: BTreeSet<_> = stored.iter().filter_map(|name| name.location.filename()).collect();
-    let lost =
-        copies.iter().filter_map(|copy| copy.location.filename()).filter(|name| !stored.contains(name));
-    Ok(lost
-        .map(|name| Fault::Missing(format!("{}/{name}", names::stream_names(tree.id))).to_string())
-        .collect())
+/// No node depends on these, so their damage does not keep the levels from being checked.
+async fn verify_records(tree: &Tree) -> Result<Vec<String>> {
+    let check = async |number| fences::problems(&tree.partition(number)).await;
+    let of_fences = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
+    Ok([of_fences.try_concat().await?, records::problems(tree).await?].concat())
 }
 
 /// Damage is a finding. Any other error means that the check could not be made.
@@ -187,7 +185,6 @@ async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<
         }
         Err(error) => found.problems.push(as_problem(error)?),
     }
-    found.problems.extend(records::damaged_fences(&tree, &partition).await?);
     found.files = view.manifest.stored().0 + view.tail.len() as u64;
     Ok(found)
 }

@@ -40,6 +40,8 @@ enum Life {
     Live,
     Dropping,
     Dropped(Instant),
+    /// The store has gone back. Its clients hear nothing more.
+    Lost,
 }
 
 /// What was known when a request began.
@@ -110,6 +112,21 @@ impl Tree {
         *self.life.lock() = Life::Dropped(Instant::now());
     }
 
+    /// Takes this one's place in a store that has gone back to when clients knew what `copied` does.
+    pub fn gone_back_to(&self, copied: &Model) -> Arc<Tree> {
+        let mut model = self.model.lock().clone();
+        model.doubt_since(copied);
+        let life = std::mem::replace(&mut *self.life.lock(), Life::Lost).into();
+        let (cluster, name) = (self.cluster.clone(), self.name);
+        Arc::new(Tree { cluster, name, model: model.into(), life, predecessor: None })
+    }
+
+    async fn hang_if_lost(&self) {
+        if *self.life.lock() == Life::Lost {
+            std::future::pending().await
+        }
+    }
+
     /// Nobody has asked to drop it.
     pub fn is_live(&self) -> bool {
         *self.life.lock() == Life::Live
@@ -127,7 +144,11 @@ impl Tree {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        persist(|| async { self.request(&self.cluster.any(), what, &request).await.1 }).await
+        // An operator waits for a lost object to be put back.
+        let retry = |error: Error| {
+            if error.code == Code::Corrupt { Error::unavailable(error.message) } else { error }
+        };
+        persist(|| async { self.request(&self.cluster.any(), what, &request).await.1.map_err(retry) }).await
     }
 
     async fn request<T, F>(
@@ -140,9 +161,11 @@ impl Tree {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.hang_if_lost().await;
         let began = Began { moment: self.model.lock().now(), at: Instant::now(), life: *self.life.lock() };
         self.world().note(format_args!("-> {via} {} {what:?}", self.name));
         let reply = self.cluster.call(via, request).await;
+        self.hang_if_lost().await;
         let outcome = reply.as_ref().map(|_| ()).map_err(|error| (error.code, &error.message));
         self.world().note(format_args!("<- {via} {} {what:?}: {outcome:?}", self.name));
         (began, reply)

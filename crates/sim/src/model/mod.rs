@@ -109,6 +109,18 @@ impl Model {
         self.deepest = self.saved.iter().map(|&id| (self[id].depth, id)).max();
     }
 
+    /// Puts in doubt all that was learned since it was the `earlier` one.
+    pub fn doubt_since(&mut self, earlier: &Model) {
+        for (first, stream) in &mut self.streams {
+            stream.sealed_at = earlier.streams.get(first).and_then(|stream| stream.sealed_at);
+            stream
+                .nodes
+                .iter_mut()
+                .for_each(|node| _ = node.saved_as.take_if(|place| *place >= earlier.saved.len()));
+        }
+        (self.saved, self.deepest) = (earlier.saved.clone(), earlier.deepest);
+    }
+
     /// Numbers a stream's next node.
     pub fn add(&mut self, stream: NodeId, parent: Option<NodeId>, payload: Payloads) -> NodeId {
         let depth = parent.map_or(0, |parent| self.node(parent).expect("a numbered parent").depth + 1);

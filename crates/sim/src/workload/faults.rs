@@ -10,6 +10,8 @@ use rootline_protocol::Role;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Stage;
+use super::losses::lose_an_object;
+use crate::Cluster;
 use crate::layout::Object;
 use crate::world::{Mishap, Network, NetworkFaults, SlowKeys, StoreFaults, Verb};
 
@@ -48,6 +50,8 @@ pub enum Incident {
     Verify,
     /// A node dies, and one of another cluster has its address for a while, mostly on a copy of the store.
     Stranger,
+    /// An object of any kind is lost, and put back later.
+    Loss,
 }
 
 impl Incident {
@@ -85,6 +89,9 @@ pub(super) async fn strike(stage: &Arc<Stage>) -> u64 {
 
     // One incident at a time for each node.
     let (stricken, mut incidents) = (Arc::new(Mutex::new(BTreeSet::new())), Vec::new());
+    if plan.incidents.iter().any(|incident| matches!(incident, Incident::Loss)) {
+        world.spawn(restart_stopped_nodes(cluster.clone(), stricken.clone()));
+    }
     while stage.goes_on(plan.incident_gap_ms).await {
         let victim = world.dice.pick(&cluster.named(|_| true));
         let serves = world.network.listener(&victim).is_ok();
@@ -103,7 +110,22 @@ pub(super) async fn strike(stage: &Arc<Stage>) -> u64 {
     *world.network.faults.lock() =
         NetworkFaults { latency_ms: plan.network.latency_ms, ..Default::default() };
     limit_links(None);
-    join_all(incidents).await.len() as u64
+    let count = join_all(incidents).await.len() as u64;
+    stage.calm.notify_one();
+    count
+}
+
+/// As a service manager would.
+async fn restart_stopped_nodes(cluster: Arc<Cluster>, stricken: Arc<Mutex<BTreeSet<String>>>) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        for name in cluster.named(|_| true) {
+            if cluster.has_stopped(&name) && stricken.lock().insert(name.clone()) {
+                cluster.restart(&name).await;
+                stricken.lock().remove(&name);
+            }
+        }
+    }
 }
 
 async fn befall(stage: &Stage, incident: Incident, victim: &str) {
@@ -228,6 +250,7 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
             world.network.unplug(&name);
             cluster.restart(victim).await;
         }
+        Incident::Loss => lose_an_object(stage, over).await,
         Incident::NewNode => {
             if cluster.named(|_| true).len() < 9 {
                 cluster.add(dice.pick(&[Role::Ingest, Role::Query, Role::Compact])).await;

@@ -3,17 +3,21 @@
 
 mod audit;
 mod faults;
+mod going_back;
 pub mod inputs;
+mod losses;
 mod plan;
 mod reader;
 mod surveyor;
 mod writer;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rootline_engine::Settings;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 pub use audit::{assert_no_garbage, assert_verified, fall_silent, read_back};
@@ -24,6 +28,7 @@ pub use writer::bare_batch;
 use crate::layout::Object;
 use crate::world::{Ending, Failure, World, simulate};
 use crate::{Cluster, Tree, persist};
+use faults::Incident;
 use plan::Plan;
 
 /// What a seed did, to show that it did something.
@@ -43,6 +48,10 @@ pub struct Tally {
 pub const FIRST_SEED_WITH_STRANGERS: u64 = 100_000_000;
 /// The same for events that are larger than a block.
 pub const FIRST_SEED_WITH_LARGE_EVENTS: u64 = 1_000_000_000_000;
+/// The same for lost objects of every kind.
+pub const FIRST_SEED_WITH_LOSSES: u64 = 2_000_000_000_000;
+/// From here on the store goes back to an older copy instead.
+pub const FIRST_SEED_THAT_GOES_BACK: u64 = 3_000_000_000_000;
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
     simulate(seed, |world| story(world, seed))
@@ -56,9 +65,25 @@ struct Stage {
     trees: Mutex<Vec<Arc<Tree>>>,
     curtain: Instant,
     has_damaged_levels: Mutex<bool>,
+    /// Held while an object is lost.
+    loss: tokio::sync::Mutex<()>,
+    /// Told when the last incident has ended.
+    calm: Notify,
 }
 
 impl Stage {
+    fn new(cluster: &Arc<Cluster>, plan: Plan, trees: Vec<Arc<Tree>>, curtain: Instant) -> Arc<Stage> {
+        Arc::new(Stage {
+            cluster: cluster.clone(),
+            plan,
+            trees: trees.into(),
+            curtain,
+            has_damaged_levels: Mutex::default(),
+            loss: Default::default(),
+            calm: Notify::new(),
+        })
+    }
+
     /// Waits a little, and says whether to go on.
     async fn goes_on(&self, most_ms: u64) -> bool {
         sleep_until(self.curtain.min(Instant::now() + self.cluster.world.dice.delay(most_ms))).await;
@@ -67,13 +92,8 @@ impl Stage {
 
     /// Runs a crowd of more writers and readers until `curtain`.
     async fn surge(&self, curtain: Instant) {
-        let crowd = Arc::new(Stage {
-            cluster: self.cluster.clone(),
-            plan: Plan { think_ms: 500, ..self.plan.clone() },
-            trees: Mutex::new(self.trees.lock().clone()),
-            curtain,
-            has_damaged_levels: Mutex::default(),
-        });
+        let plan = Plan { think_ms: 500, ..self.plan.clone() };
+        let crowd = Stage::new(&self.cluster, plan, self.trees.lock().clone(), curtain);
         let world = &self.cluster.world;
         let writers = join_all((0..4).map(|_| world.spawn(writer::write(crowd.clone()))));
         let readers = join_all((0..12).map(|_| world.spawn(reader::read(crowd.clone()))));
@@ -86,30 +106,40 @@ impl Stage {
 }
 
 async fn story(world: Arc<World>, seed: u64) -> Tally {
-    let has_large_events = seed >= FIRST_SEED_WITH_LARGE_EVENTS;
+    let has_large_events = (FIRST_SEED_WITH_LARGE_EVENTS..FIRST_SEED_WITH_LOSSES).contains(&seed);
+    let (has_losses, goes_back) = (
+        (FIRST_SEED_WITH_LOSSES..FIRST_SEED_THAT_GOES_BACK).contains(&seed),
+        seed >= FIRST_SEED_THAT_GOES_BACK,
+    );
     let mut plan = Plan::draw(&world.dice, has_large_events);
     if seed >= FIRST_SEED_WITH_STRANGERS {
-        plan.incidents.push(faults::Incident::Stranger);
+        plan.incidents.push(Incident::Stranger);
     }
+    if has_losses || goes_back {
+        // One expects sound primary data, and the other waits for clients that a restore leaves hanging.
+        plan.incidents.retain(|incident| !matches!(incident, Incident::Verify | Incident::Overload));
+    }
+    if has_losses {
+        plan.incidents.extend(vec![Incident::Loss; plan.incidents.len()]);
+        plan.incident_gap_ms = 3000;
+    }
+    plan.has_operator &= !goes_back;
     let settings = random_settings(&world.dice);
     let settings = if has_large_events { Settings { excerpt_bytes: 8 << 10, ..settings } } else { settings };
     world.note(format_args!("{plan:?} {settings:?}"));
     let cluster = Cluster::start(&world, settings, plan.node_counts).await;
-    let trees = Mutex::new(vec![Tree::create(&cluster, "main", plan.partitions).await]);
-    let stage = Arc::new(Stage {
-        cluster: cluster.clone(),
-        curtain: Instant::now() + plan.length,
-        plan,
-        trees,
-        has_damaged_levels: Mutex::default(),
-    });
-
-    let writers = join_all((0..stage.plan.writers).map(|_| world.spawn(writer::write(stage.clone()))));
-    let readers = join_all((0..stage.plan.readers).map(|_| world.spawn(reader::read(stage.clone()))));
-    let surveyor = world.spawn(surveyor::survey(stage.clone()));
-    let operator = world.spawn(operate(stage.clone()));
-    let incidents = faults::strike(&stage).await;
-    let (_, reads, _, _) = tokio::join!(biased; writers, readers, surveyor, operator);
+    let stage_for = |tree| Stage::new(&cluster, plan.clone(), vec![tree], Instant::now() + plan.length);
+    let mut stage = stage_for(Tree::create(&cluster, "main", plan.partitions).await);
+    if goes_back {
+        let Some(tree) = going_back::play_and_go_back(&stage).await else { return Tally::default() };
+        stage = stage_for(tree);
+        // A builder may have published files that the copy lacks.
+        *stage.has_damaged_levels.lock() = true;
+    }
+    cluster.excuses_stops.store(has_losses, Relaxed);
+    *cluster.excuses_corrupt.lock() = has_losses;
+    let (incidents, answered_reads) = play(stage.clone()).await;
+    *cluster.excuses_corrupt.lock() = false;
 
     let trees = stage.trees.lock().clone();
     let mut repairs = 0;
@@ -124,11 +154,19 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
             fall_silent(&cluster).await;
         }
     }
-    audit::audit(&cluster, &trees).await;
+    if goes_back {
+        // What lost jobs and owners have left stays until later ones pass it.
+        world.store.all_writes_landed().await;
+        fall_silent(&cluster).await;
+        read_back(&trees[0]).await;
+        assert_verified(&trees[0]).await;
+    } else {
+        audit::audit(&cluster, &trees).await;
+    }
     let history = world.store.history.lock();
     Tally {
         saved_nodes: trees.iter().map(|tree| tree.model.lock().saved().len() as u64).sum(),
-        answered_reads: reads.into_iter().flatten().sum(),
+        answered_reads,
         incidents,
         store_requests: history.len() as u64,
         repairs,
@@ -138,6 +176,18 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
             .count() as u64,
         span_files: history.iter().filter(|request| request.writes(Object::Spans)).count() as u64,
     }
+}
+
+/// Until the curtain has fallen and every call has ended. Returns the number of incidents, and of answered reads.
+async fn play(stage: Arc<Stage>) -> (u64, u64) {
+    let world = &stage.cluster.world;
+    let writers = join_all((0..stage.plan.writers).map(|_| world.spawn(writer::write(stage.clone()))));
+    let readers = join_all((0..stage.plan.readers).map(|_| world.spawn(reader::read(stage.clone()))));
+    let surveyor = world.spawn(surveyor::survey(stage.clone()));
+    let operator = world.spawn(operate(stage.clone()));
+    let incidents = faults::strike(&stage).await;
+    let (_, reads, _, _) = tokio::join!(biased; writers, readers, surveyor, operator);
+    (incidents, reads.into_iter().flatten().sum())
 }
 
 /// Adds partitions to the main tree, and creates, drops and creates again a second one.

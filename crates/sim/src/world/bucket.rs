@@ -14,6 +14,8 @@ pub struct Bucket {
     objects: BTreeMap<String, (ObjectMeta, Bytes)>,
     /// As some S3-compatible stores do.
     pub ignores_conditions: bool,
+    /// Only listings show these keys, as on MinIO with too few drives.
+    pub denied: Vec<String>,
 }
 
 impl Bucket {
@@ -23,12 +25,16 @@ impl Bucket {
 
     pub fn get(&self, key: &str) -> Result<(ObjectMeta, Bytes)> {
         let absent = || Error::NotFound { path: key.to_owned(), source: "404".into() };
-        self.objects.get(key).cloned().ok_or_else(absent)
+        self.visible(key).cloned().ok_or_else(absent)
+    }
+
+    fn visible(&self, key: &str) -> Option<&(ObjectMeta, Bytes)> {
+        self.objects.get(key).filter(|_| !self.denied.iter().any(|denied| denied == key))
     }
 
     /// Returns the ETag, a hash of the content: equal bytes get equal ETags.
     pub fn put(&mut self, key: &Path, bytes: Bytes, mode: &PutMode, unix_ms: u64) -> Result<String> {
-        let current = self.objects.get(key.as_ref()).and_then(|(meta, _)| meta.e_tag.as_ref());
+        let current = self.visible(key.as_ref()).and_then(|(meta, _)| meta.e_tag.as_ref());
         match mode {
             _ if self.ignores_conditions => {}
             PutMode::Create if current.is_some() => {

@@ -195,13 +195,14 @@ fn damage_to_files_that_are_replaced_stops_no_backup() {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let mut pen = Pen::start(&tree, 5).await;
         fall_silent(&cluster).await;
-        back_up(&tree).await.unwrap();
-        let old = copies_in(&world, "/data/");
-        pen.write_slowly(12).await;
-        fall_silent(&cluster).await;
-        let is_replaced = |key: &&String| !exists(&world, key.strip_prefix("backups/main/").unwrap());
-        let replaced = Vec::from_iter(old.iter().filter(is_replaced));
-        assert!(!replaced.is_empty());
+        let is_replaced = |key: &String| !exists(&world, key.strip_prefix("backups/main/").unwrap());
+        let mut replaced = Vec::new();
+        while replaced.is_empty() {
+            back_up(&tree).await.unwrap();
+            pen.write_slowly(12).await;
+            fall_silent(&cluster).await;
+            replaced.extend(copies_in(&world, "/data/").into_iter().filter(is_replaced));
+        }
         replaced.iter().for_each(|key| world.store.bucket.lock().damage(key, |bytes| bytes[0] ^= 1));
         let (backup, acknowledged) = back_up(&tree).await.unwrap();
         assert!(!replaced.iter().any(|key| exists(&world, key)));
@@ -355,5 +356,26 @@ fn a_tree_that_is_restored_from_where_no_node_listens_gets_its_levels() {
         fall_silent(&tree.cluster).await;
         assert!(!world.stored(Object::Spans).is_empty());
         assert_served_by_levels(&tree, pen.leaf()).await;
+    });
+}
+
+#[test]
+fn a_backup_mends_damage_anywhere_in_a_file_that_it_still_needs() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens, 400).await;
+        fall_silent(&tree.cluster).await;
+        tree.cluster.kill("compact-0");
+        pens[0].write(400).await;
+        let (backup, acknowledged) = back_up(&tree).await.unwrap();
+        let whole = world.store.bucket.lock().clone();
+        let largest_slot =
+            copies_in(&world, "/log/").into_iter().max_by_key(|key| whole.get(key).unwrap().1.len());
+        for key in copies_in(&world, "/data/").into_iter().step_by(20).chain(largest_slot) {
+            world.store.bucket.lock().damage(&key, |bytes| *bytes.last_mut().unwrap() ^= 1);
+            back_up(&tree).await.unwrap();
+            assert_eq!(world.store.bucket.lock().get(&key).unwrap().1, whole.get(&key).unwrap().1, "{key}");
+        }
+        assert_restores(&tree, backup, acknowledged).await;
     });
 }

@@ -140,6 +140,11 @@ fn a_second_backup_copies_only_what_is_new_and_deletes_what_was_replaced() {
         let (first, _) = back_up(&tree).await.unwrap();
         let again =
             world.store.requests_during(async { assert_eq!(back_up(&tree).await.unwrap().0.files, 0) }).await;
+        // It reads each file in the backup once.
+        let (checks, again): (Vec<_>, Vec<_>) = again.into_iter().partition(|request| {
+            is_in_backup(request) && request.key.as_ref().contains("/data/") && request.range.is_none()
+        });
+        assert_eq!(checks.len(), backed_up_files(&world).len());
         assert!(again.len() < first.files as usize, "{} requests for {first:?}", again.len());
 
         zigzag(&mut pens, 30).await;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rootline_engine::Node;
 use rootline_protocol::Code;
 use rootline_sim::layout::Object;
-use rootline_sim::workload::{fall_silent, read_back};
+use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
 use rootline_sim::world::World;
 use rootline_sim::{Tree, persist};
 
@@ -90,4 +90,19 @@ fn verify_names_the_fence_or_the_name_that_stops_a_backup() {
             assert!(problems.iter().any(|problem| problem.contains(&key)), "{key}: {problems:?}");
         });
     }
+}
+
+#[test]
+fn the_files_of_a_tree_with_a_damaged_descriptor_go_with_its_drop() {
+    stories(0..2, |world| async move {
+        let (tree, _) = merged(&world).await;
+        tree.grow_to(12).await;
+        for partition in [2, 11] {
+            pen_in(&tree, partition).await.write_slowly(2).await;
+        }
+        flip(&world, &world.stored(Object::Descriptor)[0]);
+        tree.drop_tree().await;
+        fall_silent(&tree.cluster).await;
+        assert_no_garbage(&tree.cluster, &[]).await;
+    });
 }

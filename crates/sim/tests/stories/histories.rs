@@ -252,3 +252,63 @@ fn a_lost_manifest_gives_corrupt_although_only_its_files_are_left() {
         assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
     });
 }
+
+#[test]
+fn a_job_whose_upload_a_restore_has_lost_is_not_published() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let upload = hold_write(&world, Object::Data, 0);
+        Pen::start(&tree, 5).await;
+        upload.sprung().await;
+        let copy = Backup::of(&tree);
+        let publish = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Manifest));
+        upload.release();
+        publish.sprung().await;
+        wait(0.005).await;
+        copy.restore_unwitnessed(&tree);
+        wait(0.5).await;
+        publish.release();
+        wait(20.0).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn an_upload_that_lands_in_a_copy_from_before_the_first_append_is_no_damage() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let (copy, upload) = (Backup::of(&tree), hold_write(&world, Object::Data, 0));
+        Pen::start(&tree, 5).await;
+        let file = upload.sprung().await.key;
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        wait(1.0).await;
+        copy.restore_unwitnessed(&tree);
+        upload.release();
+        wait(1.0).await;
+        assert!(exists(&world, &file));
+        cluster.restart_all().await;
+        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 0);
+        Pen::start(&tree, 5).await.write_slowly(4).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_delete_that_a_restore_overtakes_gives_corrupt_and_no_smaller_tree() {
+    story(|world| async move {
+        let (tree, _) = with_grace(&world).await;
+        let (cluster, copy) = (&tree.cluster, Backup::of(&tree));
+        let deletes = hold(&world, "compact-0", |request| {
+            request.verb == Verb::Delete && request.concerns(Object::Slot)
+        });
+        deletes.sprung().await;
+        wait(0.1).await;
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        copy.restore_unwitnessed(&tree);
+        deletes.release();
+        wait(1.0).await;
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+    });
+}

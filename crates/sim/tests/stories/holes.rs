@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use rootline_engine::Node;
+use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Result, Role, SearchQuery};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, World};
 use rootline_sim::{Tree, persist};
 
+use crate::backups::{back_up, lose_the_store};
 use crate::kit::*;
 
 /// A log that has been busy for a while, with no compact node to merge it.
@@ -94,6 +96,9 @@ fn a_repair_sets_aside_only_what_a_restore_can_have_left_and_keeps_its_bytes() {
             let commits = world.commits();
             let (hole, later) = commits[commits.len() - later_slots - 1..].split_at(1);
             let sound = lose(&world, hole);
+            // They were acknowledged, so the operator has to give them up.
+            assert!(tree.cluster.repair("main").await.unwrap().problems[0].contains(&hole[0]));
+            lose(&world, &world.stored(Object::LogEnd));
 
             let found = tree.cluster.repair("main").await.unwrap();
             if later_slots == 3 {
@@ -313,4 +318,110 @@ fn an_object_that_is_no_descriptor_hides_no_tree() {
         let list = |node: Node| async move { node.list_trees().await };
         assert_eq!(cluster.call("query-0", list).await.unwrap(), ["main"]);
     });
+}
+
+#[test]
+fn the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement() {
+    story(|world| async move {
+        let (tree, _) = busy_log(&world).await;
+        tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+        let last = [world.commits().pop().unwrap()];
+        lose(&world, &last);
+        tree.cluster.restart_all().await;
+        assert_names(tree.describe("query-0").await, &last[0]);
+    });
+}
+
+#[test]
+fn a_fence_that_is_lost_among_others_is_named_by_verify_and_by_an_old_view() {
+    story(|world| async move {
+        let settings = Settings { idle_after: Duration::from_secs(600), ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 2, 1], settings).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        tree.describe("query-1").await.unwrap();
+        fall_silent(&cluster).await;
+        for _ in 0..2 {
+            cluster.restart("ingest-0").await;
+            pen.write(5).await;
+        }
+        fall_silent(&cluster).await;
+        *cluster.excuses_corrupt.lock() = true;
+        let fences = world.stored(Object::Slot);
+        let sound = lose(&world, &fences[1..2]);
+
+        assert_names(tree.describe("query-1").await, &fences[0]);
+        assert!(cluster.verify("main").await.unwrap().problems[0].contains(&fences[2]));
+        put_back(&world, &fences[1..2], &sound);
+        tree.describe("query-1").await.unwrap();
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_damaged_second_record_of_a_name_is_reported_and_mended_by_its_next_use() {
+    for object in [Object::UsedName, Object::StreamNameCopy] {
+        stories(0..2, |world| async move {
+            let (cluster, _) = scene(&world, [1, 1, 0]).await;
+            let open = |node: Node| async move { Ok(node.open_named_stream("main", "a").await?.value) };
+            let first_id = persist(|| cluster.call("query-0", open)).await.unwrap();
+            let key = world.stored(object).remove(0);
+            world.store.bucket.lock().damage(&key, |bytes| bytes[7] ^= 1);
+            assert!(cluster.verify("main").await.unwrap().problems[0].contains(&key));
+
+            cluster.restart("ingest-0").await;
+            let open_another = |node: Node| async move { node.open_stream("main").await };
+            persist(|| cluster.call("query-0", open_another)).await.unwrap();
+            assert_eq!(cluster.call("query-0", open).await.unwrap(), first_id);
+            assert_eq!(cluster.verify("main").await.unwrap().problems, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn a_restored_tree_shows_the_loss_of_its_last_slot_or_its_manifest() {
+    for (compact_nodes, object) in [(0, Object::Slot), (1, Object::Manifest)] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, compact_nodes]).await;
+            Pen::start(&tree, 5).await;
+            wait(10.0).await;
+            back_up(&tree).await.unwrap();
+            lose_the_store(&tree).await;
+            cluster.restore("main").await.unwrap();
+            *cluster.excuses_corrupt.lock() = true;
+            let lost = [world.stored(object).pop().unwrap()];
+            lose(&world, &lost);
+            cluster.restart("query-0").await;
+            assert_names(tree.describe("query-0").await, &lost[0]);
+        });
+    }
+}
+
+#[test]
+fn what_the_store_lists_and_then_denies_is_not_taken_for_absent() {
+    let kinds = [
+        [Object::Descriptor, Object::UsedName],
+        [Object::StreamName, Object::StreamNameCopy],
+        [Object::Slot, Object::LogEnd],
+    ];
+    for denied in kinds {
+        stories(0..2, |world| async move {
+            let (tree, _) = busy_log(&world).await;
+            let open = |node: Node| async move {
+                node.create_tree("main", None).await?;
+                node.open_named_stream("main", "job-0").await?;
+                node.describe_tree("main").await
+            };
+            persist(|| tree.cluster.call("query-0", open)).await.unwrap();
+            tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+            let keys = denied.map(|object| world.stored(object)).concat();
+            world.store.bucket.lock().denied = keys;
+            tree.cluster.restart_all().await;
+            wait_until_presumed_dead().await;
+            tree.cluster.call("query-0", open).await.expect_err("it has begun afresh");
+            world.store.bucket.lock().denied.clear();
+            tree.cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
 }

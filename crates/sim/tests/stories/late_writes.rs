@@ -53,7 +53,8 @@ fn a_late_record_of_a_logs_end_is_collected() {
         let (cluster, tree) = scene_with(&world, [1, 1, 0], patient()).await;
         *cluster.settings.lock() = Settings::tiny();
         let write = hold(&world, "ingest-0", |request| request.writes(Object::LogEnd));
-        Pen::start(&tree, 5).await;
+        let opener = tree.clone();
+        world.spawn(async move { opener.open_stream("query-0").await });
         let record = write.sprung().await.key;
         tree.drop_tree().await;
         cluster.add(Role::Compact).await;

@@ -192,7 +192,7 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
             let cluster = &tree.cluster;
             // A node takes the loss of either for a restore, and stops.
             cluster.excuses_stops.store(matches!(object, Object::Roster | Object::Witness), Relaxed);
-            Lost::first(&world, object);
+            let lost = Lost::first(&world, object);
             for name in cluster.named(|_| true) {
                 let describe = |node: Node| async move { node.describe_tree("main").await };
                 wait(2.0).await;
@@ -202,6 +202,10 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
                 }
             }
             pen.write_slowly(12).await;
+            if object == Object::Slot {
+                assert!(cluster.verify("main").await.unwrap().problems[0].contains(&lost.key));
+                assert!(cluster.repair("main").await.unwrap().repairs[0].contains(&lost.key));
+            }
             assert_intact(&tree).await;
         });
     }

@@ -26,7 +26,7 @@ fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
     stories(0..1, |world| async move {
         let bill =
             Bill::of(&Cluster::start(&world, Settings::for_memory(4 << 30), [2, 2, 2]).await, TRICKLE).await;
-        assert!(bill.dollars_a_month() < 500.0 && bill.acknowledgement(0.99).as_millis() < 350, "{bill}");
+        assert!(bill.dollars_a_month() < 700.0 && bill.acknowledgement(0.99).as_millis() < 430, "{bill}");
     });
 }
 
@@ -40,7 +40,8 @@ fn a_writer_that_waits_for_each_acknowledgement_is_not_paced() {
             pen.write(1).await;
         }
         let each = (world.now() - began) / 200;
-        assert!(each < Duration::from_millis(80), "{each:?} each");
+        // A slot, and the record of the log's end.
+        assert!(each < Duration::from_millis(140), "{each:?} each");
     });
 }
 

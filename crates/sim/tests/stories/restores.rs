@@ -407,10 +407,10 @@ fn a_write_that_a_restore_overtakes_carries_no_later_acknowledgement() {
     });
 }
 
-/// Its slot says that the log was whole. Either the witness refutes that, or the write is not repeated.
+/// Its slot says that the log was whole. Either the witness or the record of the end refutes that, or the write is not repeated.
 #[test]
 fn a_restore_under_the_write_of_a_quiet_owner_leaves_no_hole() {
-    for (batches, mishap) in [(2, Mishap::Error), (12, Mishap::SlowRequest)] {
+    for (batches, mishap) in [(2, Mishap::Error), (12, Mishap::SlowRequest), (1, Mishap::SlowRequest)] {
         story(|world| async move {
             let (_, tree) = scene(&world, [1, 1, 1]).await;
             let mut pen = Pen::start(&tree, 5).await;

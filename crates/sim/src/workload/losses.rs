@@ -1,0 +1,80 @@
+//! The store loses one object for a while. Calls may get `corrupt` and nodes may stop, but no answer is wrong, and all
+//! is well once the object is put back.
+
+use rootline_engine::Node;
+use rootline_protocol::{NodeId, Result};
+
+use super::Stage;
+use crate::Cluster;
+use crate::layout::Object;
+use crate::world::World;
+
+/// The files of the levels have an incident of their own.
+const KINDS: [Object; 13] = {
+    use Object::*;
+    [
+        Roster,
+        Witness,
+        Descriptor,
+        UsedName,
+        StreamName,
+        StreamNameCopy,
+        LogEnd,
+        Manifest,
+        Watermark,
+        Slot,
+        Slot,
+        Data,
+        LevelsManifest,
+    ]
+};
+
+pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>) {
+    let (cluster, world) = (&stage.cluster, &stage.cluster.world);
+    // The loss of an object together with its second record need not show.
+    let Ok(_only_loss) = stage.loss.try_lock() else { return };
+    let named = open_named(cluster).await;
+    let mut stored = world.stored(world.dice.pick(&KINDS));
+    stored.retain(|key| !is_unacknowledged_slot(world, key));
+    if stored.is_empty() {
+        return;
+    }
+    let key = world.dice.pick(&stored);
+    world.note(format_args!("== {key} is lost"));
+    let (_, bytes) = world.store.bucket.lock().get(&key).expect("it was just listed");
+    world.store.bucket.lock().delete(&key);
+    // Builders leave out the nodes that they cannot read, until a repair.
+    *stage.has_damaged_levels.lock() |=
+        matches!(Object::at(&key), Some(Object::Data | Object::Slot | Object::Manifest));
+    let put_back = async {
+        over.await;
+        // Levels that are begun afresh take the old files for orphans.
+        if Object::at(&key) != Some(Object::LevelsManifest) {
+            world.note(format_args!("== {key} is put back"));
+            let (mut bucket, mode) = (world.store.bucket.lock(), object_store::PutMode::Create);
+            let _or_written_again = bucket.put(&key.as_str().into(), bytes, &mode, world.unix_ms());
+            // It may have become garbage meanwhile.
+            world.store.stragglers.lock().insert(key.clone());
+        }
+    };
+    if let (Ok(before), (Ok(after), ())) = (named, tokio::join!(biased; open_named(cluster), put_back)) {
+        assert_eq!(before, after, "the loss of {key} gives a name another stream");
+    }
+}
+
+async fn open_named(cluster: &Cluster) -> Result<NodeId> {
+    let open = |node: Node| async move { Ok(node.open_named_stream("main", "named").await?.value) };
+    cluster.call(&cluster.any(), open).await
+}
+
+/// Nothing shows the loss of a slot that the record of the log's end does not cover yet.
+fn is_unacknowledged_slot(world: &World, key: &str) -> bool {
+    let ["trees", tree, partition, "log", slot] = Vec::from_iter(key.split('/'))[..] else { return false };
+    let record = format!("trees/{tree}/ends/{partition}");
+    if world.store.bucket.lock().get(&record).is_err() {
+        return true;
+    }
+    let record = world.inspect(&record);
+    let end = record.split_once("end: ").and_then(|(_, rest)| rest.split_once(',')?.0.parse().ok());
+    u64::from_str_radix(slot, 16).ok() >= Some(end.expect("the record has an end"))
+}
