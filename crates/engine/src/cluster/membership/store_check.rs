@@ -21,7 +21,7 @@ pub struct StoreChecks {
     running_since: Option<Instant>,
     /// What the last one took, for as long as that is news.
     last: Option<Duration>,
-    /// When one last ended that took over `STORE_CHECK`.
+    /// When one last ended that took over `STORE_CHECK`, or a try of one key that did.
     was_slow: Option<Instant>,
 }
 
@@ -75,12 +75,18 @@ impl Membership {
     /// takes little time, some fifteen are tried in `STORE_CHECK`. A store that is slow for all gets one.
     ///
     /// Returns the time of the key that worked.
-    async fn until_some_key_works(&self, usually: Duration) -> Duration {
+    async fn until_some_key_works(self: &Arc<Self>, usually: Duration) -> Duration {
         let (began, mut tries) = (Instant::now(), FuturesUnordered::new());
         loop {
-            let (store, tried) = (self.store.clone(), Instant::now());
+            let (membership, tried) = (self.clone(), Instant::now());
             // Each goes on to delete its key.
-            let one = async move { store.works_within(SLOW_WINDOW).await.then(|| tried.elapsed()) };
+            let one = async move {
+                let took = membership.store.works_within(SLOW_WINDOW).await.then(|| tried.elapsed());
+                if took > Some(STORE_CHECK) {
+                    membership.state.lock().store_checks.was_slow = Some(Instant::now());
+                }
+                took
+            };
             tries.push(self.runtime().spawn_detached(one));
             let next_try = match began.elapsed() {
                 waited if waited < HEARTBEAT => HEARTBEAT.max(2 * usually),
