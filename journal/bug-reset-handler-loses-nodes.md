@@ -17,3 +17,6 @@ handler that kills the process outright saves nothing.
 
 **On the way.** A note for every batch of every worker would only report the loss, and would fail programs that outlive a crashed worker and `seal` its stream.
 The first try raised in the loop's `close`, which closes its descriptor before it resets the handler.
+
+Under load, 34 programs ran pools with asyncio and uvloop while ingest nodes and the store were frozen in turn. Each saved its 18,000 nodes and ended with 0.
+A first run hung: uvloop leaves a handler that was not removed in place when it closes, also without the client, so that worker ignores SIGTERM.
