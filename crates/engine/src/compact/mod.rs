@@ -40,6 +40,8 @@ use crate::lsm::{Partition, Storage};
 /// The pause between two trees of a sweep, which leaves the store to live work.
 const SWEEP_PACE: Duration = Duration::from_millis(50);
 const NUDGED_TREES_IN_FLIGHT: usize = 32;
+/// Leaves time for one more read before the sender gives a message up. It would then repeat all of it, for ever.
+const NUDGES_BEGUN_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Compactor {
     storage: Arc<Storage>,
@@ -120,7 +122,11 @@ impl Compactor {
 
     /// Says of each nudge whether it was taken on. The sender repeats the others.
     pub async fn accept_nudges(self: &Arc<Self>, nudges: Vec<Nudge>) -> Vec<bool> {
+        let began = Instant::now();
         let accept = async |nudges: &[Nudge]| {
+            if began.elapsed() > NUDGES_BEGUN_WITHIN {
+                return vec![false; nudges.len()];
+            }
             let (live, mut accepted) =
                 (self.catalog.read(&nudges[0].tree, &Trace::default()).await, Vec::new());
             for nudge in nudges {

@@ -5,8 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rootline_engine::Settings;
+use rootline_protocol::Role;
 use rootline_sim::layout::Object;
-use rootline_sim::world::Request;
+use rootline_sim::world::{Request, SlowKeys};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -75,5 +76,25 @@ fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
         let requests = world.store.requests_during(settle).await.len();
         println!("{requests} requests until {:?}", world.now());
         assert!(requests < 80 * TREES && world.commits().is_empty(), "{requests} requests");
+    });
+}
+
+#[test]
+fn nudges_about_many_trees_end_on_a_store_that_takes_seconds_for_each_request() {
+    stories(0..2, |world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 1, 0]).await;
+        wait(2.0).await;
+        let write = async |number| {
+            Pen::start(&Tree::create(&cluster, format!("small-{number}").leak(), 1).await, 3).await;
+        };
+        stream::iter(0..300).map(write).buffer_unordered(100).count().await;
+        wait(15.0).await;
+
+        world.store.faults.lock().slow_keys =
+            Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(2) });
+        cluster.add(Role::Compact).await;
+        wait(400.0).await;
+        let requests = world.store.requests_during(wait(30.0)).await;
+        assert_eq!((reads_of(&requests, Object::Descriptor), world.commits().len()), (0, 0));
     });
 }
