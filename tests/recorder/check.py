@@ -11,7 +11,7 @@ import numpy as np
 from model import Model, Wrong, require
 from wire import *
 
-MODELS, CASES, CLOCKS = {}, [], {"apart": 0}
+MODELS, CASES = {}, []
 
 
 def path(m, q):
@@ -151,7 +151,7 @@ def counts(m, q):
             f"not the shallowest: {g}",
         )
         require(
-            not (m.sent[m.batch[sure]] > m.acked[m.batch[newest]] + CLOCKS["apart"]).any(),
+            not (m.sent[m.batch[sure]] > m.acked[m.batch[newest]]).any(),
             f"not the newest: {g}",
         )
     return raced(m, q, nodes) if is_exact else "bounds only"
@@ -500,8 +500,6 @@ def report(folder):
     wrong = lambda check, text: violations[check].append(text)
     for entry in Record(folder).read():
         by[entry["what"]].append(entry)
-    # api.md: `newest` goes by the ingest nodes' clocks. A wrong one is set by the store's stamps, which have whole seconds.
-    CLOCKS["apart"] = 2 * any("clock" in note["name"] for note in by["note"])
     void = defaultdict(set)
     terms(by, wrong, void)
     for ack in sorted(by["ack"], key=lambda ack: -ack["t"]):

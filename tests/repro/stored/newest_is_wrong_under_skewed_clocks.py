@@ -7,8 +7,6 @@ whole seconds, so they may stay a second apart.
 Expected: after each acknowledgement, `newest` is that node. --control leaves the clocks alone.
 """
 
-# Open: Under wrong clocks, a group's `newest` may be up to a second older than another of its nodes.
-
 from rig import *
 
 c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

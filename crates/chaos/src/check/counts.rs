@@ -7,9 +7,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::forest::Forest;
 use super::judge::Judge;
+use super::model::Node;
 use super::promises::{Line, Promise};
 use crate::content::{Event, Id};
-use crate::history::Filter;
+use crate::history::{Filter, Micros};
 use crate::questions::{Counts, Fork, Question, Selection};
 
 /// What any node has for one answer, and what it counts for each part beside the text.
@@ -28,6 +29,10 @@ struct Hit<'a> {
 
 fn allows(hits: &[&Hit], count: u64) -> bool {
     (hits.iter().filter(|hit| hit.is_certain).count()..=hits.len()).contains(&(count as usize))
+}
+
+fn is_acknowledged_before(node: &Node, time: Micros) -> bool {
+    node.acknowledged.is_some_and(|ack| ack.end < time)
 }
 
 impl<'a> Judge<'a> {
@@ -105,6 +110,10 @@ impl<'a> Judge<'a> {
         let link = |hit: &&Hit| (forest.places[hit.position].depth, forest.places[hit.position].id);
         for group in &got.groups {
             let members = groups.remove(&(group.kind.as_str(), group.body)).unwrap_or_default();
+            let node = |hit: &Hit| forest.places[hit.position].node;
+            let last_sent = members.iter().filter(|hit| hit.is_certain).map(|hit| node(hit).possible).max();
+            let may_be_last =
+                |hit: &&&Hit| last_sent.is_none_or(|sent| !is_acknowledged_before(node(hit), sent));
             let fits = allows(&members, group.count)
                 && members.iter().map(link).any(|member| member == group.shallowest)
                 && members
@@ -112,7 +121,7 @@ impl<'a> Judge<'a> {
                     .filter(|hit| hit.is_certain)
                     .map(link)
                     .all(|member| member >= group.shallowest)
-                && members.iter().map(link).any(|(_, id)| id == group.newest);
+                && members.iter().filter(may_be_last).map(link).any(|(_, id)| id == group.newest);
             self.findings.require(Promise::Counts, fits, line, || {
                 format!("{group:?} has {} to {} members", certain(&members), members.len())
             });

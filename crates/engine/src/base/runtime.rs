@@ -187,7 +187,7 @@ impl Runtime {
         receiver.map(|result| result.expect("a compute job panicked")).right_future()
     }
 
-    /// By the store's clock, to within a second or two. For lag figures, pacing and guesses only.
+    /// The cluster's time, which is the store's to within a second or two. No saved node depends on it.
     pub fn unix_ms(&self) -> u64 {
         self.clock.unix_ms()
     }

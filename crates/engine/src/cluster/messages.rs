@@ -103,8 +103,8 @@ pub struct Nudge {
 
 #[derive(Serialize, Deserialize)]
 pub enum Liveness {
-    /// From a member that knows this `version` of the roster.
-    Heartbeat { from: Member, version: u64, report: Report },
+    /// From a member that knows this `version` of the roster, and the cluster's `time` if it has ever learnt it.
+    Heartbeat { from: Member, version: u64, report: Report, time: Option<Duration> },
     /// Are you at this address?
     Probe,
     /// Have you lost this coordinator too?
@@ -159,8 +159,9 @@ pub enum Reply {
     /// To a heartbeat.
     Roster {
         newer: Option<StoredRoster>,
-        /// Its own, if it is the coordinator.
+        /// Its own, and the time since 1970, if it is the coordinator.
         report: Option<Report>,
+        time: Option<Duration>,
         wants_store_check: bool,
     },
     /// To a probe, and as "yes" to a poll.

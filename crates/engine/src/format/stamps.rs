@@ -10,7 +10,7 @@ use crate::base::wire::{Reader, Writer};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
     pub slot: u64,
-    /// By the clock of the slot's writer. It orders nothing but `newest` in counts.
+    /// By the cluster's clock. It orders nothing but `newest` in counts.
     pub ms: u64,
 }
 

@@ -39,6 +39,9 @@ const MEMORY_IN_SLOTS: usize = 256;
 const WORK_AT_ONCE: usize = 512 << 10;
 /// Appends are refused while a full slot has waited this long: they would outlast their clients' patience.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+/// A slot is acknowledged no sooner after it was stamped. Members' clocks are closer than that, so an append that
+/// follows it gets a later stamp in any partition. Only a local store writes faster.
+const LEAST_COMMIT: Duration = Duration::from_millis(3);
 
 /// What is committed whole or not at all.
 #[derive(Default)]
@@ -323,6 +326,7 @@ impl Log {
             epoch: self.epoch,
             voucher: Some(storage.witness.voucher()),
         };
+        let earliest = Instant::now() + LEAST_COMMIT;
         let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
         let assemble = move || {
             let mut writer = FileWriter::default();
@@ -342,6 +346,9 @@ impl Log {
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&self.nudger.tree.name)).inc_by(nodes);
         storage.metrics.log_slots.inc();
+        if earliest > Instant::now() {
+            sleep_until(earliest).await;
+        }
         Ok(number)
     }
 

@@ -215,6 +215,37 @@ fn the_newest_crash_is_the_last_committed_whatever_its_id() {
     });
 }
 
+#[test]
+fn the_newest_crash_is_the_last_committed_whatever_the_clocks_and_however_fast_the_store() {
+    const DAY_MS: i64 = 86_400_000;
+    for latency_ms in [10, 0] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [2, 1, 1]).await;
+            for (name, days) in [("ingest-0", -1), ("ingest-1", 1), ("query-0", 1), ("compact-0", -1)] {
+                cluster.kill(name);
+                cluster.restart_with_clock_error(name, days * DAY_MS).await;
+            }
+            wait(30.0).await;
+            tree.grow_to(4).await;
+            let mut pens = Vec::new();
+            for partition in 0..4 {
+                pens.push(pen_in(&tree, partition).await);
+            }
+            world.store.faults.lock().latency_ms = latency_ms;
+            world.network.faults.lock().latency_ms = latency_ms / 10;
+            wait(2.0).await;
+            for (first, second) in (0..4).flat_map(|first| (0..4).map(move |second| (first, second))) {
+                write(&tree, &mut pens[first], [("crash", "boom")]).await;
+                let last = write(&tree, &mut pens[second], [("crash", "boom")]).await;
+                let group = &tree.counts(&crashes(Selection::default())).await.unwrap().groups[0];
+                assert_eq!(group.newest, last);
+                assert!(group.newest_ms.abs_diff(world.unix_ms()) < 5000);
+            }
+            assert!(pens.iter().any(|pen| pen.owner != pens[0].owner));
+        });
+    }
+}
+
 /// A trunk of 3,000 with a fault half way, and 30 branches from another stream that each end in a crash.
 async fn campaign(world: &Arc<World>) -> (Arc<Tree>, Vec<NodeId>) {
     let settings = Settings {

@@ -100,7 +100,7 @@ pub fn counts(s: &mut Story, change: fn(&mut Counts)) -> &mut Story {
         body: None,
         count: total,
         shallowest: (first as u32 - 100, first),
-        newest: first,
+        newest: opening_ids().filter(|&id| logs_of(id) > 0).last().unwrap(),
     };
     let mut counts = Counts { total, total_groups: 1, groups: vec![group] };
     change(&mut counts);

@@ -16,7 +16,7 @@ impl Membership {
         self.runtime().unless_stopped()?;
         let mut state = self.state.lock();
         match message {
-            Liveness::Heartbeat { from, version, report } => {
+            Liveness::Heartbeat { from, version, report, time } => {
                 let (state, mut wants_store_check) = (&mut *state, false);
                 if let Some(coordinator) = &mut state.coordinator {
                     coordinator.note_report(&from, report);
@@ -28,6 +28,7 @@ impl Membership {
                     newer: (state.stored.version > version).then(|| state.stored.clone()),
                     report: state.coordinator.as_ref().map(|_| state.report.clone().unwrap_or_default()),
                     wants_store_check,
+                    time: state.coordinator.as_ref().map(|_| self.runtime().clock.lead(time)),
                 })
             }
             Liveness::Silent { members, version } => {

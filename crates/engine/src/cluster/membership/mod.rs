@@ -239,16 +239,18 @@ impl Membership {
     }
 
     async fn send_heartbeat(self: Arc<Self>, to: Member, version: u64, report: Report) {
-        let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report };
+        let time = self.runtime().clock.shared_time();
+        let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report, time };
         let sent = Instant::now();
         let reply = self.messenger.ask_directly(&to, heartbeat, SLOW_WINDOW).await;
-        let Ok(Reply::Roster { newer, report, wants_store_check }) = reply else {
+        let Ok(Reply::Roster { newer, report, wants_store_check, time }) = reply else {
             self.store.metrics().failed_heartbeats.inc();
             return;
         };
         let mut state = self.state.lock();
-        if report.is_some() && state.stored.coordinator == Some(to.id) {
+        if let Some(time) = time.filter(|_| state.stored.coordinator == Some(to.id)) {
             state.pulse.note_answer(sent.elapsed());
+            self.runtime().clock.follow(time, sent);
             state.report = report;
             state.store_checks.is_wanted |= wants_store_check;
         }
