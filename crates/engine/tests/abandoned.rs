@@ -1,5 +1,5 @@
 //! A regular expression that would take many minutes stops when its caller leaves, in every call that takes one.
-//! It needs real threads, which the simulation lacks.
+//! Until then it holds up no other query. It needs real threads, which the simulation lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +26,7 @@ const NODES: u64 = 200;
 #[derive(Default)]
 struct Machine {
     nodes: Mutex<BTreeMap<String, Node>>,
+    store: Arc<InMemory>,
     jobs: Arc<AtomicUsize>,
 }
 
@@ -82,8 +83,8 @@ async fn write_a_dump(node: &Node) -> NodeId {
     first_id
 }
 
-fn calls(node: &Node, root: NodeId) -> [(&'static str, LocalBoxFuture<'_, Result<()>>); 7] {
-    let regex = Some("[0-7][0-9a-f]{9000}[^0-9a-f]".parse().unwrap());
+fn calls(node: &Node, root: NodeId, has_regex: bool) -> [(&'static str, LocalBoxFuture<'_, Result<()>>); 7] {
+    let regex = has_regex.then(|| "[0-7][0-9a-f]{9000}[^0-9a-f]".parse().unwrap());
     let (all, leaf) = (EventFilter { regex, ..EventFilter::of_kinds(["packet"]) }, root + NODES - 1);
     let filter = || all.clone();
     let path = |matching_only| {
@@ -115,52 +116,76 @@ fn calls(node: &Node, root: NodeId) -> [(&'static str, LocalBoxFuture<'_, Result
     ]
 }
 
+impl Machine {
+    async fn start(self: &Arc<Self>, role: Role, memory_bytes: u64) -> Node {
+        let (url, seed, store) = (format!("http://{role:?}"), role as u64, self.store.clone());
+        let environment = Environment { store, stripes: 1, peers: self.clone(), host: self.clone(), seed };
+        let settings = Settings { largest_span_bytes: 16 << 20, memory_bytes, ..Settings::tiny() };
+        let node = Node::start(role, url.clone(), environment, settings).await.unwrap();
+        self.nodes.lock().insert(url, node.clone());
+        node
+    }
+
+    async fn compact(self: &Arc<Self>, node: &Node) {
+        self.start(Role::Compact, 4 << 30).await;
+        let has_spans = async || node.tree_status("t").await.is_ok_and(|status| status.levels[0].spans > 0);
+        until("spans are built", has_spans).await;
+    }
+
+    fn is_idle(&self) -> bool {
+        self.jobs.load(SeqCst) == 0
+    }
+
+    /// Runs `meanwhile` once `call` is matching, and then leaves the call.
+    async fn interrupt(&self, name: &str, call: LocalBoxFuture<'_, Result<()>>, meanwhile: impl Future) {
+        let is_at_work = async || {
+            for _ in 0..20 {
+                sleep(Duration::from_millis(10)).await;
+                if self.is_idle() {
+                    return false;
+                }
+            }
+            true
+        };
+        tokio::select! {
+            biased;
+            reply = call => panic!("{name} has ended by itself: {reply:?}"),
+            _ = until("it matches", is_at_work).then(|()| meanwhile) => {}
+        }
+        until(&format!("{name} stops"), async || self.is_idle()).await;
+    }
+}
+
 /// The test has one I/O thread, so a match on that would stop it too.
 #[tokio::test]
 async fn a_regular_expression_ends_with_its_request() {
-    let (machine, store) = (Arc::new(Machine::default()), Arc::new(InMemory::new()));
-    let start = async |role: Role| {
-        let (url, seed) = (format!("http://{role:?}"), role as u64);
-        let environment = Environment {
-            store: store.clone(),
-            stripes: 1,
-            peers: machine.clone(),
-            host: machine.clone(),
-            seed,
-        };
-        let settings = Settings { largest_span_bytes: 16 << 20, memory_bytes: 4 << 30, ..Settings::tiny() };
-        let node = Node::start(role, url.clone(), environment, settings).await.unwrap();
-        machine.nodes.lock().insert(url, node.clone());
-        node
-    };
-    let node = start(Role::Ingest).await;
+    let machine = Arc::new(Machine::default());
+    let node = machine.start(Role::Ingest, 4 << 30).await;
     let root = write_a_dump(&node).await;
-    let jobs = || machine.jobs.load(SeqCst);
 
     // First from the log's blocks, then from runs and spans.
     for is_compacted in [false, true] {
         if is_compacted {
-            start(Role::Compact).await;
-            let has_spans =
-                async || node.tree_status("t").await.is_ok_and(|status| status.levels[0].spans > 0);
-            until("spans are built", has_spans).await;
+            machine.compact(&node).await;
         }
-        for (name, call) in calls(&node, root) {
-            let is_at_work = async || {
-                for _ in 0..20 {
-                    sleep(Duration::from_millis(10)).await;
-                    if jobs() == 0 {
-                        return false;
-                    }
-                }
-                true
-            };
-            tokio::select! {
-                biased;
-                reply = call => panic!("{name} has ended by itself: {reply:?}"),
-                () = until("it matches", is_at_work) => {}
+        for (name, call) in calls(&node, root, true) {
+            machine.interrupt(name, call, async {}).await;
+        }
+    }
+}
+
+/// The dump is larger than any of this node's budgets.
+#[tokio::test]
+async fn a_regular_expression_holds_up_no_call_without_one() {
+    let machine = Arc::new(Machine::default());
+    let root = write_a_dump(&machine.start(Role::Ingest, 4 << 30).await).await;
+    let node = machine.start(Role::Query, 64 << 20).await;
+    for (name, call) in calls(&node, root, true) {
+        let others = async {
+            for (other, call) in calls(&node, root, false) {
+                timeout(GIVE_UP, call).await.unwrap_or_else(|_| panic!("{other} waits for {name}")).unwrap();
             }
-            until(&format!("{name} stops"), async || jobs() == 0).await;
-        }
+        };
+        machine.interrupt(name, call, others).await;
     }
 }

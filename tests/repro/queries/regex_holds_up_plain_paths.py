@@ -12,8 +12,6 @@ budget and the head of its queue, and every other path with a part of over 256 K
 Expected: the plain path is answered. --control gives the four a cheap pattern.
 """
 
-# Open: A few regex queries stop other trees' plain paths and questions, with no 429.
-
 from urllib.parse import quote
 
 from rig_arrow import *

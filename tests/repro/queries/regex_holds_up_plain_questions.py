@@ -12,8 +12,6 @@ and the head of its queue, and every other question that decodes over 85 KB wait
 Expected: the plain questions are answered. --control gives the count a cheap pattern.
 """
 
-# Open: A few regex queries stop other trees' plain paths and questions, with no 429.
-
 from urllib.parse import quote
 
 from rig_arrow import *

@@ -29,7 +29,7 @@ pub async fn common_ancestor(
     if ids.len() > limits::COMMON_ANCESTOR_IDS {
         return Err(Code::TooLarge.error(format!("ids: at most {} nodes", limits::COMMON_ANCESTOR_IDS)));
     }
-    let (tree, admission) = (&tree, Arc::new(queries.long_paths.admission()));
+    let (tree, admission) = (&tree, Arc::new(queries.plain.long_paths.admission()));
     tree.renew_manifests(trace);
     levels::read_ahead(tree, trace);
     let leaves = try_join_all(

@@ -28,7 +28,7 @@ const KEYS_IN_FLIGHT: usize = 256;
 const BLOCKS_OF_A_KEY: usize = 16;
 
 pub async fn find_key(queries: &Queries, tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<NodeId>> {
-    let (admission, beside) = (queries.scans.admission(), trace.fork());
+    let (admission, beside) = (queries.plain.scans.admission(), trace.fork());
     let find = async {
         tree.prove_all(trace).await?;
         nodes_with(&tree, key, limits::KEY_MATCHES, &admission, trace).await

@@ -35,7 +35,7 @@ pub async fn unknown_kinds(
     kinds: &BTreeSet<String>,
     trace: &Trace,
 ) -> Result<BTreeMap<String, Vec<String>>> {
-    let admission = queries.scans.admission();
+    let admission = queries.plain.scans.admission();
     unknown_in(queries, &admission, &tree, &tree.prove_all(trace).await?, kinds, trace).await
 }
 

@@ -7,7 +7,7 @@
 //!
 //! The questions `across` a tree scan a snapshot of it.
 //!
-//! Heavy queries of every sort pass `admission`, and take the memory for their reads through `read_ahead`.
+//! Heavy queries of every sort pass `admission` to one of two sets of `pools`, and take the memory for their reads through `read_ahead`.
 
 pub mod across;
 mod admission;
@@ -25,6 +25,7 @@ mod piece;
 mod pipeline;
 mod places;
 mod plan;
+mod pools;
 mod read_ahead;
 mod recall;
 mod reply;
@@ -37,16 +38,16 @@ mod step;
 use std::sync::Arc;
 
 pub use path::PathReply;
+use rootline_protocol::EventFilter;
 
-use self::admission::Lane;
+use self::pools::Pools;
 use crate::base::{Budget, Runtime, Shares};
 use crate::levels::Spans;
 use crate::lsm::Storage;
 use crate::store::Cache;
 
-/// Long paths mostly wait for the store. Scans mostly compute, and all others' work queues behind theirs.
-const LONG_PATH_PLACES: u64 = 32;
-const SCAN_PLACES: u64 = 16;
+/// Of the memory that queries wait for, those with a regular expression get this much.
+const PATTERNS_PERCENT: u64 = 20;
 
 /// What a node's queries share.
 pub struct Queries {
@@ -54,14 +55,8 @@ pub struct Queries {
     spans: Spans,
     /// Spans' events, as stored or ready to send.
     parts: Cache<part::PartKey>,
-    /// For paths of very many pieces.
-    long_paths: Arc<Lane>,
-    /// For heavy work across a tree.
-    scans: Arc<Lane>,
-    /// For what is read and not used yet. Its holders may wait for `encoding`, and never the other way round.
-    loading: Arc<Budget>,
-    /// For parts, from their decoding until they are handed to the client.
-    encoding: Budget,
+    plain: Arc<Pools>,
+    with_patterns: Arc<Pools>,
     /// For parts that clients hold. Nobody waits for it.
     lent: Budget,
     /// How much of one reply may be in segments, which it holds outside the budgets.
@@ -71,18 +66,19 @@ pub struct Queries {
 
 impl Queries {
     pub(crate) fn new(storage: &Storage, shares: &Shares) -> Arc<Self> {
-        let percent = |percent| shares.replies * percent / 100;
         Arc::new(Queries {
             runtime: storage.runtime.clone(),
             spans: Spans::new(shares.spans, &storage.runtime),
             parts: Cache::new(shares.parts, storage.runtime.clone()),
-            long_paths: Lane::new("long paths", percent(15), LONG_PATH_PLACES),
-            scans: Lane::new("scans", percent(15), SCAN_PLACES),
-            loading: Arc::new(Budget::new(percent(35))),
-            encoding: Budget::new(percent(20)),
-            lent: Budget::new(percent(15)),
+            plain: Pools::new(shares, 100 - PATTERNS_PERCENT),
+            with_patterns: Pools::new(shares, PATTERNS_PERCENT),
+            lent: Budget::new(shares.replies * 15 / 100),
             segment_bytes: shares.replies as usize / 256,
             surveys: across::Surveys::new(shares.surveys),
         })
+    }
+
+    fn pools(&self, filter: &EventFilter) -> &Arc<Pools> {
+        if filter.regex.is_some() { &self.with_patterns } else { &self.plain }
     }
 }

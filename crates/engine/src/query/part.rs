@@ -87,7 +87,7 @@ pub async fn encode(question: Arc<Question>, Loaded { step, events, room }: Load
     };
     let queries = question.queries.clone();
     let mut memory =
-        if bytes > FREE_BYTES { Some(queries.encoding.reserve(bytes as u64).await) } else { None };
+        if bytes > FREE_BYTES { Some(question.pools().encoding.reserve(bytes as u64).await) } else { None };
     let encoded = match (events, step.source) {
         (Events::Span(part, frames), _) => {
             levels::usable(&question.tree, Box::pin(part.encode(frames)).await)?

@@ -12,6 +12,7 @@ use super::admission::{Admission, Lane};
 use super::allowance::Allowance;
 use super::pipeline::Pipeline;
 use super::plan::{Plan, plan};
+use super::pools::Pools;
 use super::resolve::{Found, Path, find_for};
 use super::select::Selector;
 use super::step::Step;
@@ -45,6 +46,10 @@ pub(super) struct Question {
 }
 
 impl Question {
+    pub fn pools(&self) -> &Pools {
+        self.queries.pools(&self.selector.filter)
+    }
+
     pub fn path<'a>(&'a self, allowance: &'a Allowance) -> Path<'a> {
         let Question { queries, tree, leaf, selector, .. } = self;
         Path { queries, tree, leaf, allowance, recall: None, selector: Some(selector) }
@@ -64,7 +69,8 @@ pub async fn path(
     format: Format,
     trace: &Trace,
 ) -> Result<PathReply> {
-    let (question, plan) = prove(queries, &queries.long_paths, tree, leaf, query, format, trace).await?;
+    let lane = &queries.pools(&query.filter).long_paths;
+    let (question, plan) = prove(queries, lane, tree, leaf, query, format, trace).await?;
     let link = question.leaf.link;
     let mut pipeline = Pipeline::new(&question, plan.steps);
     let is_loaded = pipeline.preload(PRELOAD).await?;
@@ -91,7 +97,8 @@ pub async fn fold<T: Send + 'static>(
     (start, add): (impl Fn(u32) -> T, fn(&mut T, &Rows)),
     trace: &Trace,
 ) -> Result<T> {
-    let (question, plan) = prove(queries, &queries.scans, tree, leaf, query, Format::Arrow, trace).await?;
+    let lane = &queries.pools(&query.filter).scans;
+    let (question, plan) = prove(queries, lane, tree, leaf, query, Format::Arrow, trace).await?;
     question.admission.work(plan.steps.iter().map(Step::decoded_bytes).sum()).await?;
     let (mut pipeline, mut folded) =
         (Pipeline::new(&question, plan.steps), start(question.leaf.link.depth + 1));

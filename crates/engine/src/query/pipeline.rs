@@ -32,7 +32,7 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub fn new(question: &Arc<Question>, steps: Vec<Step>) -> Self {
-        let read_ahead = ReadAhead::new(&question.queries.loading);
+        let read_ahead = ReadAhead::new(&question.pools().loading);
         Pipeline { question: question.clone(), steps: steps.into(), read_ahead, parts: None }
     }
 

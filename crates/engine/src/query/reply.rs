@@ -180,9 +180,9 @@ impl Sender {
     async fn give_way(&mut self) {
         self.slack = SLACK / 2;
         self.pipeline.read_ahead.set_paused(true);
-        let (queries, had_place) = (&self.question.queries, self.question.admission.leave().await);
+        let (pools, had_place) = (self.question.pools(), self.question.admission.leave().await);
         let is_short = |budget: &Budget| budget.free_bytes() < budget.bytes().div_ceil(2);
-        if had_place || is_short(&queries.loading) || is_short(&queries.encoding) {
+        if had_place || is_short(&pools.loading) || is_short(&pools.encoding) {
             self.pipeline.forget_later_steps();
             self.recorder = None;
             if let Some(Current::Held(part)) = &self.part {

@@ -55,7 +55,7 @@ pub async fn children(
         None => None,
     };
     let from = cursor.as_ref().map_or(0, |cursor| cursor.next_id);
-    let (survey, trace) = (Survey::new(queries, tree.clone(), &queries.scans), &Trace::default());
+    let (survey, trace) = (Survey::new(queries, tree.clone(), &query.filter), &Trace::default());
     let scan = Scan::new(&survey, Selector::new(query.filter.clone(), false), Wanted::ChildrenOf(parent));
     let least = Least::new(&scan, query.limit);
 

@@ -40,7 +40,7 @@ impl Members {
 }
 
 pub async fn counts(queries: &Arc<Queries>, tree: Arc<Tree>, query: &CountsQuery) -> Result<Counts> {
-    let survey = Survey::new(queries, tree, &queries.scans);
+    let survey = Survey::new(queries, tree, &query.filter);
     let (snapshot, sieve) = Sieve::with_snapshot(&survey, &query.filter, &query.selection).await?;
     let unknown_kinds = survey.unknown_kinds(&snapshot.views, &query.filter, &query.selection).await?;
 

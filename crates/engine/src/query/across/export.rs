@@ -74,7 +74,7 @@ pub async fn export_plan(
     under: Option<NodeId>,
 ) -> Result<ExportPlan> {
     let (survey, snapshot) =
-        (Survey::new(queries, tree.clone(), &queries.scans), snapshot(&tree, under).await?);
+        (Survey::new(queries, tree.clone(), &EventFilter::default()), snapshot(&tree, under).await?);
     let since = SINCE.write(&tree, &snapshot.cut).await?;
     if let Some((top, _)) = under.zip(blocks_under(&survey, &snapshot.views, under, snapshot.nodes).await?) {
         return Ok(ExportPlan {
@@ -115,8 +115,7 @@ pub async fn export(
     query: &ExportQuery,
     format: Format,
 ) -> Result<Chunks> {
-    let survey = Survey::new(queries, tree.clone(), &queries.surveys.streams);
-    survey.enter().await?;
+    let survey = Survey::stream(queries, tree.clone(), &EventFilter::default()).await?;
     let (ahead, trace) = (survey.parts_ahead(format), &Trace::default());
     let whole = async |cut: Cut, views: Vec<Arc<View>>, under, nodes| {
         let regions = cut.regions_since(&Cut::default(), &tree);

@@ -38,7 +38,7 @@ pub async fn outcomes(
     leaf: NodeId,
     query: &OutcomesQuery,
 ) -> Result<Outcomes> {
-    let survey = Survey::new(queries, tree.clone(), &queries.scans);
+    let survey = Survey::new(queries, tree.clone(), &query.filter);
     // Before the snapshot, which then holds it.
     let leaf = find(&tree, leaf, &Trace::default()).await?;
     let (filter, of_others) = filters(query);

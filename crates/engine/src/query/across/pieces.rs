@@ -94,11 +94,8 @@ impl Survey {
     ) -> Outcome<Rows> {
         let bytes = span.head.decoded_bytes(&selector.filter, selector.keys);
         self.admission.work(bytes).await?;
-        let _memory = if bytes > FREE_BYTES {
-            Some(self.queries.encoding.reserve(2 * bytes as u64).await)
-        } else {
-            None
-        };
+        let _memory =
+            if bytes > FREE_BYTES { Some(self.pools.encoding.reserve(2 * bytes as u64).await) } else { None };
         let frames = SpanNeeds::of(span, selector).read(&self.queries, &self.tree, &Trace::default()).await?;
         let (span, for_job) = (span.clone(), selector.clone());
         let select = move || {
@@ -137,7 +134,7 @@ impl Survey {
             let bytes = StoredBlock::decoded_bytes(&head, wants);
             self.admission.work(bytes).await?;
             let _memory = if bytes > FREE_BYTES {
-                Some(self.queries.encoding.reserve(2 * bytes as u64).await)
+                Some(self.pools.encoding.reserve(2 * bytes as u64).await)
             } else {
                 None
             };

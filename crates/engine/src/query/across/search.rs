@@ -49,7 +49,7 @@ pub async fn search(
     query: &SearchQuery,
     trace: &Trace,
 ) -> Result<SearchPage> {
-    let survey = Survey::new(queries, tree.clone(), &queries.scans);
+    let survey = Survey::new(queries, tree.clone(), &query.filter);
     let (mut cursor, views, sieve) = begin(&survey, query, trace).await?;
     let unknown_kinds = survey.unknown_kinds(&views, &query.filter, &query.selection).await?;
     let mut kinds = query.filter.kinds.clone();

@@ -13,12 +13,12 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::lsm::View;
 use crate::query::Queries;
-use crate::query::admission::{Admission, Lane};
+use crate::query::admission::Admission;
 use crate::query::kinds::unknown_in;
+use crate::query::pools::Pools;
 use crate::query::read_ahead::ReadAhead;
 use crate::query::recall::{RECALL_BYTES, Recall};
 
-const STREAM_PLACES: u64 = 16;
 /// However small the node.
 const LEAST_KEPT_BYTES: u64 = 4 << 20;
 /// What a question keeps is reserved in steps of this size, and the first is free.
@@ -31,12 +31,6 @@ const PATH_BYTES: usize = 24 << 10;
 const MOST_PATHS: usize = 256;
 
 pub struct Surveys {
-    /// For replies that last as long as their client reads, so that those hold up no other scan.
-    pub(super) streams: Arc<Lane>,
-    /// For what those have read ahead, so that a slow client keeps nothing from paths.
-    streaming: Arc<Budget>,
-    /// For nodes from their decoding until they are used. Its holders may wait for the budget for encoding.
-    decoding: Budget,
     /// For what grows with an answer. Nobody waits for it.
     kept: Budget,
     /// For what questions have looked up. Those that find no room do without.
@@ -47,9 +41,6 @@ impl Surveys {
     pub fn new(bytes: u64) -> Self {
         let percent = |percent| bytes * percent / 100;
         Surveys {
-            streams: Lane::new("exports and unions of paths", percent(25), STREAM_PLACES),
-            streaming: Arc::new(Budget::new(percent(10))),
-            decoding: Budget::new(percent(25)),
             kept: Budget::new(percent(35).max(LEAST_KEPT_BYTES)),
             recalled: Budget::new(percent(5).max(2 * RECALL_BYTES)),
         }
@@ -58,6 +49,7 @@ impl Surveys {
 
 pub(super) struct Survey {
     pub queries: Arc<Queries>,
+    pub pools: Arc<Pools>,
     pub tree: Arc<Tree>,
     pub admission: Arc<Admission>,
     pub read_ahead: Arc<ReadAhead>,
@@ -73,12 +65,27 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn new(queries: &Arc<Queries>, tree: Arc<Tree>, lane: &Arc<Lane>) -> Arc<Self> {
-        let (admission, is_stream) =
-            (Arc::new(lane.admission()), Arc::ptr_eq(lane, &queries.surveys.streams));
+    /// For a question with this filter whose reply is made whole before it is sent.
+    pub fn new(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter) -> Arc<Self> {
+        Survey::begin(queries, tree, filter, false)
+    }
+
+    /// For one whose reply is sent as it is made. It takes a place now, since it cannot be refused once it has begun.
+    pub async fn stream(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter) -> Result<Arc<Self>> {
+        let survey = Survey::begin(queries, tree, filter, true);
+        survey.admission.hold(usize::MAX).await?;
+        Ok(survey)
+    }
+
+    fn begin(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter, is_stream: bool) -> Arc<Self> {
+        let pools = queries.pools(filter).clone();
+        let (lane, reads) =
+            if is_stream { (&pools.streams, &pools.streaming) } else { (&pools.scans, &pools.loading) };
+        let admission = Arc::new(lane.admission());
         let paths_at_once = (admission.most_bytes() / PATH_BYTES).min(MOST_PATHS);
         Arc::new(Survey {
-            read_ahead: ReadAhead::new(if is_stream { &queries.surveys.streaming } else { &queries.loading }),
+            read_ahead: ReadAhead::new(reads),
+            pools,
             queries: queries.clone(),
             tree,
             admission,
@@ -92,18 +99,9 @@ impl Survey {
         })
     }
 
-    /// Takes a place now, for a reply that cannot be refused once it has begun.
-    pub async fn enter(&self) -> Result<()> {
-        self.admission.hold(usize::MAX).await
-    }
-
     pub async fn room_to_decode(&self, bytes: usize) -> Result<Option<Reservation>> {
         self.admission.work(bytes).await?;
-        Ok(if bytes > FREE_BYTES {
-            Some(self.queries.surveys.decoding.reserve(bytes as u64).await)
-        } else {
-            None
-        })
+        Ok(if bytes > FREE_BYTES { Some(self.pools.decoding.reserve(bytes as u64).await) } else { None })
     }
 
     /// Accounts for more memory that the question keeps to its end. `cure` says how to ask for less.

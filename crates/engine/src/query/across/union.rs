@@ -37,8 +37,7 @@ pub async fn union(
     query: &PathsQuery,
     format: Format,
 ) -> Result<Chunks> {
-    let survey = Survey::new(queries, tree.clone(), &queries.surveys.streams);
-    survey.enter().await?;
+    let survey = Survey::stream(queries, tree.clone(), &query.path.filter).await?;
     tree.renew_manifests(&Trace::default());
     let leaves = match &query.leaves {
         Leaves::Ids(ids) => ids.iter().copied().collect(),
