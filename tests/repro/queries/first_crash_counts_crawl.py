@@ -4,8 +4,6 @@ api.md allows 500,000,000 events of the named kinds, within 120 s. Expected: a c
 earlier kind, not dozens of times more. With HITS=3000000 it never answers, and says 429 "retryable" after 120 s each time.
 """
 
-# Open: Legal questions crawl, or get a "retryable" 429 after 120 s every time.
-
 from rig_arrow import *
 
 HITS = int(os.environ.get("HITS", 500_000))

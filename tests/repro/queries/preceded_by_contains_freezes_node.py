@@ -11,8 +11,6 @@ groups are in flight before the census finds itself too large and is thrown away
 Expected: the light path is answered meanwhile. --control leaves `preceded_by_contains` out, which gives the same answer.
 """
 
-# Open: One `preceded_by_contains` count freezes a node for 2 s.
-
 from rig_arrow import *
 
 NODES, NARROWING = 1_000_000, "" if "--control" in sys.argv else "&preceded_by_contains=step"

@@ -11,8 +11,6 @@ allowance (`Survey::keep`), and may take all of it. If it does not fit it is dro
 Expected: the answers. --control leaves `preceded_by` out.
 """
 
-# Open: Answers within the limit get a final 413, with `last` or `preceded_by`.
-
 from rig_arrow import *
 
 NODES, SELECTION = 400_000, "" if "--control" in sys.argv else "&preceded_by=fault"

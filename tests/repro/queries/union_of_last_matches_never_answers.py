@@ -10,8 +10,6 @@ anew. Nothing remembers a piece's matches, so the shared trunk is decoded and se
 Expected: the one node. --control leaves `last=1` out.
 """
 
-# Open: Legal questions crawl, or get a "retryable" 429 after 120 s every time.
-
 from rig_arrow import *
 
 DEPTH, LEAVES, LAST = 400_000, 10_000, "" if "--control" in sys.argv else "&last=1"

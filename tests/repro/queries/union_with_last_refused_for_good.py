@@ -11,8 +11,6 @@ another depth of the same span, so one head is charged once for each leaf.
 Expected: the nodes. --control leaves `last` out, and so asks for more.
 """
 
-# Open: Answers within the limit get a final 413, with `last` or `preceded_by`.
-
 import random
 
 from rig_arrow import *

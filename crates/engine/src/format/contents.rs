@@ -158,6 +158,16 @@ impl Contents {
         self.kinds().all(|kind| kind.in_digest || wanted.is_some_and(|wanted| !wanted.contains(kind.name)))
     }
 
+    /// Forgets all kinds but one or two, which give [`Self::has_any`] and [`Self::digest_has`] of `wanted` as before.
+    pub fn narrow_kinds(&mut self, wanted: Option<&BTreeSet<String>>) {
+        let kinds = self.kinds().filter(|kind| wanted.is_none_or(|wanted| wanted.contains(kind.name)));
+        let mut encoded = Vec::new();
+        for kind in kinds.unique_by(|kind| kind.in_digest) {
+            Kind::encode(kind.name.as_bytes(), kind.events, kind.in_digest, &mut encoded);
+        }
+        self.kinds = encoded.into();
+    }
+
     pub fn digest(&self, nodes: usize) -> Option<Payloads> {
         if self.digest.is_empty() {
             return Payloads::from_encoded(vec![0; nodes], Vec::new());

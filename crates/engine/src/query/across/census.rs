@@ -4,10 +4,10 @@
 //! if such an event lies at one of its depths, and under the tower link above the range.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use futures::TryStreamExt;
-use futures::future::ready;
 use itertools::Itertools;
 use rootline_protocol::{EventFilter, Keys, NodeId, Result};
 
@@ -20,6 +20,8 @@ use crate::query::select::Selector;
 use crate::skiptree::{Link, StoredLevels};
 
 pub const MOST_NODES: usize = 100_000;
+/// Finding a node's tower takes about as long as decoding this much.
+const NODE_WORK_BYTES: usize = 1024;
 /// Stand in for a link: every node is listed under the first, and those whose tower is not known under the second.
 const ANY: NodeId = NodeId::MAX;
 const UNKNOWN: NodeId = NodeId::MAX - 1;
@@ -36,28 +38,35 @@ pub fn shared_links(tower: &[Link], stored: StoredLevels) -> impl Iterator<Item 
 #[derive(Default)]
 pub struct Census {
     /// Both in order.
-    ids: Vec<NodeId>,
+    pub ids: Vec<NodeId>,
     /// Each node's depth, under each of its shared links.
     below: Vec<(NodeId, u32)>,
 }
 
 impl Census {
-    /// `None` if there are too many.
+    /// It is not there if there are too many, and goes once the question needs its memory.
     pub async fn take(
         survey: &Arc<Survey>,
         snapshot: &Snapshot,
         filter: &EventFilter,
-    ) -> Result<Option<Census>> {
+    ) -> Result<Weak<Census>> {
         let scan = Scan::new(survey, Selector::new(filter.clone(), true).with_keys(Keys::None), Wanted::All);
         let (sources, stored) =
             (blocks_with(&survey.tree, snapshot, filter.kinds.as_ref(), None), survey.tree.stored_levels());
-        let (mut parts, mut all) =
-            (scan.run(sources, 128, move |hits| ready(Census::of(&hits, stored))), Census::default());
+        let (runtime, found) = (survey.queries.runtime.clone(), Arc::new(AtomicUsize::new(0)));
+        let list_if_few = move |hits: Vec<Hits>| {
+            let nodes: usize = hits.iter().map(|hits| hits.rows.len()).sum();
+            let are_few = found.fetch_add(nodes, Relaxed) + nodes <= MOST_NODES;
+            let list = move || are_few.then(|| Census::of(&hits, stored)).transpose();
+            runtime.start_computing(if are_few { nodes * NODE_WORK_BYTES } else { 0 }, list)
+        };
+        let (mut parts, mut all, mut memory) =
+            (scan.run(sources, 128, list_if_few), Census::default(), Vec::new());
         while let Some(part) = parts.try_next().await? {
+            let Some(part) = part else { return Ok(Weak::new()) };
             let bytes = size_of_val(&part.ids[..]) + size_of_val(&part.below[..]);
-            if all.ids.len() + part.ids.len() > MOST_NODES || survey.keep(bytes, "").is_err() {
-                return Ok(None);
-            }
+            let Some(more) = survey.spare_memory(bytes) else { return Ok(Weak::new()) };
+            memory.push(more);
             all.ids.extend(part.ids);
             all.below.extend(part.below);
         }
@@ -66,16 +75,16 @@ impl Census {
             all.below.sort_unstable();
             all
         });
-        Ok(Some(sort.await))
+        Ok(survey.keep_while_there_is_room(sort.await, memory))
     }
 
     fn of(found: &[Hits], stored: StoredLevels) -> Result<Census> {
         let mut census = Census::default();
         for (hits, row) in found.iter().flat_map(|hits| (0..hits.rows.len()).map(move |row| (hits, row))) {
             let (node, (mut ancestry, ids)) = (hits.link(row), hits.stay(row)?);
-            ids.iter()
-                .take_while(|&id| id != node.id)
-                .for_each(|id| ancestry.descend(id..id + 1, stored.levels));
+            ids.0
+                .into_iter()
+                .for_each(|run| ancestry.descend(run.start..run.end.min(node.id), stored.levels));
             let links = match ancestry.is_thin {
                 true => vec![UNKNOWN],
                 false => shared_links(&ancestry.tower, stored).map(|link| link.id).collect_vec(),
@@ -84,11 +93,6 @@ impl Census {
             census.below.extend(links.into_iter().chain([ANY]).map(|link| (link, node.depth)));
         }
         Ok(census)
-    }
-
-    pub fn among(&self, ids: &Range<NodeId>) -> &[NodeId] {
-        &self.ids
-            [self.ids.partition_point(|&id| id < ids.start)..self.ids.partition_point(|&id| id < ids.end)]
     }
 
     /// For depths of a path whose nodes all have `above` in their towers.

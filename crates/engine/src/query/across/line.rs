@@ -113,9 +113,17 @@ impl Line {
 
     /// For the last of `ids`, the first of which has the ancestry `entry`.
     fn narrow(&self, entry: &Ancestry, ids: &IdRuns) -> Answer {
-        let stay = (entry.depth..).zip(ids.iter()).map(|(depth, id)| Link { depth, id });
-        if let Some(last) = stay.take_while(|&node| self.has(node)).last() {
-            return Answer::Known(Some(last.depth));
+        // Those that are on the line come first.
+        let (mut on, mut off) = (0, ids.len());
+        while on < off {
+            let middle = on.midpoint(off);
+            match ids.nth(middle).is_some_and(|id| self.has(Link { depth: entry.depth + middle, id })) {
+                true => on = middle + 1,
+                false => off = middle,
+            }
+        }
+        if on > 0 {
+            return Answer::Known(Some(entry.depth + on - 1));
         }
         let mut links: smallvec::SmallVec<[Link; 48]> = entry.links().collect();
         links.sort_unstable();

@@ -21,6 +21,7 @@ mod descendants;
 mod export;
 mod hits;
 mod line;
+mod matches;
 mod memo;
 mod outcomes;
 mod page;

@@ -6,20 +6,21 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::try_join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, Keys, NodeId, Result};
+use parking_lot::Mutex;
+use rootline_protocol::{EventFilter, Keys, NodeId, Payload, Result};
 
 use super::census::{Census, shared_links};
 use super::hits::Hits;
+use super::matches::Matches;
 use super::memo::Memo;
 use super::pieces::ids_of;
 use super::survey::Survey;
 use crate::base::fault::broken_links;
-use crate::levels::SpanName;
 use crate::query::block::Wants;
 use crate::query::piece::{Nodes, Piece};
 use crate::query::recall::Recall;
@@ -37,13 +38,21 @@ pub struct Precursors {
     /// The kinds of both.
     kinds: Option<BTreeSet<String>>,
     pub within: Option<u32>,
-    pub census: Option<Census>,
+    pub census: Weak<Census>,
     /// The deepest in a range, by its last node and its first depth.
     ranges: Memo<(NodeId, u32), Option<u32>>,
-    /// The depths of all in a span, and the ids of all in a block.
-    spans: Memo<SpanName, Arc<[u32]>>,
-    blocks: Memo<Range<NodeId>, Arc<[NodeId]>>,
+    spans: Matches,
+    blocks: Memo<Range<NodeId>, Arc<InBlock>>,
 }
+
+/// A block's ids, and those that have a precursor.
+struct InBlock {
+    ids: Range<NodeId>,
+    found: Vec<NodeId>,
+}
+
+/// Neighbouring hits ask for the same block, which a full memo would forget between them.
+type LastBlock = Mutex<Option<Arc<InBlock>>>;
 
 impl Precursors {
     pub fn new(
@@ -55,57 +64,82 @@ impl Precursors {
         // A question has up to two of these, each with three memos.
         let spare_bytes = survey.begin_to_recall().map_or(0, |_| Recall::SPARE_BYTES / 2);
         let memo_bytes = (survey.admission.most_bytes() + spare_bytes) / 3;
+        let selector = Arc::new(Selector::new(filter, true).with_keys(Keys::None));
         Precursors {
             survey: survey.clone(),
-            kinds: subjects.kinds.as_ref().zip(filter.kinds.as_ref()).map(|(a, b)| a | b),
-            selector: Arc::new(Selector::new(filter, true).with_keys(Keys::None)),
+            kinds: subjects.kinds.as_ref().zip(selector.filter.kinds.as_ref()).map(|(a, b)| a | b),
             subjects: Arc::new(Selector::new(subjects.clone(), true)),
             within,
-            census: None,
+            census: Weak::new(),
             ranges: Memo::new(memo_bytes, |_| 0),
-            spans: Memo::new(memo_bytes, |depths| size_of_val(&depths[..])),
-            blocks: Memo::new(memo_bytes, |ids| size_of_val(&ids[..])),
+            spans: Matches::new(survey, &selector, memo_bytes),
+            blocks: Memo::new(memo_bytes, |block| size_of::<InBlock>() + size_of_val(&block.found[..])),
+            selector,
         }
     }
 
-    /// How many of a hit's events come before the first that is preceded.
-    pub async fn events_not_preceded(&self, hits: &Hits, row: usize) -> Result<usize> {
+    /// For each of these rows, how many of its events come before the first that is preceded.
+    pub async fn events_not_preceded(
+        &self,
+        hits: &Hits,
+        rows: &[usize],
+        in_flight: usize,
+    ) -> Result<Vec<usize>> {
+        let last_block = &LastBlock::default();
+        let counts = stream::iter(rows.iter().copied()).map(|row| self.by_ancestors(hits, row, last_block));
+        let counts: Vec<_> = counts.buffered(in_flight).try_collect().await?;
+        let undecided = rows.iter().zip(&counts).filter(|(_, count)| count.is_none());
+        let ids = undecided.map(|(&row, _)| hits.rows.ids[row]).collect_vec();
+        let block_nodes = self.survey.tree.storage.settings.block_nodes as u64;
+        let neighbours =
+            ids.chunk_by(|a, b| a / block_nodes == b / block_nodes).map(<[_]>::to_vec).collect_vec();
+        let own = stream::iter(neighbours).map(|ids| self.by_own_events(ids)).buffered(in_flight);
+        let mut own = own.try_concat().await?.into_iter();
+        Ok(counts.into_iter().filter_map(|count| count.or_else(|| own.next())).collect())
+    }
+
+    /// The same for one hit. `None` if the first precursor is in its own node.
+    async fn by_ancestors(&self, hits: &Hits, row: usize, last_block: &LastBlock) -> Result<Option<usize>> {
         tokio::task::coop::consume_budget().await;
         let (node, (entry, ids)) = (hits.link(row), hits.stay(row)?);
         let first = self.within.map_or(0, |within| node.depth.saturating_sub(within));
         let stay = ids.slice(first.saturating_sub(entry.depth)..ids.len());
         if entry.depth > first && self.is_above(node, entry, first).await? {
-            return Ok(0);
+            return Ok(Some(0));
         }
-        match self.in_stay(&stay).await?.first() {
-            None => Ok(usize::MAX),
-            Some(&position) if position + 1 < stay.len() => Ok(0),
-            Some(_) => {
-                let own = self
-                    .survey
-                    .payloads(
-                        &stay.slice(stay.len() - 1..stay.len()),
-                        Wants { kinds: self.kinds.as_ref(), keys: Keys::None },
-                    )
-                    .await?;
-                let (theirs, subjects, bytes) =
-                    (self.selector.clone(), self.subjects.clone(), own.byte_len());
-                let count = move || {
-                    let events = own.get(0).raw_events().take_while_inclusive(|event| !theirs.matches(event));
+        Ok(match self.in_stay(&stay, last_block).await? {
+            None => Some(usize::MAX),
+            Some((first, _)) => (first + 1 < stay.len()).then_some(0),
+        })
+    }
+
+    /// The same for such nodes, which are in order. Each block is decoded once.
+    async fn by_own_events(&self, ids: Vec<NodeId>) -> Result<Vec<usize>> {
+        let mut counts = Vec::new();
+        while let Some(&first) = ids.get(counts.len()) {
+            let block = self.survey.head(first).await?.ids();
+            let inside = IdRuns(among(&ids, &(first..block.end)).iter().map(|&id| id..id + 1).collect());
+            let own =
+                self.survey.payloads(&inside, Wants { kinds: self.kinds.as_ref(), keys: Keys::None }).await?;
+            let (theirs, subjects, bytes) = (self.selector.clone(), self.subjects.clone(), own.byte_len());
+            let count = move || {
+                let in_node = |payload: Payload| {
+                    let events = payload.raw_events().take_while_inclusive(|event| !theirs.matches(event));
                     events.filter(|event| subjects.matches(event)).count()
                 };
-                Ok(self.subjects.compute(&self.survey.queries.runtime, bytes, count).await)
-            }
+                own.iter().map(in_node).collect_vec()
+            };
+            counts.extend(self.subjects.compute(&self.survey.queries.runtime, bytes, count).await);
         }
+        Ok(counts)
     }
 
     /// Whether there is one among the ancestors of `entry` from the depth `first` on. `node` is below them.
     async fn is_above(&self, node: Link, entry: Ancestry, first: u32) -> Result<bool> {
-        let is_one = |link: Link| {
-            link.depth >= first
-                && self.census.iter().any(|census| !census.among(&(link.id..link.id + 1)).is_empty())
+        let is_listed = |census: Arc<Census>| {
+            entry.links().any(|link| link.depth >= first && census.ids.binary_search(&link.id).is_ok())
         };
-        if entry.links().any(is_one) {
+        if self.census.upgrade().is_some_and(is_listed) {
             return Ok(true);
         }
         let (tower, stored) = (self.whole(entry).await?.tower, self.survey.tree.stored_levels());
@@ -116,8 +150,8 @@ impl Precursors {
         let (mut above, mut ranges) = (None::<Link>, Vec::new());
         for end in ends {
             let start = above.map_or(0, |above| above.depth + 1);
-            let may_have = |census: &Census| census.may_be_at(above, &(start.max(first)..end.depth + 1));
-            if end.depth >= first && self.census.as_ref().is_none_or(may_have) {
+            let may_have = |census: Arc<Census>| census.may_be_at(above, &(start.max(first)..end.depth + 1));
+            if end.depth >= first && self.census.upgrade().is_none_or(may_have) {
                 ranges.push((above.is_some(), stored.highest(end.id), end, start.max(top)));
             }
             above = Some(end);
@@ -166,50 +200,59 @@ impl Precursors {
     }
 
     async fn deepest_in(&self, piece: Piece) -> Result<Option<u32>> {
-        let Nodes::Span(span) = &piece.nodes else {
-            return Ok(self
-                .in_stay(&ids_of(&piece)?)
-                .await?
-                .last()
-                .map(|position| piece.depths.start + position));
-        };
-        let read = || async {
-            let whole = Piece { depths: span.head.depths(), nodes: piece.nodes.clone() };
-            Ok(self.survey.rows_of(&whole, &self.selector).boxed().await?.depths.into())
-        };
-        let depths = self.spans.get(span.name, read).await?;
-        let deepest = depths[..depths.partition_point(|&depth| depth < piece.depths.end)].last();
-        Ok(deepest.copied().filter(|&depth| depth >= piece.depths.start))
+        if let Nodes::Span(_) = piece.nodes {
+            return Ok(self.spans.last(&piece, 1).await?.map(|(depth, _)| depth));
+        }
+        let positions = self.in_stay(&ids_of(&piece)?, &LastBlock::default()).await?;
+        Ok(positions.map(|(_, last)| piece.depths.start + last))
     }
 
-    /// The positions of the nodes that have one.
-    async fn in_stay(&self, stay: &IdRuns) -> Result<Vec<u32>> {
-        let (Some(first), Some(last)) = (stay.0.first(), stay.0.last()) else { return Ok(Vec::new()) };
-        let (mut ids, mut found) = (first.start..last.end, Vec::new());
-        match &self.census {
-            Some(census) => found.extend_from_slice(census.among(&ids)),
-            None => {
-                while !ids.is_empty() {
-                    let block = self.survey.head(ids.start).await?.ids();
-                    found.extend_from_slice(
-                        &self.blocks.get(block.clone(), || self.in_block(block.clone())).await?,
-                    );
-                    ids.start = block.end;
+    /// The positions of the first and the last node that has one.
+    async fn in_stay(&self, stay: &IdRuns, last_block: &LastBlock) -> Result<Option<(u32, u32)>> {
+        let (census, mut position, mut found) = (self.census.upgrade(), 0, None::<(u32, u32)>);
+        for mut ids in stay.0.iter().cloned() {
+            while !ids.is_empty() {
+                let block;
+                let (listed, end) = match &census {
+                    Some(census) => (&census.ids, ids.end),
+                    None => {
+                        block = self.block_around(ids.start, last_block).await?;
+                        (&block.found, ids.end.min(block.ids.end))
+                    }
+                };
+                let (inside, at) =
+                    (among(listed, &(ids.start..end)), |id| position + (id - ids.start) as u32);
+                if let Some((&first, &last)) = inside.first().zip(inside.last()) {
+                    found = Some((found.map_or(at(first), |(first, _)| first), at(last)));
                 }
-                found.sort_unstable();
+                (position, ids.start) = (at(end), end);
             }
         }
-        let has_one = |(_, id): &(u32, NodeId)| found.binary_search(id).is_ok();
-        Ok((0..).zip(stay.iter()).filter(has_one).map(|(position, _)| position).collect())
+        Ok(found)
     }
 
-    async fn in_block(&self, ids: Range<NodeId>) -> Result<Arc<[NodeId]>> {
+    async fn block_around(&self, id: NodeId, last_block: &LastBlock) -> Result<Arc<InBlock>> {
+        if let Some(block) = last_block.lock().clone().filter(|block| block.ids.contains(&id)) {
+            return Ok(block);
+        }
+        let ids = self.survey.head(id).await?.ids();
+        let block = self.blocks.get(ids.clone(), || self.in_block(ids)).await?;
+        Ok(last_block.lock().insert(block).clone())
+    }
+
+    async fn in_block(&self, ids: Range<NodeId>) -> Result<Arc<InBlock>> {
         let block = IdRuns(std::iter::once(ids.clone()).collect());
         let payloads = self.survey.payloads(&block, self.selector.wants()).await?;
-        Ok(ids
-            .zip(payloads.iter())
-            .filter(|(_, payload)| self.selector.keeps(*payload))
-            .map(|(id, _)| id)
-            .collect())
+        let (selector, bytes) = (self.selector.clone(), payloads.byte_len());
+        let find = move || {
+            let found = ids.clone().zip(payloads.iter()).filter(|(_, payload)| selector.keeps(*payload));
+            Arc::new(InBlock { found: found.map(|(id, _)| id).collect(), ids })
+        };
+        Ok(self.survey.queries.runtime.compute(bytes, find).await)
     }
+}
+
+/// `listed` is in order.
+fn among<'a>(listed: &'a [NodeId], ids: &Range<NodeId>) -> &'a [NodeId] {
+    &listed[listed.partition_point(|&id| id < ids.start)..listed.partition_point(|&id| id < ids.end)]
 }

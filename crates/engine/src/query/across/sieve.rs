@@ -157,21 +157,15 @@ impl Sieve {
             return Ok(hits);
         }
         // The positions of each hit's events that stay.
-        let kept = |row| {
-            let hits = &hits;
-            async move {
-                let mut kept = 0..usize::MAX;
-                for (precursors, is_wanted) in &self.precursors {
-                    if !kept.is_empty() {
-                        let first = precursors.events_not_preceded(hits, row).await?;
-                        *(if *is_wanted { &mut kept.start } else { &mut kept.end }) = first;
-                    }
-                }
-                Result::<_>::Ok(kept)
+        let mut kept = vec![0..usize::MAX; hits.rows.len()];
+        for (precursors, is_wanted) in &self.precursors {
+            let rows = kept.iter().positions(|kept| !kept.is_empty()).collect_vec();
+            for (&row, first) in
+                rows.iter().zip(precursors.events_not_preceded(&hits, &rows, in_flight).await?)
+            {
+                *(if *is_wanted { &mut kept[row].start } else { &mut kept[row].end }) = first;
             }
-        };
-        let kept: Vec<_> =
-            stream::iter(0..hits.rows.len()).map(kept).buffered(in_flight).try_collect().await?;
+        }
         hits.rewrite(|row, payload, payloads| {
             let mut stays = (0..payload.raw_events().count()).map(|event| kept[row].contains(&event));
             if stays.clone().contains(&true) {

@@ -1,12 +1,13 @@
 //! What the work for one question shares, and the memory that all such questions share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, EventFilter, NodeId, Result, Selection};
 use tokio::sync::Semaphore;
 
+use super::census::Census;
 use crate::base::fault::broken_links;
 use crate::base::{Budget, Reservation, Trace};
 use crate::catalog::Tree;
@@ -62,6 +63,7 @@ pub(super) struct Survey {
     head_turns: Semaphore,
     recall: OnceLock<Option<Recall>>,
     kept: Mutex<(usize, Vec<Reservation>)>,
+    censuses: Mutex<Vec<(Arc<Census>, Vec<Reservation>)>>,
 }
 
 impl Survey {
@@ -96,6 +98,7 @@ impl Survey {
             head_turns: Semaphore::new(HEADS_IN_FLIGHT),
             recall: OnceLock::new(),
             kept: Mutex::default(),
+            censuses: Mutex::default(),
         })
     }
 
@@ -113,12 +116,29 @@ impl Survey {
         }
         let steps = (kept.0 + bytes) / KEPT_STEP_BYTES - kept.0 / KEPT_STEP_BYTES;
         if steps > 0 {
-            let more = budget.try_reserve((steps * KEPT_STEP_BYTES) as u64);
+            let reserve = || budget.try_reserve((steps * KEPT_STEP_BYTES) as u64);
+            let more = reserve().or_else(|| {
+                self.censuses.lock().clear();
+                reserve()
+            });
             kept.1
                 .push(more.ok_or_else(|| Error::overloaded("this node has no room for more large answers"))?);
         }
         kept.0 += bytes;
         Ok(())
+    }
+
+    /// Memory that no answer needs just now. It does not count towards this one's limit.
+    pub fn spare_memory(&self, bytes: usize) -> Option<Reservation> {
+        let budget = &self.queries.surveys.kept;
+        budget.try_reserve(bytes as u64).filter(|_| bytes as u64 <= budget.bytes())
+    }
+
+    /// Until the answer needs the `spare` memory.
+    pub fn keep_while_there_is_room(&self, census: Census, spare: Vec<Reservation>) -> Weak<Census> {
+        let census = Arc::new(census);
+        self.censuses.lock().push((census.clone(), spare));
+        Arc::downgrade(&census)
     }
 
     /// For a question that is about to resolve many paths.

@@ -4,7 +4,6 @@
 //! that share nodes share them from the start of the one that starts deeper. So the pieces are taken by their first
 //! depth, and each cuts what it shares off those that start in it.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,15 +11,20 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
 use rootline_protocol::{Code, Format, Leaves, NodeId, PathQuery, PathsQuery, Result, Rows, limits};
 
+use super::matches::Matches;
 use super::pieces::ids_of;
 use super::reply::{Chunks, chunks};
 use super::survey::Survey;
 use crate::base::fault::broken_links;
 use crate::base::{Trace, chunks};
 use crate::catalog::Tree;
+use crate::levels::Span;
 use crate::query::piece::{Nodes, Piece};
+use crate::query::recall::Recall;
 use crate::query::resolve::find_for;
 use crate::query::select::Selector;
 use crate::query::{Queries, keys};
@@ -30,6 +34,7 @@ const PATHS_IN_FLIGHT: usize = 512;
 /// A part is made of pieces that hold this much, where one in a block counts as at least the second.
 const PART_BYTES: usize = 2 << 20;
 const STAY_BYTES: usize = 16 << 10;
+const PIECE_BYTES: usize = 2 * size_of::<Piece>();
 
 pub async fn union(
     queries: &Arc<Queries>,
@@ -43,28 +48,20 @@ pub async fn union(
         Leaves::Ids(ids) => ids.iter().copied().collect(),
         Leaves::Keys(keys) => nodes_with(&tree, keys).await?,
     };
-    survey.begin_to_recall();
+    let spare_bytes = survey.begin_to_recall().map_or(0, |_| Recall::SPARE_BYTES);
     let selector = Arc::new(Selector::of(&query.path));
-    let resolve = |leaf| {
-        queries.runtime.spawn_child(pieces(survey.clone(), leaf, query.path.clone(), selector.clone()))
-    };
-    let (mut paths, mut distinct) =
-        (stream::iter(leaves).map(resolve).buffer_unordered(PATHS_IN_FLIGHT), BTreeMap::new());
-    while let Some(pieces) = paths.try_next().await? {
-        for piece in pieces {
-            let (last, bytes) = match &piece.nodes {
-                Nodes::Span(span) => (Some(span.name.id), span.head.memory_bytes()),
-                Nodes::Stay { .. } => (piece.id_at(piece.depths.end - 1), 0),
-            };
-            if let Entry::Vacant(new) = distinct.entry((piece.depths.start, piece.depths.end, last)) {
-                survey.keep(bytes + 2 * size_of::<Piece>(), "ask for fewer paths at once")?;
-                new.insert(piece);
-            }
-        }
-    }
-    drop(paths);
-    let work = distinct.values().map(|piece| piece.depths.len()).sum();
-    let pieces = queries.runtime.compute(work, move || disjoint(distinct.into_values())).await?;
+    let gathering = Arc::new(Gathering {
+        matches: Matches::new(&survey, &selector, survey.admission.most_bytes() + spare_bytes),
+        survey: survey.clone(),
+        query: query.path.clone(),
+        selector: selector.clone(),
+        distinct: Mutex::default(),
+    });
+    let resolve = |leaf| queries.runtime.spawn_child(gathering.clone().add_path(leaf));
+    stream::iter(leaves).map(resolve).buffer_unordered(PATHS_IN_FLIGHT).try_collect::<()>().await?;
+    let distinct = std::mem::take(&mut *gathering.distinct.lock()).into_pieces();
+    let work = distinct.iter().map(|piece| piece.depths.len()).sum();
+    let pieces = queries.runtime.compute(work, move || disjoint(distinct)).await?;
 
     let parts = chunks::by_weight(&pieces, PART_BYTES, |piece| weight(piece, &selector))
         .into_iter()
@@ -105,41 +102,81 @@ async fn nodes_with(tree: &Arc<Tree>, keys: &[String]) -> Result<BTreeSet<NodeId
     Ok(found.into_iter().flatten().collect())
 }
 
-/// Those of one path that the query wants, in no order.
-async fn pieces(
+/// Finds the pieces that the query wants.
+struct Gathering {
     survey: Arc<Survey>,
-    leaf: NodeId,
     query: PathQuery,
     selector: Arc<Selector>,
-) -> Result<Vec<Piece>> {
-    let leaf = find_for(&survey.tree, leaf, Some(&selector), &Trace::default()).await?;
-    survey.keep_head(&leaf.head);
-    let mut depths: Range<u32> =
-        query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
-    let (mut all, mut matches_left) = (Vec::new(), query.last.filter(|_| query.matching_only));
-    if let Some(last) = query.last.filter(|_| !query.matching_only) {
-        depths.start = depths.start.max(depths.end.saturating_sub(last));
-    }
-    while !depths.is_empty() && matches_left != Some(0) {
-        for mut piece in survey.last_pieces(&leaf, &mut depths, Some(&selector)).await?.into_iter().rev() {
-            match &mut matches_left {
-                Some(0) => break,
-                Some(left) => {
-                    let matches = survey.rows_of(&piece, &selector).await?.depths;
-                    let wanted = &matches[matches.len().saturating_sub(*left as usize)..];
-                    let Some(&first) = wanted.first() else { continue };
-                    (piece.depths.start, *left) = (first, *left - wanted.len() as u32);
-                }
-                None => {}
-            }
-            all.push(piece);
+    matches: Matches,
+    distinct: Mutex<Distinct>,
+}
+
+#[derive(Default)]
+struct Distinct {
+    /// By their depths and last node.
+    stays: BTreeMap<(u32, u32, Option<NodeId>), Piece>,
+    /// By their first depth and last node, each with the depths that are wanted.
+    spans: BTreeMap<(u32, NodeId), (Arc<Span>, RangeSet<u32>)>,
+}
+
+impl Gathering {
+    async fn add_path(self: Arc<Self>, leaf: NodeId) -> Result<()> {
+        let Gathering { survey, query, selector, .. } = &*self;
+        let leaf = find_for(&survey.tree, leaf, Some(selector), &Trace::default()).await?;
+        survey.keep_head(&leaf.head);
+        let mut depths: Range<u32> =
+            query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
+        let mut matches_left = query.last.filter(|_| query.matching_only);
+        if let Some(last) = query.last.filter(|_| !query.matching_only) {
+            depths.start = depths.start.max(depths.end.saturating_sub(last));
         }
+        while !depths.is_empty() && matches_left != Some(0) {
+            for mut piece in survey.last_pieces(&leaf, &mut depths, Some(selector)).await?.into_iter().rev() {
+                match &mut matches_left {
+                    Some(0) => break,
+                    Some(left) => {
+                        let Some((first, found)) = self.matches.last(&piece, *left).await? else { continue };
+                        (piece.depths.start, *left) = (first, *left - found);
+                    }
+                    None => {}
+                }
+                let bytes = self.distinct.lock().add(piece, selector);
+                survey.keep(bytes, "ask for fewer paths at once")?;
+            }
+        }
+        Ok(())
     }
-    Ok(all)
+}
+
+impl Distinct {
+    /// Returns how much more memory it takes.
+    fn add(&mut self, piece: Piece, selector: &Selector) -> usize {
+        let Nodes::Span(span) = &piece.nodes else {
+            let key = (piece.depths.start, piece.depths.end, piece.id_at(piece.depths.end - 1));
+            return if self.stays.insert(key, piece).is_none() { PIECE_BYTES } else { 0 };
+        };
+        let mut bytes = 0;
+        let (_, depths) = self.spans.entry((span.name.depth, span.name.id)).or_insert_with(|| {
+            let mut span = Span::clone(span);
+            span.head.contents.narrow_kinds(selector.filter.kinds.as_ref());
+            bytes = span.head.memory_bytes();
+            (Arc::new(span), RangeSet::new())
+        });
+        let before = depths.len();
+        depths.insert(piece.depths);
+        bytes + PIECE_BYTES * depths.len().saturating_sub(before)
+    }
+
+    fn into_pieces(self) -> Vec<Piece> {
+        let of_spans = self.spans.into_values().flat_map(|(span, depths)| {
+            depths.into_iter().map(move |depths| Piece { depths, nodes: Nodes::Span(span.clone()) })
+        });
+        of_spans.chain(self.stays.into_values()).collect()
+    }
 }
 
 /// The same nodes, each in one piece, by the pieces' first depths.
-fn disjoint(pieces: impl Iterator<Item = Piece>) -> Result<Vec<Piece>> {
+fn disjoint(pieces: Vec<Piece>) -> Result<Vec<Piece>> {
     let mut waiting = Waiting::default();
     for piece in pieces {
         let first = piece.id_at(piece.depths.start).ok_or_else(|| broken_links(0))?;
