@@ -8,8 +8,6 @@ Cause: query/keys.rs. An index row has only 62 bits of the key's hash, so the ke
 Expected: Python's `find_key`, with its defaults, gives the ids within its 30 s.
 --control gives the key to 1,000 of the nodes."""
 
-# Open: A key that 120,000 nodes share never answers in Python.
-
 import rootline
 from rig import *
 

@@ -11,8 +11,8 @@
 //!
 //! A [`Children`] row is the one exception.
 //!
-//! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text. But every node may have a key,
-//! so a key's row has only the first number, and says no more than that the node is worth a look.
+//! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text. Only a key's **short** row, which
+//! has the first number alone, says no more than that the node is worth a look.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -39,16 +39,15 @@ impl Term {
         Term::hashed(1, salt, kind.as_bytes())
     }
 
-    /// Other keys may have it too.
     #[inline]
     pub fn key(salt: u64, key: impl AsRef<[u8]>) -> Term {
-        Term([Term::whole_key(salt, key).0[0], 0])
+        Term::hashed(2, salt, key.as_ref())
     }
 
-    /// Formats 1 to 3 wrote this one.
+    /// What 0.4.0 wrote for a key. Other keys may have it too.
     #[inline]
-    pub fn whole_key(salt: u64, key: impl AsRef<[u8]>) -> Term {
-        Term::hashed(2, salt, key.as_ref())
+    pub fn short(self) -> Term {
+        Term([self.0[0], 0])
     }
 
     fn hashed(tag: u64, salt: u64, text: &[u8]) -> Term {
@@ -209,12 +208,14 @@ mod tests {
 
     /// A page of a run of 450,000 nodes of 500 streams.
     #[test]
-    fn a_page_comes_back_whole_and_a_keys_row_takes_under_eleven_bytes() {
+    fn a_page_comes_back_whole_and_a_short_row_takes_under_eleven_bytes() {
         let id = |node: u64| {
             id::new(3, 70_000 + (node % 500) as u32, (mix(node % 500) % 1_000_000 + node / 500) as u32)
         };
-        let keys =
-            (0..450_000).map(|node| Term::key(7, node.to_string()).row(id(node))).sorted().collect_vec();
+        let keys = (0..450_000)
+            .map(|node| Term::key(7, node.to_string()).short().row(id(node)))
+            .sorted()
+            .collect_vec();
         let others = [[0, 0, 0], [0, 0, 9], [1, 5, 8], [1, 5, 8], [1, 6, 2], [2, 0, u64::MAX], [u64::MAX; 3]];
         for rows in [&keys[5000..6024], &others, &[]] {
             assert_eq!(decode_page(&encode_page(rows)).unwrap(), rows);

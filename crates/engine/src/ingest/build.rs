@@ -129,13 +129,14 @@ impl Draft {
         batch.payloads.byte_len() / 2 + self.topologies.iter().map(Topology::byte_len).sum::<usize>()
     }
 
-    pub fn encode(self, salt: u64, batch: &Batch) -> Entry {
+    pub fn encode(self, salt: u64, short_key_rows: bool, batch: &Batch) -> Entry {
         let Draft { topologies, mut entry } = self;
         for topology in topologies {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
             for (id, node) in ids.clone().zip(nodes.clone()) {
-                entry.rows.extend(batch.payloads.get(node).raw_key().map(|key| Term::key(salt, key).row(id)));
+                let term = batch.payloads.get(node).raw_key().map(|key| Term::key(salt, key));
+                entry.rows.extend(term.map(|term| if short_key_rows { term.short() } else { term }.row(id)));
             }
             let block = Block::encode(topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
             for kind in block.head.contents.kinds() {

@@ -239,7 +239,8 @@ impl Owner {
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
         let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));
         let (salt, new) = (self.tree.salt, batch.clone());
-        let encode = move || Entry { memory: Some(memory), ..draft.encode(salt, &new) };
+        let short_key_rows = storage.settings.short_key_rows;
+        let encode = move || Entry { memory: Some(memory), ..draft.encode(salt, short_key_rows, &new) };
         let commit = self.log.push_unmade(bytes, size, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)

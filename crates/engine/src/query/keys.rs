@@ -1,4 +1,4 @@
-//! Finds the nodes that have a key. Index rows name those whose key has its hash, and their blocks say which they are.
+//! Finds the nodes that have a key. Index rows name them. Those that a short row names are checked in their blocks.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -7,9 +7,10 @@ use std::sync::Arc;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{Code, Keys, NodeId, Result, limits};
+use rootline_protocol::{Code, EventFilter, Keys, NodeId, Result, limits};
 
 use super::Queries;
+use super::across::Survey;
 use super::admission::Admission;
 use super::block::{StoredBlock, Wants};
 use crate::base::Trace;
@@ -27,14 +28,19 @@ const BLOCK_BYTES: usize = 32 << 10;
 const KEYS_IN_FLIGHT: usize = 256;
 const BLOCKS_OF_A_KEY: usize = 16;
 
-pub async fn find_key(queries: &Queries, tree: Arc<Tree>, key: &str, trace: &Trace) -> Result<Vec<NodeId>> {
-    let (admission, beside) = (queries.plain.scans.admission(), trace.fork());
+pub async fn find_key(
+    queries: &Arc<Queries>,
+    tree: Arc<Tree>,
+    key: &str,
+    trace: &Trace,
+) -> Result<Vec<NodeId>> {
+    let (survey, beside) = (Survey::new(queries, tree.clone(), &EventFilter::default()), trace.fork());
     let find = async {
         tree.prove_all(trace).await?;
-        nodes_with(&tree, key, limits::KEY_MATCHES, &admission, trace).await
+        nodes_with(&survey, key, limits::KEY_MATCHES, trace).await
     };
     let warm_the_caches = async {
-        let _found_again = nodes_with(&tree, key, 1, &admission, &beside).await;
+        let _found_again = nodes_with(&survey, key, 1, &beside).await;
         pending().await
     };
     let found = tokio::select! {
@@ -47,21 +53,24 @@ pub async fn find_key(queries: &Queries, tree: Arc<Tree>, key: &str, trace: &Tra
 
 /// In order, from the views at hand. `None` if they are more than `most`.
 async fn nodes_with(
-    tree: &Tree,
+    survey: &Arc<Survey>,
     key: &str,
     most: usize,
-    admission: &Admission,
     trace: &Trace,
 ) -> Result<Option<Vec<NodeId>>> {
-    let named_by = async |term| named_by(tree, term, most, admission, &trace.fork()).await;
-    let (mut ids, likely) =
-        try_join(named_by(Term::whole_key(tree.salt, key)), named_by(Term::key(tree.salt, key))).await?;
+    let (tree, admission) = (&survey.tree, &survey.admission);
+    let (term, named_by) =
+        (Term::key(tree.salt, key), async |term| named_by(tree, term, most, admission, &trace.fork()).await);
+    let (mut ids, likely) = try_join(named_by(term), named_by(term.short())).await?;
     if ids.len() + likely.len() > most {
         return Ok(None);
     }
     let at_once = likely.len().min(admission.most_bytes() / BLOCK_BYTES).clamp(1, FEW_ROWS);
     admission.hold(size_of_val(&likely[..]) + at_once * BLOCK_BYTES).await?;
-    ids.extend(checked(tree, key, &likely, at_once, trace).await?);
+    ids.extend(match likely.len() <= FEW_ROWS {
+        true => checked(tree, key, &likely, at_once, trace).await?,
+        false => survey.those_with_key(key, likely).await?,
+    });
     ids.sort_unstable();
     ids.shrink_to_fit();
     Ok(Some(ids))
@@ -73,7 +82,7 @@ pub(super) async fn nodes_with_each(
     keys: &[String],
     most: usize,
 ) -> Result<Option<Vec<Vec<NodeId>>>> {
-    let terms_of = |key: &String| [Term::whole_key(tree.salt, key), Term::key(tree.salt, key)];
+    let terms_of = |key: &String| [Term::key(tree.salt, key), Term::key(tree.salt, key).short()];
     let terms: Arc<[Term]> = keys.iter().flat_map(terms_of).sorted_unstable().dedup().collect();
     let runtime = &tree.storage.runtime;
     let rows_in = |number| {

@@ -96,10 +96,16 @@ async fn writing_and_compaction_go_on_where_they_stopped() {
 
 #[tokio::test(start_paused = true)]
 async fn keys_with_one_hash_are_told_apart() {
+    for (short_key_rows, pairs) in [(false, 10), (true, 10), (true, 300)] {
+        tell_twins_apart(short_key_rows, pairs).await;
+    }
+}
+
+async fn tell_twins_apart(short_key_rows: bool, pairs: usize) {
     // With this tree's salt, their hashes have the same first 62 bits.
     let twins = ["05143b1d844ec5d4", "093850d3795ea623"];
     let cluster = Cluster::from_files().await;
-    let node = cluster.start(Role::Ingest).await;
+    let node = cluster.start_with(Role::Ingest, Settings { short_key_rows, ..settings() }).await;
     let first_id = node.open_stream(TREE).await.unwrap().value;
     let append = async |first_id, keys: &[&str]| {
         let mut payloads = Payloads::default();
@@ -114,12 +120,12 @@ async fn keys_with_one_hash_are_told_apart() {
         Some(Code::UnknownNode)
     );
 
-    append(first_id + 1, &twins.repeat(10)).await;
+    append(first_id + 1, &twins.repeat(pairs)).await;
     cluster.start_with(Role::Compact, settings()).await;
     for _in_the_log_and_then_merged in 0..2 {
-        let of_second = Vec::from_iter((first_id + 2..=first_id + 20).step_by(2));
+        let of_second = Vec::from_iter((first_id + 2..=first_id + 2 * pairs as u64).step_by(2));
         assert_eq!(node.find_key(TREE, twins[1]).await.unwrap(), of_second);
-        assert_eq!(node.find_key(TREE, twins[0]).await.unwrap().len(), 11);
+        assert_eq!(node.find_key(TREE, twins[0]).await.unwrap().len(), pairs + 1);
         sleep(UNTIL_SETTLED).await;
     }
 }

@@ -266,3 +266,25 @@ fn fresh_keys_come_from_the_owner_only_if_they_are_wanted_and_outlast_a_merge() 
         });
     }
 }
+
+#[test]
+fn a_key_that_many_blocks_have_takes_no_read_for_each() {
+    for short_key_rows in [false, true] {
+        stories(0..1, |world| async move {
+            let sizes = Settings {
+                block_nodes: 1,
+                page_rows: 1024,
+                file_bytes: 1 << 20,
+                slot_bytes: 1 << 20,
+                ..settings()
+            };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings { short_key_rows, ..sizes }).await;
+            Pen::open(&tree, "query-0").await.write_alike(2000, Some("timeout"), b"").await;
+            fall_silent(&cluster).await;
+            cluster.restart("query-0").await;
+            let ask = async { tree.find_key("query-0", "timeout").await.unwrap() };
+            let reads = reads_of(&world.store.requests_during(ask).await, Object::Data);
+            assert!(reads <= if short_key_rows { 50 } else { 6 }, "{reads} reads");
+        });
+    }
+}

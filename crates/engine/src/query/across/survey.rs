@@ -48,7 +48,7 @@ impl Surveys {
     }
 }
 
-pub(super) struct Survey {
+pub(in crate::query) struct Survey {
     pub queries: Arc<Queries>,
     pub pools: Arc<Pools>,
     pub tree: Arc<Tree>,
