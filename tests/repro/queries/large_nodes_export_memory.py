@@ -3,8 +3,6 @@
 Expected: the query node stays within a quarter over its --memory, as it does when the same clients read these nodes as a path.
 """
 
-# Open: A slow export of large nodes takes 2.5 times `--memory`.
-
 import contextlib
 import socket
 

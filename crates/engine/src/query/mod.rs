@@ -72,7 +72,7 @@ impl Queries {
             parts: Cache::new(shares.parts, storage.runtime.clone()),
             plain: Pools::new(shares, 100 - PATTERNS_PERCENT),
             with_patterns: Pools::new(shares, PATTERNS_PERCENT),
-            lent: Budget::new(shares.replies * 15 / 100),
+            lent: Budget::new(shares.replies * 10 / 100),
             segment_bytes: shares.replies as usize / 256,
             surveys: across::Surveys::new(shares.surveys),
         })

@@ -27,6 +27,10 @@ pub struct Pools {
     pub decoding: Budget,
     /// For parts, from their decoding until they are handed to the client.
     pub encoding: Budget,
+    /// For the large parts of streams, which take turns. Its holders may wait for `encoding`.
+    pub sending: Budget,
+    /// Each stream that waits for that holds a clone.
+    pub waiting_to_send: Arc<()>,
 }
 
 impl Pools {
@@ -42,6 +46,8 @@ impl Pools {
             streaming: Arc::new(Budget::new(surveys(10))),
             decoding: Budget::new(surveys(25)),
             encoding: Budget::new(replies(20)),
+            sending: Budget::new(replies(5)),
+            waiting_to_send: Arc::default(),
         })
     }
 }

@@ -1,11 +1,14 @@
 //! Questions across a tree: their snapshots, their tokens and their cost. The client checks every answer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{ChildrenQuery, Leaves, PathQuery, PathsQuery, Payloads, SearchQuery, Selection};
 use rootline_protocol::{Code, CountsQuery, Event, EventFilter, Format, GroupBy, NodeId, OutcomesQuery};
+use rootline_protocol::{ExportQuery, reply};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{ask_every_question, fall_silent};
 use rootline_sim::world::World;
@@ -432,5 +435,48 @@ fn a_walk_down_a_subtree_looks_its_branches_up_side_by_side() {
             cluster.call("query-0", move |node| async move { node.export_plan("main", Some(fork)).await });
         assert_eq!(plan.await.unwrap().parts.len(), 1);
         assert!(world.now() - began < Duration::from_secs(4), "it took {:?}", world.now() - began);
+    });
+}
+
+#[test]
+fn streams_of_large_nodes_take_turns_and_a_stalled_one_holds_up_none() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 3).await;
+        for _ in 0..2 {
+            pen.write_alike(1, None, &vec![b'x'; 4 << 20]).await;
+        }
+        let leaf = pen.write(3).await;
+        let read = |is_union: bool, pause: f64| {
+            cluster.call("query-0", move |node| async move {
+                let paths = PathsQuery { leaves: Leaves::Ids(vec![leaf]), path: PathQuery::default() };
+                let mut chunks = match is_union {
+                    true => node.paths("main", paths, Format::Json).await?,
+                    false => node.export("main", ExportQuery::Whole { under: None }, Format::Json).await?,
+                };
+                let (began, mut body) = (tokio::time::Instant::now(), Vec::new());
+                while let Some(chunk) = chunks.try_next().await? {
+                    assert!(chunk.len() <= 1 << 20, "a client holds {} bytes", chunk.len());
+                    body.push(chunk);
+                    wait(if body.len() == 20 { pause } else { 0.02 }).await;
+                }
+                Ok((reply::decode_chunks(Format::Json, body)?, began.elapsed()))
+            })
+        };
+        for stalls_union in [false, true] {
+            let (stalled, steady) = tokio::join!(biased; read(stalls_union, 15.0), read(!stalls_union, 0.0));
+            let ((stalled, _), (steady, took)) = (stalled.unwrap(), steady.unwrap());
+            assert!(took < Duration::from_secs(10), "{took:?}");
+            for rows in [stalled, steady] {
+                let model = tree.model.lock();
+                assert_eq!(BTreeSet::from_iter(&rows.ids).len(), 8);
+                assert!(
+                    rows.ids
+                        .iter()
+                        .zip(rows.payloads.iter())
+                        .all(|(&id, got)| got == model[id].payload.get(0))
+                );
+            }
+        }
     });
 }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::descendants::blocks_under;
 use super::hits::Hits;
-use super::reply::{Chunks, chunks};
-use super::scan::{Scan, Wanted};
+use super::reply::{self, Chunks, chunks};
+use super::scan::{Group, Scan, Wanted};
 use super::sieve::subtree;
 use super::sources::{Candidates, all_blocks};
 use super::survey::Survey;
@@ -141,11 +141,22 @@ pub async fn export(
     };
     let wanted = subtree(&survey, under).await?.map_or(Wanted::All, Wanted::Under);
     let scan = Scan::new(&survey, Selector::new(EventFilter::default(), false), wanted);
-    let encode = move |found: Vec<Hits>| {
-        let survey = survey.clone();
-        async move { Ok(survey.encode(found.into_iter().map(|hits| hits.rows).collect_vec(), format).await) }
+    let groups = scan.groups(sources, ahead);
+    let begin = move |group| survey.queries.runtime.spawn_child(part(scan.clone(), Arc::new(group), format));
+    Ok(chunks(groups.map_ok(begin).try_buffer_unordered(ahead).boxed(), format))
+}
+
+async fn part(scan: Arc<Scan>, group: Arc<Group>, format: Format) -> Result<reply::Part> {
+    let (survey, bytes) = (scan.survey.clone(), scan.bytes_of(&group));
+    let encode = move |survey: Arc<Survey>, found: Vec<Hits>| async move {
+        Ok(survey.encode(found.into_iter().map(|hits| hits.rows).collect_vec(), format).await)
     };
-    Ok(chunks(scan.run(sources, ahead, encode), format))
+    let now = scan.clone().finish(group.clone(), |found| encode(survey.clone(), found));
+    let again = move || {
+        let (scan, group) = (scan.clone(), group.clone());
+        async move { encode(scan.survey.clone(), scan.hits(group, None).await?).await }
+    };
+    survey.part((bytes, format), now, again).await
 }
 
 /// It holds the node `under`.

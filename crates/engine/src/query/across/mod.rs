@@ -21,6 +21,7 @@ mod descendants;
 mod export;
 mod hits;
 mod keyed;
+mod large;
 mod line;
 mod matches;
 mod memo;

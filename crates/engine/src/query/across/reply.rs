@@ -1,11 +1,14 @@
 //! A streamed reply whose rows have parents.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootline_protocol::{Format, Result, Rows, reply};
 
+use super::large::LargePart;
 use super::survey::Survey;
 
 /// A reply's bytes. Nothing follows an error, so a reply that fails never looks whole.
@@ -13,8 +16,33 @@ pub type Chunks = BoxStream<'static, Result<Bytes>>;
 
 /// About what a part takes while it waits for its client.
 const PART_BYTES: usize = 1 << 20;
+/// A part is large if its nodes take more than this, or it comes to twice as much.
+const LARGE_BYTES: usize = 4 << 20;
+
+pub enum Part {
+    Made(Bytes),
+    Large(LargePart),
+}
 
 impl Survey {
+    /// The part for nodes of about `bytes`. Unless it is large, it comes from `now`. `again` gives the same.
+    pub async fn part<F: Future<Output = Result<Bytes>> + Send + 'static>(
+        self: &Arc<Self>,
+        (bytes, format): (usize, Format),
+        now: impl Future<Output = Result<Bytes>>,
+        again: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Result<Part> {
+        if bytes <= LARGE_BYTES {
+            let made = now.await?;
+            if made.len() <= 2 * LARGE_BYTES {
+                return Ok(Part::Made(made));
+            }
+        }
+        // JSON takes up to six bytes for one.
+        let bytes = bytes * if format == Format::Json { 8 } else { 4 };
+        Ok(Part::Large(LargePart { survey: self.clone(), bytes, make: Box::new(move || again().boxed()) }))
+    }
+
     /// How many parts fit in the place.
     pub fn parts_ahead(&self, format: Format) -> usize {
         (self.admission.most_bytes() / PART_BYTES / if format == Format::Json { 4 } else { 1 }).clamp(2, 16)
@@ -32,10 +60,19 @@ impl Survey {
     }
 }
 
-pub fn chunks(parts: Chunks, format: Format) -> Chunks {
-    let (format, mut separator) = (plain(format), None);
-    let parts = parts.try_filter(|part| ready(!part.is_empty())).map_ok(move |part| {
-        stream::iter(separator.replace(reply::separator(format)).into_iter().chain([part])).map(Ok)
+pub fn chunks(parts: BoxStream<'static, Result<Part>>, format: Format) -> Chunks {
+    let (format, mut has_rows) = (plain(format), false);
+    let parts = parts.map_ok(|part| {
+        let chunks = match part {
+            Part::Made(bytes) => stream::iter((!bytes.is_empty()).then_some(Ok(bytes))).boxed(),
+            Part::Large(part) => part.chunks(),
+        };
+        chunks.enumerate().map(|(at, chunk)| chunk.map(|chunk| (at == 0, chunk)))
+    });
+    let parts = parts.try_flatten().map_ok(move |(begins_part, chunk)| {
+        let separator =
+            (std::mem::replace(&mut has_rows, true) && begins_part).then(|| reply::separator(format));
+        stream::iter(separator.into_iter().chain([chunk])).map(Ok)
     });
     let around = |bytes| stream::once(ready(Ok(bytes)));
     let all = around(reply::forest_opening(format))

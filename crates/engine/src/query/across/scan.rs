@@ -56,11 +56,11 @@ pub struct Scan {
 type Read = (FileBlocks, Option<Vec<(String, Extent)>>);
 
 /// What is decoded in one go.
-struct Group {
+pub struct Group {
     events: Events,
     /// It names the file.
     blocks: Arc<FileBlocks>,
-    _room: Arc<Room>,
+    room: Arc<Room>,
 }
 
 enum Events {
@@ -93,7 +93,23 @@ impl Scan {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let (for_files, for_heads, for_events) = (self.clone(), self.clone(), self.clone());
+        let scan = self.clone();
+        let finish = move |mut group: Group| {
+            if let Events::Blocks(heads) = &mut group.events {
+                heads.retain(|block| block.head.ids().start < scan.end.load(Relaxed));
+            }
+            scan.runtime().spawn_child(scan.clone().finish(Arc::new(group), take.clone()))
+        };
+        self.groups(files, in_flight).map_ok(finish).try_buffer_unordered(in_flight).boxed()
+    }
+
+    /// The first step alone.
+    pub fn groups(
+        self: &Arc<Self>,
+        files: BoxStream<'static, Result<FileBlocks>>,
+        in_flight: usize,
+    ) -> BoxStream<'static, Result<Group>> {
+        let (for_files, for_heads) = (self.clone(), self.clone());
         let reads =
             files.map_ok(move |blocks| stream::iter(for_files.reads(blocks)).map(Result::Ok)).try_flatten();
         let start = move |(blocks, excerpts): Read| {
@@ -101,14 +117,11 @@ impl Scan {
             async move {
                 let bytes = excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes);
                 let (room, runtime) = (scan.survey.read_ahead.room(2 * bytes).await, scan.runtime());
-                Ok(runtime.spawn_child(scan.groups(blocks, excerpts, room)))
+                Ok(runtime.spawn_child(scan.groups_of(blocks, excerpts, room)))
             }
         };
         let groups = reads.and_then(start).try_buffer_unordered(in_flight);
-        let finish =
-            move |group| for_events.runtime().spawn_child(for_events.clone().finish(group, take.clone()));
-        let groups = groups.map_ok(|groups| stream::iter(groups).map(Result::Ok)).try_flatten();
-        groups.map_ok(finish).try_buffer_unordered(in_flight).boxed()
+        groups.map_ok(|groups| stream::iter(groups).map(Result::Ok)).try_flatten().boxed()
     }
 
     fn runtime(&self) -> Runtime {
@@ -126,14 +139,14 @@ impl Scan {
         }
     }
 
-    async fn groups(
+    async fn groups_of(
         self: Arc<Self>,
         blocks: FileBlocks,
         excerpts: Option<Vec<(String, Extent)>>,
         room: Room,
     ) -> Result<Vec<Group>> {
         let (blocks, room) = (Arc::new(blocks), Arc::new(room));
-        let group = |events| Group { events, blocks: blocks.clone(), _room: room.clone() };
+        let group = |events| Group { events, blocks: blocks.clone(), room: room.clone() };
         if blocks.wanted.first().is_none_or(|(_, ids)| ids.start >= self.end.load(Relaxed)) {
             return Ok(Vec::new());
         }
@@ -197,49 +210,52 @@ impl Scan {
         StoredBlock::decoded_bytes(&block.head, self.selector.wants()) + Rows::ROW_BYTES * bare_rows
     }
 
-    async fn finish<T, F>(self: Arc<Self>, mut group: Group, take: impl Fn(Vec<Hits>) -> F) -> Result<T>
+    /// About what it decodes to.
+    pub fn bytes_of(&self, group: &Group) -> usize {
+        match &group.events {
+            Events::Excerpts(_, bytes) => *bytes,
+            Events::Blocks(heads) => heads.iter().map(|block| self.decoded_bytes(block)).sum(),
+        }
+    }
+
+    /// The second step, in the memory for decoding.
+    pub async fn finish<T, F>(self: Arc<Self>, group: Arc<Group>, take: impl Fn(Vec<Hits>) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let bytes = match &mut group.events {
-            Events::Excerpts(_, bytes) => *bytes,
-            Events::Blocks(heads) => {
-                heads.retain(|block| block.head.ids().start < self.end.load(Relaxed));
-                heads.iter().map(|block| self.decoded_bytes(block)).sum()
-            }
-        };
         // A stream's few reads fit in its place, so it holds no shared memory while it waits for the store.
-        let read_first = match &group.events {
-            Events::Blocks(heads) if self.survey.is_stream => {
-                Some(self.read_events(&group.blocks, heads).await?)
-            }
-            _ => None,
-        };
-        let mut memory = self.survey.room_to_decode(COPIES * bytes).await?;
-        let (scan, blocks, file) = (self.clone(), group.blocks.clone(), group.blocks);
-        let mut hits = match group.events {
-            Events::Excerpts(frames, _) => {
-                self.selector
-                    .compute(&self.runtime(), bytes, move || scan.hits_of_excerpts(&blocks, &frames))
-                    .await?
-            }
-            Events::Blocks(heads) => {
-                let stored = match read_first {
-                    Some(stored) => stored,
-                    None => self.read_events(&blocks, &heads).await?,
-                };
-                let decode =
-                    move || heads.iter().zip(stored).map(|both| scan.hits_of_block(both)).try_collect();
-                self.selector.compute(&self.runtime(), bytes, decode).await?
-            }
-        };
-        hits.retain(|hits: &Hits| !hits.rows.is_empty());
+        let read_first = if self.survey.is_stream { Some(self.read(&group).await?) } else { None };
+        let mut memory = self.survey.room_to_decode(COPIES * self.bytes_of(&group)).await?;
+        let (blocks, _room) = (group.blocks.clone(), group.room.clone());
+        let hits = self.hits(group, read_first).await?;
         let held = hits.iter().map(|hits| 2 * hits.rows.memory_bytes() as u64).sum();
         memory.iter_mut().for_each(|memory| Budget::shrink(memory, held));
         if self.caches_heads.load(Relaxed) {
-            self.cache_heads(&file, &hits).await?;
+            self.cache_heads(&blocks, &hits).await?;
         }
         take(hits).await
+    }
+
+    /// The same in the caller's memory. Its blocks' events are read unless they are given.
+    pub async fn hits(
+        self: &Arc<Self>,
+        group: Arc<Group>,
+        stored: Option<Vec<StoredBlock>>,
+    ) -> Result<Vec<Hits>> {
+        let (scan, bytes) = (self.clone(), self.bytes_of(&group));
+        let stored = match stored {
+            Some(stored) => stored,
+            None => self.read(&group).await?,
+        };
+        let decode = move || match &group.events {
+            Events::Excerpts(frames, _) => scan.hits_of_excerpts(&group.blocks, frames),
+            Events::Blocks(heads) => {
+                heads.iter().zip(stored).map(|both| scan.hits_of_block(both)).try_collect()
+            }
+        };
+        let mut hits = self.selector.compute(&self.runtime(), bytes, decode).await?;
+        hits.retain(|hits| !hits.rows.is_empty());
+        Ok(hits)
     }
 
     /// Where hits are dense, a few requests for all of a file's heads cost less than some for each hit.
@@ -253,7 +269,8 @@ impl Scan {
         Ok(())
     }
 
-    async fn read_events(&self, blocks: &FileBlocks, heads: &[StampedHead]) -> Result<Vec<StoredBlock>> {
+    async fn read(&self, Group { events, blocks, .. }: &Group) -> Result<Vec<StoredBlock>> {
+        let Events::Blocks(heads) = events else { return Ok(Vec::new()) };
         let wants = self.selector.wants();
         let frames_of = |block: &StampedHead| match wants.beside(Some(&block.head)) {
             Some(part) if block.file == blocks.file => part.frames(&block.entry),

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -68,18 +69,30 @@ pub async fn union(
         .map(<[_]>::to_vec)
         .collect_vec();
     let (runtime, ahead) = (queries.runtime.clone(), survey.parts_ahead(format));
-    let encode = move |pieces: Vec<Piece>| {
+    let begin = move |pieces: Vec<Piece>| {
         let (survey, selector) = (survey.clone(), selector.clone());
+        let bytes = pieces.iter().map(|piece| weight(piece, &selector)).sum();
+        let (for_part, pieces) = (survey.clone(), Arc::new(pieces));
+        let make = move || encode(for_part.clone(), pieces.clone(), selector.clone(), format);
         runtime.spawn_child(async move {
-            let _memory = survey
-                .room_to_decode(2 * pieces.iter().map(|piece| weight(piece, &selector)).sum::<usize>())
-                .await?;
-            let rows: Vec<Rows> =
-                try_join_all(pieces.iter().map(|piece| survey.rows_of(piece, &selector))).await?;
-            Ok(survey.encode(rows, format).await)
+            let now = async {
+                let _memory = survey.room_to_decode(2 * bytes).await?;
+                make().await
+            };
+            survey.part((bytes, format), now, make.clone()).await
         })
     };
-    Ok(chunks(stream::iter(parts).map(encode).buffered(ahead).boxed(), format))
+    Ok(chunks(stream::iter(parts).map(begin).buffered(ahead).boxed(), format))
+}
+
+async fn encode(
+    survey: Arc<Survey>,
+    pieces: Arc<Vec<Piece>>,
+    selector: Arc<Selector>,
+    format: Format,
+) -> Result<Bytes> {
+    let rows: Vec<Rows> = try_join_all(pieces.iter().map(|piece| survey.rows_of(piece, &selector))).await?;
+    Ok(survey.encode(rows, format).await)
 }
 
 fn weight(piece: &Piece, selector: &Selector) -> usize {
