@@ -11,8 +11,6 @@ budget counts.
 Expected: answers or 429s, from a node that stays within a quarter over --memory. --control names 3 kinds.
 """
 
-# Open: Very many kinds pass `--memory`, in questions and in paths.
-
 import itertools
 import string
 

@@ -12,8 +12,6 @@ told only of the blocks' stays. So the query counts as light, and once the heads
 --control has 100 kinds.
 """
 
-# Open: Very many kinds pass `--memory`, in questions and in paths.
-
 import collections
 import functools
 import operator

@@ -26,8 +26,12 @@ use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
 /// Of the memory for spans, rows get one part in this many.
 const ROWS_SHARE: u64 = 8;
 const DAMAGED_FILES: usize = 256;
+/// One path's heads may take one part in this many of that memory, or what those of any usual path take.
+const PATH_SHARE: u64 = 16;
+const USUAL_PATH_BYTES: u64 = 4 << 20;
 
 pub struct Spans {
+    path_bytes: u64,
     rows: Cache<(u64, usize, NodeId)>,
     fronts: Cache<Front>,
     /// By tree, the files that were last found damaged. A repair replaces the rows that name them.
@@ -106,10 +110,17 @@ impl Spans {
     pub fn new(bytes: u64, runtime: &Runtime) -> Self {
         let rows = bytes / ROWS_SHARE;
         Spans {
+            path_bytes: USUAL_PATH_BYTES.max(bytes / PATH_SHARE),
             rows: Cache::new(rows, runtime.clone()),
             fronts: Cache::new(bytes - rows, runtime.clone()),
             damaged: RwLock::default(),
         }
+    }
+
+    /// Whether one path's `copies` have heads that the cache can keep, so that queries share them. A head lists its
+    /// kinds, which may take megabytes.
+    pub fn can_share(&self, copies: &[SpanCopy]) -> bool {
+        copies.iter().map(|copy| u64::from(copy.head.extent.len)).sum::<u64>() <= self.path_bytes
     }
 
     /// The longest span that ends at a node, given the node's key in the highest level that holds it.

@@ -14,23 +14,39 @@ use crate::base::{Trace, chunks};
 use crate::format::block::Head;
 use crate::format::tally::KindCounts;
 
+/// A slot has an index row for each kind, and about so many in a page.
+const PAGE_ROWS: usize = 1024;
 const WINDOW_BYTES: usize = 1 << 20;
 const WINDOWS_IN_FLIGHT: usize = 8;
+const ROWS_AT_ONCE: usize = 4096;
 
 impl Partition {
     /// The `most` kinds that sort first. A view's slots and tables may be gone, like any of its files.
     pub async fn count_kinds(&self, view: &View, most: usize, trace: &Trace) -> Outcome<KindCounts> {
         let (manifest, mut counts) = (&view.manifest, KindCounts::first(most));
         counts.add_all(&manifest.tally.kinds);
-        let all = "".into()..=char::MAX.to_string().repeat(64).into();
-        for row in manifest.kinds.first(&self.files(), all, None, most + 1, trace).await? {
-            counts.add(&row.kind, row.events);
+        let (mut from, end) = (Arc::from(""), Arc::<str>::from(char::MAX.to_string().repeat(64)));
+        for _ in 0..=most / ROWS_AT_ONCE {
+            let rows =
+                manifest.kinds.first(&self.files(), from..=end.clone(), None, ROWS_AT_ONCE, trace).await?;
+            rows.iter().for_each(|row| counts.add(&row.kind, row.events));
+            let Some(last) = rows.get(ROWS_AT_ONCE - 1) else { break };
+            from = format!("{}\0", last.kind).into();
+            tokio::task::yield_now().await;
         }
         count_in_slots(&self.storage, view, &view.tail, counts).await
     }
 }
 
 impl View {
+    /// At least the number of kinds that its tallies lack.
+    pub fn most_kinds(&self) -> u64 {
+        let in_table: u64 = self.manifest.kinds.segments().map(|segment| segment.rows).sum();
+        let slots = self.tail.iter().filter(|slot| slot.header.tally.kinds_truncated);
+        let pages: usize = slots.map(|slot| slot.index.pages.len()).sum();
+        in_table + (pages * PAGE_ROWS) as u64
+    }
+
     /// Whether [`Self::tallies`] have every kind of the partition.
     pub fn tallies_have_all_kinds(&self) -> bool {
         self.manifest.kinds.segments().next().is_none() && self.tallies().all(|tally| !tally.kinds_truncated)

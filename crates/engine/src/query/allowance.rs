@@ -32,6 +32,17 @@ impl Allowance {
         (admission.most_bytes() / paths / DEPTH_BYTES).clamp(1, u32::MAX as usize) as u32
     }
 
+    /// For spans whose heads are too large to be shared through the cache: how much of them it may hold, though always
+    /// one. Several paths at once get `too_large` for more than one each.
+    pub async fn room_for_heads(&self, heads: usize) -> Result<usize> {
+        let Some(admission) = &self.admission else { return Ok(usize::MAX) };
+        admission.hold(usize::MAX).await?;
+        match self.paths > 1 && heads > 1 {
+            true => Err(Code::TooLarge.error("too many large heads at once")),
+            false => Ok(admission.most_bytes()),
+        }
+    }
+
     /// Makes room for this much in all. `too_large` never reaches a client: it says to resolve fewer depths.
     pub async fn expect(&self, bytes: usize) -> Result<()> {
         let Some(admission) = &self.admission else { return Ok(()) };

@@ -51,14 +51,19 @@ pub async fn common_ancestor(
     // The paths have too many pieces to hold, so first close in on where they part.
     paths.admission.outgrow().await?;
     let (mut depths, safe) = (start..end, Allowance::safe_depths(&paths.admission, paths.in_flight()));
-    while depths.len() > safe as usize {
+    loop {
+        if depths.len() <= safe as usize {
+            match paths.deepest_shared(depths.clone()).await {
+                Err(error) if error.code == Code::TooLarge => {}
+                deepest => return deepest,
+            }
+        }
         let middle = depths.start.midpoint(depths.end);
         match paths.deepest_shared(middle..middle + 1).await? {
             Some(_) => depths.start = middle,
             None => depths.end = middle,
         }
     }
-    paths.deepest_shared(depths).await
 }
 
 struct Paths<'a> {

@@ -19,7 +19,7 @@ use crate::lsm::View;
 pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
     let admission = queries.plain.scans.admission();
     let (views, levels) = prove_with_levels(&tree, trace).await?;
-    let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
+    let (views, kinds) = kinds::count(&queries.plain, &admission, &tree, &views, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
     let tally = total(&views);
     Ok(TreeDescription {

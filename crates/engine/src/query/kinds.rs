@@ -10,6 +10,7 @@ use rootline_protocol::{Result, limits};
 
 use super::Queries;
 use super::admission::Admission;
+use super::pools::Pools;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::rows::Term;
@@ -19,6 +20,7 @@ use crate::lsm::View;
 const PARTITIONS_IN_FLIGHT: usize = 8;
 /// Each may hold as many kinds as are listed.
 const COUNTS_IN_FLIGHT: usize = 2;
+const LISTED_KIND_BYTES: u64 = limits::KIND_BYTES as u64 + 64;
 /// About what a lookup of a kind in a partition's index rows decodes.
 const LOOKUP_BYTES: usize = 128 << 10;
 const SUGGESTIONS: usize = 3;
@@ -36,11 +38,12 @@ pub async fn unknown_kinds(
     trace: &Trace,
 ) -> Result<BTreeMap<String, Vec<String>>> {
     let admission = queries.plain.scans.admission();
-    unknown_in(queries, &admission, &tree, &tree.prove_all(trace).await?, kinds, trace).await
+    unknown_in(queries, &queries.plain, &admission, &tree, &tree.prove_all(trace).await?, kinds, trace).await
 }
 
 pub(super) async fn unknown_in(
     queries: &Queries,
+    pools: &Pools,
     admission: &Admission,
     tree: &Tree,
     views: &[Arc<View>],
@@ -52,6 +55,10 @@ pub(super) async fn unknown_in(
     };
     let untallied = views.iter().filter(|view| !view.tallies_have_all_kinds()).collect_vec();
     let if_unknown = async |kind: &String, trace: Trace| {
+        tokio::task::coop::consume_budget().await;
+        if is_tallied(kind) {
+            return Ok(None);
+        }
         let range = &Term::kind(tree.salt, kind).rows_from(0);
         for some in untallied.chunks(PARTITIONS_IN_FLIGHT) {
             admission.work(some.len() * LOOKUP_BYTES).await?;
@@ -63,26 +70,35 @@ pub(super) async fn unknown_in(
         }
         Ok(Some(kind.clone()))
     };
-    let checks = kinds.iter().filter(|kind| !is_tallied(kind)).map(|kind| if_unknown(kind, trace.fork()));
-    let unknown: Vec<_> =
-        stream::iter(checks.collect_vec()).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
+    let kinds = kinds.iter().collect_vec();
+    let checks = stream::iter(0..kinds.len()).map(|at| if_unknown(kinds[at], trace.fork()));
+    let unknown: Vec<_> = checks.buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
     let unknown = unknown.into_iter().flatten().collect_vec();
     if unknown.is_empty() {
         return Ok(BTreeMap::new());
     }
-    let (_, known) = count(admission, tree, views, trace).await?;
+    let (_, known) = count(pools, admission, tree, views, trace).await?;
     suggest(queries, admission, unknown, known.events.into_keys().collect()).await
 }
 
 /// The kinds of these views or of later ones, with the views that were counted.
 pub(super) async fn count(
+    pools: &Pools,
     admission: &Admission,
     tree: &Tree,
     views: &[Arc<View>],
     trace: &Trace,
 ) -> Result<(Vec<Arc<View>>, KindCounts)> {
+    let (mut _memory, mut in_flight) = (None, COUNTS_IN_FLIGHT);
     if !views.iter().all(|view| view.tallies_have_all_kinds()) {
         admission.hold(admission.most_bytes()).await?;
+        let most: u64 = views.iter().map(|view| view.most_kinds()).sum();
+        let list_bytes = most.min(limits::LISTED_KINDS as u64) * LISTED_KIND_BYTES;
+        let bytes = (COUNTS_IN_FLIGHT as u64 + 1) * list_bytes;
+        if bytes > admission.most_bytes() as u64 {
+            _memory = Some(pools.decoding.reserve(bytes).await);
+            in_flight = if bytes > pools.decoding.bytes() { 1 } else { COUNTS_IN_FLIGHT };
+        }
     }
     let in_partition = async |number, trace: Trace| {
         let partition = tree.partition(number);
@@ -93,7 +109,7 @@ pub(super) async fn count(
         partition.despite_compaction(&trace, count).await
     };
     let counts = views.iter().map(|view| in_partition(view.key.number, trace.fork())).collect_vec();
-    let mut counts = stream::iter(counts).buffered(COUNTS_IN_FLIGHT);
+    let mut counts = stream::iter(counts).buffered(in_flight);
     let (mut counted, mut total) = (Vec::new(), KindCounts::first(limits::LISTED_KINDS));
     while let Some((counts, view)) = counts.try_next().await? {
         total.add_all(&counts.events);

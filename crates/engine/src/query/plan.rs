@@ -52,6 +52,7 @@ pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Re
             }
             pieces => pieces?,
         };
+        let depths = pieces[0].depths.start..end;
         let ends = question.segment_ends.iter().copied().filter(|link| depths.contains(&link.depth));
         let mut known = ends.chain(joint.map(|id| Link { depth: end - 1, id }));
         if known.any(|link| id_at(&pieces, link.depth) != Some(link.id)) {

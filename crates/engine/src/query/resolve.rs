@@ -67,6 +67,8 @@ pub struct Path<'a> {
 
 impl<'a> Path<'a> {
     /// The pieces at these depths, of which there must be some, in order and verified to have no gap.
+    ///
+    /// For a single path with an admission they may be only the deepest ones, where their spans' heads are very large.
     pub async fn resolve(self, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
         let entry = self.leaf.head.topology.climb(self.leaf.link.id);
         let trunk_end = entry.and_then(|(entry, _)| entry.marked_anchor());
@@ -240,6 +242,9 @@ impl<'a> Resolver<'a> {
         if self.spans_asked == 0 && !self.spans.is_empty() && self.opening.is_none() && recall.is_none() {
             let (queries, tree, copies, keys) =
                 (queries.clone(), tree.clone(), self.copies().0, self.keys_with_spans());
+            if !queries.spans.can_share(&copies) {
+                return;
+            }
             let trace = self.trace.fork_at(self.spans_found_in);
             let open = async move { queries.spans.open(&tree, &copies, keys, &trace).await };
             self.opening = Some(self.path.tree.storage.runtime.spawn_child(open));
@@ -247,7 +252,19 @@ impl<'a> Resolver<'a> {
     }
 
     async fn finish(mut self, rounds: u32) -> Result<Vec<Piece>> {
-        let (Path { queries, tree, leaf, recall, .. }, (rows, mut coverage)) = (self.path, self.copies());
+        let (Path { queries, tree, leaf, recall, .. }, (mut rows, mut coverage)) = (self.path, self.copies());
+        if !queries.spans.can_share(&rows) {
+            let (room, mut bytes) = (self.path.allowance.room_for_heads(rows.len()).await?, 0);
+            let sums = rows.iter().rev().map(|row| {
+                bytes += row.head.extent.len as usize;
+                bytes
+            });
+            let left_out = rows.len() - sums.take_while(|&bytes| bytes <= room).count().max(1);
+            if left_out > 0 {
+                rows.drain(..left_out);
+                self.depths.start = rows[0].used.start;
+            }
+        }
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
         let (keys, trace) = (self.keys_with_spans(), &self.trace.fork_at(rounds));
         let spans = match (self.opening, recall) {
@@ -263,9 +280,8 @@ impl<'a> Resolver<'a> {
             }
         }
         for Piece { depths, nodes } in self.stays {
-            pieces.extend(
-                coverage.add(depths).into_iter().map(|depths| Piece { depths, nodes: nodes.clone() }),
-            );
+            let wanted = coverage.add(depths).into_iter().filter(|depths| depths.start >= self.depths.start);
+            pieces.extend(wanted.map(|depths| Piece { depths, nodes: nodes.clone() }));
         }
         let neighbours = damaged
             .into_iter()

@@ -480,3 +480,56 @@ fn streams_of_large_nodes_take_turns_and_a_stalled_one_holds_up_none() {
         }
     });
 }
+
+#[test]
+fn paths_whose_spans_list_megabytes_of_kinds_are_resolved_a_stretch_at_a_time() {
+    stories(0..1, |world| async move {
+        let sizes = Settings {
+            block_bytes: 1 << 20,
+            largest_span_bytes: 1 << 20,
+            file_bytes: 1 << 20,
+            ..Settings::tiny()
+        };
+        let settings = Settings { page_rows: 1024, table: Settings::for_memory(0).table, ..sizes };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let kind = |number: u64| format!("{number:0250}");
+        let write_wide = async |pen: &mut Pen, nodes: u64| {
+            let start = tree.model.lock().next_id(pen.stream);
+            for node in 0..nodes {
+                let (kinds, mut payload) =
+                    (Vec::from_iter((0..60).map(|at| kind(node % 80 * 60 + at))), Payloads::default());
+                payload.push(None, kinds.iter().map(|kind| Event { kind, time: None, body: b"" }));
+                pen.tip = Some(tree.model.lock().add(pen.stream, pen.tip, payload));
+            }
+            pen.send(start..start + nodes).await;
+            write(&tree, pen, [("crash", "boom")]).await
+        };
+        let fork = write_wide(&mut pen, 100).await;
+        let leaf = write_wide(&mut pen, 500).await;
+        pen.tip = Some(fork);
+        let other = write_wide(&mut pen, 500).await;
+        fall_silent(&cluster).await;
+
+        let filter = EventFilter::of_kinds(["crash"]);
+        for (matching_only, last) in [(false, None), (true, None), (true, Some(2))] {
+            let path = PathQuery { filter: filter.clone(), matching_only, last, ..PathQuery::default() };
+            tree.narrowed_path("query-0", leaf, &path, Format::Arrow).await.unwrap();
+            tree.paths(&PathsQuery { leaves: Leaves::Ids(vec![leaf, other]), path }, Format::Arrow)
+                .await
+                .unwrap();
+        }
+        let ancestor =
+            cluster.call("query-0", |node| async move { node.common_ancestor("main", &[leaf, other]).await });
+        assert_eq!(ancestor.await.unwrap().map(|ancestor| ancestor.id), Some(fork));
+        let preceded_by = Some([kind(7)].into());
+        tree.counts(&crashes(Selection { preceded_by, under: Some(fork), ..Selection::default() }))
+            .await
+            .unwrap();
+        tree.search(&EventFilter::of_kinds((0..40).map(|at| kind(121 * at))), 100).await.unwrap();
+        let description =
+            cluster.call("query-0", |node| async move { node.describe_tree("main").await }).await.unwrap();
+        let wide = description.events_by_kind.iter().filter(|(kind, _)| kind.len() == 250);
+        assert_eq!((wide.clone().count(), wide.map(|(_, events)| events).sum::<u64>()), (4800, 1100 * 60));
+    });
+}

@@ -52,7 +52,7 @@ impl Census {
     ) -> Result<Weak<Census>> {
         let scan = Scan::new(survey, Selector::new(filter.clone(), true).with_keys(Keys::None), Wanted::All);
         let (sources, stored) =
-            (blocks_with(&survey.tree, snapshot, filter.kinds.as_ref(), None), survey.tree.stored_levels());
+            (blocks_with(survey, snapshot, filter.kinds.as_ref(), None), survey.tree.stored_levels());
         let (runtime, found) = (survey.queries.runtime.clone(), Arc::new(AtomicUsize::new(0)));
         let list_if_few = move |hits: Vec<Hits>| {
             let nodes: usize = hits.iter().map(|hits| hits.rows.len()).sum();

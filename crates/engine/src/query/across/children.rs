@@ -98,7 +98,7 @@ pub async fn children(
         while from < least.end() {
             let ids = named_blocks(&tree, parent, from, wanted).await?;
             let everywhere = regions(&up_to.clone().await?, |_| 0..u64::MAX);
-            let (candidates, mut rest) = (Candidates::new(&tree, everywhere, None), &ids[..]);
+            let (candidates, mut rest) = (Candidates::new(&survey, everywhere, None), &ids[..]);
             while from < least.end()
                 && let Some(batch) = rest.split_off(..rest.len().min(FIRST_BATCH.max(ids.len() - rest.len())))
                 && !batch.is_empty()

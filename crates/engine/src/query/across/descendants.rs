@@ -59,7 +59,7 @@ pub async fn walk(
     let Some(in_logs) = forks_in_logs(survey, views).await? else { return Ok(None) };
     let everywhere =
         (0..tree.partition_count()).map(|number| Region::new(tree.partition(number), 0..u64::MAX));
-    let candidates = Candidates::new(tree, everywhere.collect(), None);
+    let candidates = Candidates::new(survey, everywhere.collect(), None);
 
     let (mut found, mut lasts, mut named) = (RangeSet::new(), BTreeSet::new(), vec![top]);
     let (mut blocks_read, mut lookups) = (0, 0);

@@ -121,7 +121,7 @@ pub async fn export(
         let regions = cut.regions_since(&Cut::default(), &tree);
         Result::<_>::Ok(match blocks_under(&survey, &views, under, nodes).await? {
             None => all_blocks(regions, None, ahead),
-            named => Candidates::new(&tree, regions, None).with(named).all(),
+            named => Candidates::new(&survey, regions, None).with(named).all(),
         })
     };
     let (sources, under) = match query {

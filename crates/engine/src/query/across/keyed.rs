@@ -21,7 +21,7 @@ impl Survey {
     pub async fn those_with_key(self: &Arc<Self>, key: &str, ids: Vec<NodeId>) -> Result<Vec<NodeId>> {
         let everywhere = (0..self.tree.partition_count())
             .map(|number| Region::new(self.tree.partition(number), 0..u64::MAX));
-        let sources = Candidates::new(&self.tree, everywhere.collect(), None).with(Some(ids.clone())).all();
+        let sources = Candidates::new(self, everywhere.collect(), None).with(Some(ids.clone())).all();
         let no_events = EventFilter { kinds: Some(BTreeSet::new()), ..EventFilter::default() };
         let (key, ids) = (Arc::<str>::from(key), Arc::new(ids));
         let keep = move |found: Vec<Hits>| {

@@ -26,6 +26,8 @@ use crate::query::select::Selector;
 
 /// The heads that one request reads: about 1 MiB.
 const HEADS_AT_ONCE: usize = 256;
+/// They are fewer where they list very many kinds.
+const HEAD_BYTES_AT_ONCE: usize = 2 << 20;
 /// A group of blocks decodes to about this many times the largest usual one.
 const GROUP_BLOCKS: usize = 24;
 /// Events exist as they are stored, decoded, and as hits.
@@ -135,7 +137,10 @@ impl Scan {
             Some(excerpts) if excerpt_bytes(&excerpts) <= EXPANSION * blocks.head_bytes() => {
                 vec![(blocks, Some(excerpts))]
             }
-            _ => blocks.chunks(HEADS_AT_ONCE).into_iter().map(|chunk| (chunk, None)).collect(),
+            _ => {
+                let fit = HEAD_BYTES_AT_ONCE * blocks.wanted.len() / blocks.head_bytes().max(1);
+                blocks.chunks(fit.clamp(1, HEADS_AT_ONCE)).into_iter().map(|chunk| (chunk, None)).collect()
+            }
         }
     }
 

@@ -54,7 +54,8 @@ pub async fn search(
     let unknown_kinds = survey.unknown_kinds(&views, &query.filter, &query.selection).await?;
     let mut kinds = query.filter.kinds.clone();
     kinds.iter_mut().for_each(|kinds| kinds.retain(|kind| !unknown_kinds.contains_key(kind)));
-    let candidates = Candidates::new(&tree, cursor.up_to.regions_since(&cursor.after, &tree), kinds.as_ref());
+    let candidates =
+        Candidates::new(&survey, cursor.up_to.regions_since(&cursor.after, &tree), kinds.as_ref());
     // What is new since an earlier search is little anyway.
     let named = if cursor.after == Cut::default() { sieve.blocks_under(&views).await? } else { None };
     let candidates = candidates.with(named);

@@ -112,7 +112,7 @@ impl Sieve {
         }
         let scan =
             Scan::new(&survey, Selector::new(self.filter.clone(), true).with_keys(Keys::None), Wanted::All);
-        let (sources, sieve) = (blocks_with(&survey.tree, snapshot, kinds.as_ref(), named), Arc::new(self));
+        let (sources, sieve) = (blocks_with(&survey, snapshot, kinds.as_ref(), named), Arc::new(self));
         // What lies far above a hit is shared with others, but a near precursor must be sought for each.
         let looks_near = sieve.precursors.iter().any(|(precursors, _)| precursors.within.is_some());
         scan.caches_heads.store(looks_near, Relaxed);

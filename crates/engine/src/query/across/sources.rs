@@ -8,12 +8,16 @@ use futures::future::{ready, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
+use tokio::sync::Semaphore;
 
+use super::survey::Survey;
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::format::rows::Term;
 use crate::lsm::{FileBlocks, Region, View};
+use crate::query::admission::Admission;
 
 pub type Sources = BoxStream<'static, Result<FileBlocks>>;
 
@@ -21,6 +25,12 @@ pub const BANKS_IN_FLIGHT: usize = 8;
 const REGIONS_IN_FLIGHT: usize = 64;
 const FILES_IN_FLIGHT: usize = 256;
 const CANDIDATES_AT_ONCE: usize = 4096;
+/// So many terms of a bank may have all their rows in memory. Among more, each is first asked for a few.
+const FEW_TERMS: usize = 4;
+const FEW_ROWS: usize = 32;
+/// About what the scan of one file takes with those.
+const SCAN_BYTES: usize = 2 << 10;
+const ARCHIVE_FILES: usize = 8;
 
 /// All of the regions' blocks, but for those of slots that have none of the `kinds`.
 pub fn all_blocks(regions: Vec<Region>, kinds: Option<BTreeSet<String>>, in_flight: usize) -> Sources {
@@ -33,12 +43,12 @@ pub fn all_blocks(regions: Vec<Region>, kinds: Option<BTreeSet<String>>, in_flig
 
 /// The blocks of a snapshot that may have events of these kinds. They are among those that `named` names, if given.
 pub fn blocks_with(
-    tree: &Arc<Tree>,
+    survey: &Survey,
     snapshot: &Snapshot,
     kinds: Option<&BTreeSet<String>>,
     named: Option<Vec<NodeId>>,
 ) -> Sources {
-    let mut regions = snapshot.cut.regions_since(&Cut::default(), tree);
+    let mut regions = snapshot.cut.regions_since(&Cut::default(), &survey.tree);
     let files: u64 = snapshot.views.iter().map(|view| view.manifest.stored().0).sum();
     if named.is_none() && (kinds.is_none() || events_of(&snapshot.views, kinds) >= files / 2) {
         return all_blocks(regions, kinds.cloned(), FILES_IN_FLIGHT);
@@ -50,7 +60,7 @@ pub fn blocks_with(
         merged.slots.end = merged.slots.end.min(floor);
         tail.slots.start = merged.slots.end;
     }
-    let merged = Candidates::new(tree, regions, kinds).with(named);
+    let merged = Candidates::new(survey, regions, kinds).with(named);
     stream::select(merged.all(), all_blocks(tails, kinds.cloned(), FILES_IN_FLIGHT)).boxed()
 }
 
@@ -67,6 +77,7 @@ fn flatten(lists: impl futures::Stream<Item = Result<Vec<FileBlocks>>> + Send + 
 /// The blocks of some regions that have certain kinds, in id order. Each is named by one of its nodes.
 pub struct Candidates {
     tree: Arc<Tree>,
+    admission: Arc<Admission>,
     /// By partition.
     regions: BTreeMap<u16, Region>,
     pub terms: Vec<Term>,
@@ -75,11 +86,13 @@ pub struct Candidates {
 }
 
 impl Candidates {
-    pub fn new(tree: &Arc<Tree>, regions: Vec<Region>, kinds: Option<&BTreeSet<String>>) -> Self {
+    pub fn new(survey: &Survey, regions: Vec<Region>, kinds: Option<&BTreeSet<String>>) -> Self {
+        let tree = &survey.tree;
         let terms = |kinds: &BTreeSet<String>| kinds.iter().map(|kind| Term::kind(tree.salt, kind)).collect();
         let regions = regions.into_iter().filter(|region| !region.slots.is_empty());
         Candidates {
             tree: tree.clone(),
+            admission: survey.admission.clone(),
             regions: regions.map(|region| (region.partition.key.number, region)).collect(),
             terms: kinds.map_or(vec![Term::ANY_EVENT], terms),
             named: None,
@@ -108,26 +121,56 @@ impl Candidates {
             return Ok(named[named.partition_point(|&id| id < from)..].iter().copied().take(limit).collect());
         }
         let in_bank = |(ids, region): (RangeInclusive<NodeId>, Region)| {
-            let scan = move |term: &Term| {
-                let (range, region) =
-                    (term.row(from.max(*ids.start()))..=term.row(*ids.end()), region.clone());
-                async move {
-                    region.partition.rows_since(region.slots.start, &range, limit, &Trace::default()).await
-                }
-            };
-            try_join_all(self.terms.iter().map(scan))
+            self.first_in_bank(region, from.max(*ids.start())..=*ids.end(), limit)
         };
         let banks = self.tree.banks().into_iter().filter(|(ids, _)| *ids.end() >= from);
         let banks =
             banks.filter_map(|(ids, number)| Some((ids, self.regions.get(&number)?.clone()))).collect_vec();
         let (mut banks, mut ids) = (stream::iter(banks).map(in_bank).buffered(BANKS_IN_FLIGHT), Vec::new());
         while ids.len() < limit
-            && let Some(rows) = banks.try_next().await?
+            && let Some(more) = banks.try_next().await?
         {
-            let merged = rows.into_iter().kmerge_by(|a, b| a[2] < b[2]).map(|[_, _, id]| id);
-            ids.extend(merged.dedup().take(limit - ids.len()));
+            ids.extend(more.into_iter().take(limit - ids.len()));
         }
         Ok(ids)
+    }
+
+    /// A term takes a scan of each of the partition's files, so only as many run at once as fit in the place.
+    async fn first_in_bank(
+        &self,
+        region: Region,
+        ids: RangeInclusive<NodeId>,
+        limit: usize,
+    ) -> Result<Vec<NodeId>> {
+        let (view, are_many) = (region.partition.known(), self.terms.len() > FEW_TERMS);
+        let term_bytes = SCAN_BYTES * (view.tail.len() + view.manifest.runs.len() + ARCHIVE_FILES);
+        let at_once = (self.admission.most_bytes() / BANKS_IN_FLIGHT / term_bytes)
+            .clamp(FEW_TERMS, self.terms.len().max(FEW_TERMS));
+        self.admission.hold(if are_many { at_once * term_bytes } else { 0 }).await?;
+        let (found, long_scans) = (&Mutex::new(Vec::new()), &Semaphore::new(FEW_TERMS));
+        let (region, ids) = (&region, &ids);
+        let scan = move |term: Term, most| async move {
+            let last = found.lock().get(limit - 1).copied().unwrap_or(*ids.end());
+            let range = term.row(*ids.start())..=term.row(last);
+            region.partition.rows_since(region.slots.start, &range, most, &Trace::default()).await
+        };
+        let add = |term| async move {
+            tokio::task::coop::consume_budget().await;
+            let most = if are_many { limit.min(FEW_ROWS) } else { limit };
+            let mut rows = scan(term, most).await?;
+            if rows.len() == most && most < limit {
+                let _turn = long_scans.acquire().await;
+                rows = scan(term, limit).await?;
+            }
+            if !rows.is_empty() {
+                let mut found = found.lock();
+                *found =
+                    found.iter().copied().merge(rows.iter().map(|row| row[2])).dedup().take(limit).collect();
+            }
+            Result::<_>::Ok(())
+        };
+        stream::iter(self.terms.clone()).map(add).buffer_unordered(at_once).try_collect::<()>().await?;
+        Ok(std::mem::take(&mut *found.lock()))
     }
 
     /// The regions' nodes in the blocks around `ids`, from the id `from` on, and the id at which the last block ends.

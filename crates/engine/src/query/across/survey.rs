@@ -179,6 +179,7 @@ impl Survey {
     ) -> Result<BTreeMap<String, Vec<String>>> {
         let named = [&filter.kinds, &selection.preceded_by, &selection.not_preceded_by];
         let kinds: BTreeSet<_> = named.into_iter().flatten().flatten().cloned().collect();
-        unknown_in(&self.queries, &self.admission, &self.tree, views, &kinds, &Trace::default()).await
+        unknown_in(&self.queries, &self.pools, &self.admission, &self.tree, views, &kinds, &Trace::default())
+            .await
     }
 }

@@ -1,0 +1,18 @@
+# Very many kinds passed `--memory`
+
+**Found by:** the testers of questions and of the write path, both models.
+
+**How it showed.** Counts that name 5,000 kinds took a node of 512 MiB to several times that. So did 64 clients of one path whose events have 100,000 kinds. Many long kinds took a node of 256 MiB to 496.
+
+| cause | fix |
+|---|---|
+| A question scanned the index for all its kinds at once, in every file of 8 banks | As many kinds as fit in its place are scanned at once. Each is first asked for 32 rows, only four go on to more, and none looks past the ids that are already enough |
+| A span's head lists its kinds, and a path opened all its spans' heads as a light query | Their sizes are known from the rows. Over a sixteenth of their cache, and 4 MiB, the path needs a place and is resolved a placeful at a time. A union keeps no kinds but its own |
+| A scan read 256 heads of blocks at once, whatever their size | It reads 2 MiB of them |
+| A description, or a suggestion for an unknown kind, held five lists of 65,536 kinds | It reserves them in the memory for decoding, reads the table 4,096 rows at a time, and on a small node counts one partition at a time |
+
+**Not taken.** Counting every head against a light query's 128 KiB would have made all deep paths take turns in 32 places, though they share those heads.
+
+**Cost.** Such paths run a few at a time and read their heads again for each query. A union of thousands of them is slow, since it resolves one at a time. Usual paths are as before.
+
+**Tests.** The scripts `many_kinds_memory`, `many_kinds_path_queries_memory` and `many_long_kinds_memory`. `paths_whose_spans_list_megabytes_of_kinds_are_resolved_a_stretch_at_a_time` checks the answers.
