@@ -8,11 +8,14 @@
 |---|---|
 | A question scanned the index for all its kinds at once, in every file of 8 banks | As many kinds as fit in its place are scanned at once. Each is first asked for 32 rows, only four go on to more, and none looks past the ids that are already enough |
 | A span's head lists its kinds, and a path opened all its spans' heads as a light query | Their sizes are known from the rows. Over a sixteenth of their cache, and 4 MiB, the path needs a place and is resolved a placeful at a time. A union keeps no kinds but its own |
+| A question that came while another was still reading the logs took them for freshly read. Its snapshot then checked every slot's heads, before any admission | A log counts as read only once that has ended |
 | A scan read 256 heads of blocks at once, whatever their size | It reads 2 MiB of them |
 | A description, or a suggestion for an unknown kind, held five lists of 65,536 kinds | It reserves them in the memory for decoding, reads the table 4,096 rows at a time, and on a small node counts one partition at a time |
+
+**A wrong guess.** I blamed the 496 MiB on the lists of kinds. Those came to 239 MiB at most. Trying each question on an unmerged log found the snapshot, at up to 731.
 
 **Not taken.** Counting every head against a light query's 128 KiB would have made all deep paths take turns in 32 places, though they share those heads.
 
 **Cost.** Such paths run a few at a time and read their heads again for each query. A union of thousands of them is slow, since it resolves one at a time. Usual paths are as before.
 
-**Tests.** The scripts `many_kinds_memory`, `many_kinds_path_queries_memory` and `many_long_kinds_memory`. `paths_whose_spans_list_megabytes_of_kinds_are_resolved_a_stretch_at_a_time` checks the answers.
+**Tests.** The scripts `many_kinds_memory`, `many_kinds_path_queries_memory` and `many_long_kinds_memory`, and the story `questions_that_come_together_check_no_old_slot_for_their_snapshots`. `paths_whose_spans_list_megabytes_of_kinds_are_resolved_a_stretch_at_a_time` checks the answers.

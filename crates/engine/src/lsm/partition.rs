@@ -54,6 +54,8 @@ pub struct Partition {
     pub(super) log_listings: Refresher<u64>,
     pub(super) follower: Follower,
     log_probed: Mutex<Option<Instant>>,
+    /// When the last reading that has reached the log's end began.
+    log_followed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
     pub(super) slot_prefixes: Prefixes,
@@ -84,6 +86,7 @@ impl Partition {
             log_listings: Refresher::default(),
             follower: Follower::default(),
             log_probed: Mutex::default(),
+            log_followed: Mutex::default(),
             node_sought: Mutex::default(),
             slot_prefixes: Prefixes::default(),
         })
@@ -155,7 +158,7 @@ impl Partition {
     }
 
     pub fn was_followed_within(&self, time: Duration) -> bool {
-        self.log_probed.lock().is_some_and(|at| at.elapsed() < time)
+        self.log_followed.lock().is_some_and(|at| at.elapsed() < time)
     }
 
     /// Reads the manifest as of now.
@@ -251,7 +254,7 @@ impl Partition {
     }
 
     async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<u64> {
-        let mut window = self.expected_slots();
+        let (began, mut window) = (Instant::now(), self.expected_slots());
         if window > WORTH_A_CALL
             && let Some(end) = self.ask_owner(&trace).await?
         {
@@ -279,6 +282,7 @@ impl Partition {
                         continue;
                     }
                 }
+                *self.log_followed.lock() = Some(began);
                 return Ok(number);
             }
             window = PROBE_WINDOW.end.min(4 * window);

@@ -533,3 +533,25 @@ fn paths_whose_spans_list_megabytes_of_kinds_are_resolved_a_stretch_at_a_time() 
         assert_eq!((wide.clone().count(), wide.map(|(_, events)| events).sum::<u64>()), (4800, 1100 * 60));
     });
 }
+
+#[test]
+fn questions_that_come_together_check_no_old_slot_for_their_snapshots() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 1).await.write_slowly(40).await;
+        let slots_read = async |questions: u32| {
+            cluster.restart("query-0").await;
+            let plan = async |number: u32| {
+                wait(0.01 * f64::from(number)).await;
+                cluster
+                    .call("query-0", |node| async move { node.export_plan("main", None).await })
+                    .await
+                    .unwrap()
+            };
+            let ask = async { drop(futures::future::join_all((0..questions).map(plan)).await) };
+            reads_of(&world.store.requests_during(ask).await, Object::Slot)
+        };
+        let (alone, together) = (slots_read(1).await, slots_read(20).await);
+        assert!(together < alone + 5 * 20, "{together} reads together and {alone} alone");
+    });
+}
