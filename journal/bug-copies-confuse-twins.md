@@ -6,7 +6,7 @@
 
 **Cause.** Nothing recorded where a node came from, so a node was known by its content.
 
-**Fix.** Each copy [records](copying-twice.md) the source's id for each node. A recorded node stands for that one only. Others are still paired by content, but now only below their parent's partner.
+**Fix.** Each copy [records](copying-twice.md) the source's id for each node. A recorded node stands for that one only. Others are still paired by content, below their parent's partner where that can be.
 
 **Cost.** 64 bytes of memory a node in place of 36, and 200 in place of 160 to compare.
 

@@ -34,5 +34,5 @@ pub use reports::{
     ClusterStatus, CommonAncestor, LevelStatus, MemberStatus, PartitionStatus, PathSummary, Role,
 };
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
-pub use rules::{copies_tree, parse_id, validate_node, validate_tree_name};
+pub use rules::{copies_target, copies_tree, parse_id, validate_node, validate_tree_name};
 pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes, TurningPoint};

@@ -3,9 +3,11 @@
 use crate::error::{bad_request, quoted};
 use crate::{Batch, Code, Error, Event, NodeId, Result, limits};
 
+const COPIES_SUFFIX: &str = "--rootline-copies";
+
 pub fn validate_tree_name(name: &str) -> Result<()> {
     let plain = |byte: &u8| byte.is_ascii_lowercase() || byte.is_ascii_digit();
-    let valid = name.len() <= 63
+    let valid = copies_target(name).unwrap_or(name).len() <= 63
         && name.as_bytes().first().is_some_and(plain)
         && name.bytes().all(|byte| plain(&byte) || byte == b'_' || byte == b'-');
     if valid {
@@ -17,9 +19,15 @@ pub fn validate_tree_name(name: &str) -> Result<()> {
     )))
 }
 
-/// The tree in which `copy-paths` keeps its records for this one. Long names that begin alike share one.
-pub fn copies_tree(name: &str) -> String {
-    format!("{name:.46}--rootline-copies")
+/// The tree in which `copy-paths` keeps its records for this one.
+/// A tree of records has none of its own.
+pub fn copies_tree(name: &str) -> Option<String> {
+    copies_target(name).is_none().then(|| format!("{name}{COPIES_SUFFIX}"))
+}
+
+/// The tree whose records of copies this one holds, if any.
+pub fn copies_target(name: &str) -> Option<&str> {
+    name.strip_suffix(COPIES_SUFFIX)
 }
 
 /// Reads a decimal id. An error's message starts with `place`.

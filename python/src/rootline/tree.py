@@ -51,7 +51,7 @@ class Tree:
     """
 
     def __init__(self, transport: Transport, decoder: Decoder, name: str) -> None:
-        if not re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,62}", name):
+        if not re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,62}(--rootline-copies)?", name):
             rule = "1 to 63 of a-z, 0-9, _ and -, starting with a letter or a digit"
             raise BadRequest(f"{name!r} is not a tree's name: use {rule}")
         self.name = exact_text(name)

@@ -20,4 +20,4 @@ pub use memory::Memory;
 pub use options::Options;
 pub use plan::Plan;
 pub use progress::Progress;
-pub use upload::{has_begun, upload};
+pub use upload::{Uploaded, has_begun, is_conflict, upload};

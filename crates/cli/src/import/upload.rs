@@ -36,6 +36,7 @@ pub(super) struct Upload<'a> {
     pub progress: &'a Progress,
 }
 
+/// Fails with a conflict if a [copy](super::copy) of the same nodes has sealed the stream.
 pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progress) -> Result<Uploaded> {
     let upload = Upload { client, tree, plan, progress };
     let first_id = stream_of(client, tree, plan.digest).await?;
@@ -55,12 +56,16 @@ pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progres
     Ok(Uploaded { saved_before: saved, shares_keys: !others.is_empty() })
 }
 
+pub fn is_conflict(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error: &Error| error.code == Code::Conflict)
+}
+
 pub async fn has_begun(client: &Client, tree: &str, digest: u128) -> Result<bool> {
     exists(client, tree, stream_of(client, tree, digest).await?).await
 }
 
 /// The first id of the stream that is named after a plan. Creates the tree if need be.
-async fn stream_of(client: &Client, tree: &str, digest: u128) -> Result<NodeId> {
+pub(super) async fn stream_of(client: &Client, tree: &str, digest: u128) -> Result<NodeId> {
     client.create_tree(tree, None).await?;
     Ok(client.open_named_stream(tree, &format!("import-{digest:032x}")).await?)
 }
@@ -106,9 +111,7 @@ impl Upload<'_> {
         }
         self.progress.begin("Comparing", nodes.into());
         match self.send(first_id, 0..nodes).await {
-            Err(error) if error.downcast_ref().is_some_and(|error: &Error| error.code == Code::Conflict) => {
-                Ok(false)
-            }
+            Err(error) if is_conflict(&error) => Ok(false),
             sent => sent.map(|()| true),
         }
     }

@@ -109,16 +109,67 @@ async fn a_killed_copy_is_continued_by_any_other_while_its_batches_land() {
 }
 
 #[tokio::test]
+async fn nothing_is_added_that_the_target_has_below_a_twin() {
+    let world = World::start().await;
+    let program = world.program();
+    for (tree, rows) in [("t", "r,\na,r\nb,r\n"), ("kept", "r,\na,r\n"), ("kept", "r,\nb,r\n")] {
+        world.write("file", format!("key,parent_key\n{rows}"));
+        program.ok(&["import", tree, "file"]).await;
+    }
+    for leaves in [&["r"][..], &["a"], &["b"], &["a", "b"]] {
+        program.ok(&[&["copy-paths", "t", "kept"], leaves].concat()).await;
+        assert_eq!(size(&world, "kept").await, 4, "{leaves:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_import_finds_what_a_copy_of_the_same_nodes_has_saved() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), alike(&world, &TWINS).await);
+    program.ok(&["export", "t", "-o", "file"]).await;
+    let leaves = Vec::from_iter(first + 6..first + 14);
+    copy(&world, "t", "in-steps", &leaves[..3]).await;
+    for tree in ["at-once", "in-steps"] {
+        let copies = copy(&world, "t", tree, &leaves).await;
+        for _ in 0..2 {
+            assert!(program.ok(&["import", tree, "file"]).await.contains("Nothing to add"));
+        }
+        assert_same_shape(&world, tree, &leaves, &copies).await;
+    }
+}
+
+#[tokio::test]
+async fn an_import_and_copies_of_the_same_nodes_may_race() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), alike(&world, &TWINS).await);
+    program.ok(&["export", "t", "-o", "file"]).await;
+    let leaves = Vec::from_iter(first + 6..first + 14);
+    for tree in ["a", "b", "c", "d"] {
+        let args = ["import", tree, "file"];
+        let (_, copies, _) =
+            tokio::join!(program.ok(&args), copy(&world, "t", tree, &leaves), program.ok(&args));
+        assert_same_shape(&world, tree, &leaves, &copies).await;
+    }
+}
+
+#[tokio::test]
 async fn the_records_go_with_their_target_for_a_token_and_for_a_drop() {
-    let long = "k".repeat(63);
-    let tokens = format!("root\nteam trees=t,kept,{long}");
+    let (long, other_long) = ("k".repeat(63), "k".repeat(62));
+    let tokens = format!("root\nteam trees=t,kept,{long}\nother trees=kept-*,{other_long},{other_long}x*");
     let world = World::with(|config| _ = config.node_env.insert("ROOTLINE_ADMIN_TOKEN".into(), tokens)).await;
-    let as_team = async |args: &[&str]| world.program().ok(&[&["--token", "team"], args].concat()).await;
+    let program = world.program();
+    let as_team = async |args: &[&str]| program.ok(&[&["--token", "team"], args].concat()).await;
     world.write("file", "key,parent_key\nz,\n");
     as_team(&["import", "t", "file"]).await;
-    as_team(&["copy-paths", "t", "kept", "z"]).await;
-    assert_eq!(as_team(&["trees"]).await, "kept\nkept--rootline-copies\nt\n");
-    as_team(&["drop", "kept"]).await;
-    assert_eq!(as_team(&["trees"]).await, "t\n");
-    as_team(&["copy-paths", "t", &long, "z"]).await;
+    for target in ["kept", &long] {
+        let records = &format!("{target}--rootline-copies");
+        as_team(&["copy-paths", "t", target, "z"]).await;
+        as_team(&["describe", records]).await;
+        for command in ["describe", "drop"] {
+            program.fails(&["--token", "other", command, records], 1, &["token"]).await;
+        }
+        assert_eq!(as_team(&["trees"]).await, format!("{target}\n{records}\nt\n"));
+        as_team(&["drop", target]).await;
+        assert_eq!(as_team(&["trees"]).await, "t\n");
+    }
 }

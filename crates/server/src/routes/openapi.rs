@@ -55,7 +55,7 @@ pub async fn serve(call: Call) -> Reply<Json<&'static utoipa::openapi::OpenApi>>
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct TreeName {
-    #[param(pattern = "^[a-z0-9][a-z0-9_-]{0,62}$")]
+    #[param(pattern = "^[a-z0-9][a-z0-9_-]{0,62}(--rootline-copies)?$")]
     tree: String,
 }
 

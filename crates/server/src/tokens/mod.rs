@@ -9,7 +9,7 @@ use anyhow::Context;
 use aws_lc_rs::hmac;
 use axum::http::HeaderValue;
 pub use files::TokenArgs;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, Result, copies_target};
 use subtle::ConstantTimeEq;
 
 /// Admin includes append, which includes read. The cluster's right stands apart.
@@ -58,11 +58,12 @@ impl Trees {
         *self == Trees::All
     }
 
-    /// The records of copies into a tree go with it.
+    /// The records of copies into a tree go by its name, since `a-*` also begins the name of those of `a`.
     pub fn includes(&self, tree: &str) -> bool {
+        let owner = copies_target(tree).unwrap_or(tree);
         let matches = |pattern: &String| {
-            pattern.strip_suffix('*').map_or(pattern == tree, |prefix| tree.starts_with(prefix))
-                || tree == rootline_protocol::copies_tree(pattern.trim_end_matches('*'))
+            pattern == tree
+                || pattern.strip_suffix('*').map_or(pattern == owner, |prefix| owner.starts_with(prefix))
         };
         match self {
             Trees::All => true,

@@ -8,6 +8,9 @@
 //! 4. Send what is missing. If another copy has sealed the stream, go to 1.
 //!
 //! So no node is chosen from a view that lacks an earlier copy's nodes, wherever that copy was stopped.
+//!
+//! An import compares nothing, and knows its nodes by their stream. So a copy first seals the stream that an import of the
+//! same nodes would use. Such an import then gets a conflict, and goes on as a copy from its file.
 
 mod overlap;
 mod pairing;
@@ -18,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{Code, Error, NodeId};
+use rootline_protocol::{Code, NodeId};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -26,7 +29,7 @@ use self::overlap::{Saved, find_saved};
 pub use self::paths::Paths;
 use self::records::{Origins, Record, Records};
 use super::Progress;
-use super::upload::{Upload, saved_nodes};
+use super::upload::{Upload, is_conflict, saved_nodes, stream_of};
 
 /// How long another copy may save nothing before it is taken for stopped. It doubles with each turn that is lost, so
 /// that slow copies do not stop one another for ever.
@@ -43,8 +46,8 @@ pub struct Added {
 }
 
 pub async fn copy_into(client: &Client, tree: &str, paths: &Paths, progress: &Progress) -> Result<Added> {
-    client.create_tree(tree, None).await?;
     let records = Records::open(client, tree).await?;
+    client.seal(tree, stream_of(client, tree, paths.plan.digest).await?).await?;
     let (mut patience, mut known_turns) = (FIRST_PATIENCE, 0);
     loop {
         let earlier = records.read().await?;
@@ -55,7 +58,7 @@ pub async fn copy_into(client: &Client, tree: &str, paths: &Paths, progress: &Pr
         }
         let saved = find_saved(client, tree, paths, &Origins::of(paths.source, earlier), progress).await?;
         match add_missing(client, tree, paths, &saved, (&records, turn), progress).await {
-            Err(error) if error.downcast_ref().is_some_and(|error: &Error| error.code == Code::Conflict) => {
+            Err(error) if is_conflict(&error) => {
                 (patience, known_turns) = (LONGEST_PATIENCE.min(patience * 2), turn + 1);
             }
             added => return added,

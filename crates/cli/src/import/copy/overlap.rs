@@ -15,7 +15,7 @@ use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::Paths;
-use super::pairing::{Side, pair};
+use super::pairing::{Pairs, Side, pair};
 use super::records::Origins;
 use crate::import::spill::{DAMAGED, Records, Sorter};
 use crate::import::{Memory, Progress};
@@ -49,27 +49,27 @@ pub async fn find_saved(
     progress: &Progress,
 ) -> Result<Vec<Saved>> {
     let (export, memory) = (client.export(tree).await?, Memory::of_machine());
-    let mut saved = vec![Saved::Nothing; paths.ids.len()];
     if export.plan.nodes == Some(0) {
-        return Ok(saved);
+        return Ok(vec![Saved::Nothing; paths.ids.len()]);
     }
     let check = |nodes: usize| {
         memory
             .check(MEMORY_PER_NODE * (paths.ids.len() + nodes) as u64, "comparing these paths with the tree")
     };
     check(0)?;
-    let (mut ours, mut depths) = (Vec::new(), Vec::new());
+    let (mut histories, mut ours, mut depths) = (Histories::new(), Side::default(), Vec::new());
     block_in_place(|| {
         paths.plan.for_each(|parent, payload| {
             let depth = parent.map_or(0, |parent| depths[parent as usize] + 1);
-            ours.push((parent, content(depth, payload)));
+            let (above, next) = (ours.history_of(parent), histories.len() as u32);
+            ours.push(parent, *histories.entry((above, content(depth, payload))).or_insert(next));
             depths.push(depth);
             Ok(())
         })
     })?;
 
     progress.begin("Comparing", export.plan.parts.len() as u64);
-    let wanted = Arc::new(HashSet::from_iter(ours.iter().map(|&(_, content)| content)));
+    let wanted = Arc::new(HashSet::from_iter(histories.keys().map(|&(_, content)| content)));
     let mut parts = pin!(export.parts_into(move || Candidates { wanted: wanted.clone(), nodes: Vec::new() }));
     let mut candidates = Sorter::new();
     while let Some(Candidates { nodes, .. }) = parts.try_next().await? {
@@ -85,18 +85,14 @@ pub async fn find_saved(
     }
     drop(depths);
     block_in_place(|| {
-        let candidates = candidates.finish()?;
-        find_copied(&mut saved, &ours, &paths.ids, &candidates, origins)?;
-        find_alike(&mut saved, &ours, &candidates, origins, check)
-    })?;
-    Ok(saved)
+        let (theirs, ids) = with_histories(candidates.finish()?, histories, check)?;
+        Ok(choose(&ours, &paths.ids, &theirs, &ids, origins))
+    })
 }
 
+/// Numbers each history, by the parent's and the node's own content.
+type Histories = HashMap<(Option<u32>, Content), u32>;
 type Content = [u8; 16];
-/// A node of the paths: its parent's position, and its content.
-type Ours = (Option<u32>, Content);
-/// A node of the target: its id, its parent's, and its content.
-type Theirs = (NodeId, Option<NodeId>, Content);
 
 fn content(depth: u32, payload: &[u8]) -> Content {
     xxh3_128_with_seed(payload, depth.into()).to_be_bytes()
@@ -125,82 +121,53 @@ impl Extend<Rows> for Candidates {
     }
 }
 
-/// Parents come first.
-fn for_each(candidates: &Records, mut visit: impl FnMut(Theirs) -> Result<()>) -> Result<()> {
-    let mut candidates = candidates.read()?;
-    while let Some((_, node)) = candidates.take()? {
-        visit(postcard::from_bytes(node).context(DAMAGED)?)?;
-    }
-    Ok(())
-}
-
-/// A record says what a copy meant to add, so it counts only for a node that is there, and is as it says.
-fn find_copied(
-    saved: &mut [Saved],
-    ours: &[Ours],
-    source_ids: &[NodeId],
-    candidates: &Records,
-    origins: &Origins,
-) -> Result<()> {
-    let positions: HashMap<NodeId, u32> = source_ids.iter().copied().zip(0..).collect();
-    for_each(candidates, |(id, parent_id, content)| {
-        if let Some(&position) = origins.get(id).and_then(|origin| positions.get(&origin)) {
-            let (parent, our_content) = ours[position as usize];
-            if content == our_content && parent_id == parent.and_then(|parent| saved[parent as usize].id()) {
-                saved[position as usize] = Saved::Copied(id);
-            }
-        }
-        Ok(())
-    })
-}
-
-/// What a node hangs from, on either side.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Above {
-    /// This very node of the target, or none.
-    Node(Option<NodeId>),
-    History(u32),
-}
-
-fn find_alike(
-    saved: &mut [Saved],
-    nodes: &[Ours],
-    candidates: &Records,
-    origins: &Origins,
+/// Those that have a history of the paths, and their ids. `candidates` are in order of depth and id.
+fn with_histories(
+    candidates: Records,
+    histories: Histories,
     check_memory: impl Fn(usize) -> Result<()>,
-) -> Result<()> {
-    let above = |side: &Side, parent: Option<u32>, parent_id| {
-        parent.map_or(Above::Node(parent_id), |parent| Above::History(side.histories[parent as usize]))
-    };
-    let (mut histories, mut ours, mut our_numbers) = (HashMap::new(), Side::default(), Vec::new());
-    for (&(parent, content), node) in nodes.iter().zip(&*saved) {
-        let parent_id = parent.and_then(|parent| saved[parent as usize].id());
-        let parent = parent.and_then(|parent| our_numbers[parent as usize]);
-        our_numbers.push(node.id().is_none().then(|| {
-            let next = histories.len() as u32;
-            ours.push(parent, *histories.entry((above(&ours, parent, parent_id), content)).or_insert(next))
-        }));
-    }
-
-    let (mut theirs, mut their_numbers, mut ids) = (Side::default(), HashMap::new(), Vec::new());
-    for_each(candidates, |(id, parent_id, content)| {
-        let parent = parent_id.and_then(|parent| their_numbers.get(&parent).copied());
-        let history = histories.get(&(above(&theirs, parent, parent_id), content));
-        if let (Some(&history), None) = (history, origins.get(id)) {
+) -> Result<(Side, Vec<NodeId>)> {
+    let (mut candidates, mut theirs) = (candidates.read()?, Side::default());
+    let (mut ids, mut numbers) = (Vec::new(), HashMap::new());
+    while let Some((_, node)) = candidates.take()? {
+        let (id, parent_id, content): (NodeId, Option<NodeId>, Content) =
+            postcard::from_bytes(node).context(DAMAGED)?;
+        let parent = parent_id.and_then(|parent| numbers.get(&parent).copied());
+        // Only a root's content is hashed with the depth 0, so a node whose parent was left out finds nothing.
+        if let Some(&history) = histories.get(&(theirs.history_of(parent), content)) {
             if ids.len().is_power_of_two() {
                 check_memory(ids.len())?;
             }
-            their_numbers.insert(id, theirs.push(parent, history));
+            numbers.insert(id, theirs.push(parent, history));
             ids.push(id);
         }
-        Ok(())
-    })?;
+    }
+    Ok((theirs, ids))
+}
 
-    let partners = pair(&ours, &theirs);
-    for (node, number) in saved.iter_mut().zip(our_numbers) {
-        if let Some(partner) = number.and_then(|number| partners[number as usize]) {
-            *node = Saved::Alike(ids[partner as usize]);
+/// A record says what a copy meant to add, so it counts only for a node that is there, and has that history.
+fn choose(
+    ours: &Side,
+    our_ids: &[NodeId],
+    theirs: &Side,
+    their_ids: &[NodeId],
+    origins: &Origins,
+) -> Vec<Saved> {
+    let positions: HashMap<NodeId, u32> = our_ids.iter().copied().zip(0..).collect();
+    let mut recorded = Pairs::none(ours, theirs);
+    for (other, origin) in (0..).zip(their_ids).filter_map(|(other, &id)| Some((other, origins.get(id)?))) {
+        recorded.is_taken[other as usize] = true;
+        if let Some(&node) = positions.get(&origin)
+            && ours.history_of(Some(node)) == theirs.history_of(Some(other))
+        {
+            recorded.partners[node as usize] = Some(other);
         }
     }
-    Ok(())
+    drop(positions);
+    let saved = |pair: (Option<u32>, &Option<u32>)| match pair {
+        (None, _) => Saved::Nothing,
+        (Some(other), Some(_)) => Saved::Copied(their_ids[other as usize]),
+        (Some(other), None) => Saved::Alike(their_ids[other as usize]),
+    };
+    pair(ours, theirs, &recorded).into_iter().zip(&recorded.partners).map(saved).collect()
 }

@@ -80,7 +80,10 @@ pub struct Records<'a> {
 
 impl<'a> Records<'a> {
     pub async fn open(client: &'a Client, target: &str) -> Result<Records<'a>> {
-        let (tree, name) = (copies_tree(target), client.incarnation(target).await?.to_string());
+        let tree =
+            copies_tree(target).with_context(|| format!("{target} is kept for the records of copies"))?;
+        client.create_tree(target, None).await?;
+        let name = client.incarnation(target).await?.to_string();
         client.create_tree(&tree, None).await?;
         Ok(Records { client, first_id: client.open_named_stream(&tree, &name).await?, tree, name })
     }
