@@ -1,13 +1,14 @@
 # One backup folder, several histories
 
 A tree and its restored copies share a backup's folder, and after the snapshot that they share, each has other slots and other streams under the
-same keys. A run that dies or loses leaves its own there. Three rules keep the committed snapshot whole.
+same keys. A run that dies or loses leaves its own there. Four rules keep the committed snapshot whole.
 
 | rule | where |
 |---|---|
 | Before its commit, a run only creates objects, or replaces a damaged one with `If-Match` | `backup/shelf.rs` |
 | A copy whose key is taken is **displaced** to a key made of its hash, which the record names. After the commit it also takes its own key | the same |
 | The record lists the fences, so that one which is merely there counts for nothing | `format/backup.rs` |
+| A tree that needs a file which the last snapshot had left behind is copied to a new folder, since that run's deletes may land at any time | `backup/generations.rs` |
 
 Replacing is safe after the commit, because every later snapshot must go on from this one.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The HTTP client tells the engine when it asks for a next page, which the library's stream does not show. Each page then has a deadline of its own.
 
-**Cost.** Such calls take as long as the store needs. A page that fails still sends the listing back to its start, and it fails if it does not catch up in 7 s.
+**Cost.** Such calls take as long as the store needs. A page that fails is [asked for again](bug-one-error-fails-a-long-listing.md).
 
 **Tests.** `a_listing_lasts_for_as_long_as_pages_come`; the script `delete_markers_stop_backups`. It was not run on MinIO again.

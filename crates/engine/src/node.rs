@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::base::{Budget, Trace};
 use crate::base::{Environment, Settings};
-use crate::catalog::{Catalog, Freshness, Tree, lifecycle};
+use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged, lifecycle};
 use crate::cluster::{Address, Call, Command, Membership, Reply, Request};
 use crate::compact::Compactor;
 use crate::format::names::PartitionKey;
@@ -142,6 +142,12 @@ impl Node {
     pub async fn incarnation(&self, tree: &str) -> Result<u64> {
         validate_tree_name(tree)?;
         Ok(self.0.catalog.reopen(tree, &Trace::default()).await?.id)
+    }
+
+    /// The one that a drop has to name, if the tree's descriptor is damaged.
+    pub async fn incarnation_if_damaged(&self, tree: &str) -> Result<Option<u64>> {
+        validate_tree_name(tree)?;
+        incarnation_if_damaged(&self.0.storage.store, tree).await
     }
 
     /// With `only`, a tree of another incarnation is left alone, and counts as unknown.

@@ -6,8 +6,6 @@ Expected: the sound tree is listed.
 --control damages nothing.
 """
 
-# Open: One damaged descriptor makes `trees` and `status` fail.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

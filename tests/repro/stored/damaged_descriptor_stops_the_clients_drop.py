@@ -8,8 +8,6 @@ Expected: the drop and the restore work.
 --control flips the bit in a manifest instead.
 """
 
-# Open: No client can drop a tree whose descriptor is damaged.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

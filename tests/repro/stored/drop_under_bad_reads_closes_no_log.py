@@ -9,8 +9,6 @@ Expected: the DELETE fails, or no append that is sent after its reply gets 200.
 --control garbles no read.
 """
 
-# Open: A drop that meets garbled reads closes no log, so later appends are acknowledged and lost.
-
 from rig_store import *
 
 c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

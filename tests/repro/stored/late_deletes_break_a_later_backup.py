@@ -10,8 +10,6 @@ Expected: a backup that exits with 0 can be restored.
 --control lets the deletes through before the copy's backup begins.
 """
 
-# Open: The late deletes of one backup take files from the next, if that is of a restored copy.
-
 from rig_store import *
 
 c = Cluster("--ingest", "1", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

@@ -8,8 +8,6 @@ Expected: the backup succeeds.
 --control fails no request.
 """
 
-# Open: One failed page ends a listing that has passed over 7 s of delete markers.
-
 from rig_store import *
 
 PAGES, failures = 100, [] if "--control" in sys.argv else [s3_error(503, "SlowDown", "Slow down")]

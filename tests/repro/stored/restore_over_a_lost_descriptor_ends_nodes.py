@@ -8,8 +8,6 @@ Expected: every node serves the restored tree.
 --control does not grow the tree, so that both descriptors have version 1.
 """
 
-# Open: A restore in the place of a lost descriptor ends the nodes that knew the tree.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -9,8 +9,6 @@ Expected: every acknowledged append is there.
 --control drops the tree with its descriptor sound.
 """
 
-# Open: A restore after a damaged descriptor may reuse an incarnation that has grown, and appends are then lost.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -23,32 +23,38 @@ pub struct Args {
 
 pub async fn run(client: Client, Args { tree, format }: Args) -> Result<()> {
     let members = client.cluster_status().await?.members;
-    let trees = match &tree {
-        Some(tree) => BTreeMap::from([(tree.clone(), client.tree_status(tree).await?)]),
+    let (trees, damage) = match &tree {
+        Some(tree) => (BTreeMap::from([(tree.clone(), client.tree_status(tree).await?)]), Vec::new()),
         None => all_trees(&client).await?,
     };
     if format == ReportFormat::Json {
-        return print_json(&json!({ "members": members, "trees": trees }));
+        print_json(&json!({ "members": members, "trees": trees }))?;
+    } else {
+        print_members(&members, &trees)?;
+        print("")?;
+        match tree {
+            Some(tree) => print_partitions(&trees[&tree])?,
+            None => print_trees(&trees)?,
+        }
     }
-    print_members(&members, &trees)?;
-    print("")?;
-    match tree {
-        Some(tree) => print_partitions(&trees[&tree]),
-        None => print_trees(&trees),
-    }
+    if damage.is_empty() { Ok(()) } else { Err(Code::Corrupt.error(damage.join("; ")).into()) }
 }
 
-async fn all_trees(client: &Client) -> Result<BTreeMap<String, TreeStatus>> {
+/// Those that are sound, and what is wrong with each of the others.
+async fn all_trees(client: &Client) -> Result<(BTreeMap<String, TreeStatus>, Vec<String>)> {
     let asked =
         stream::iter(client.list_trees().await?).map(async |tree| (client.tree_status(&tree).await, tree));
     let (mut replies, mut trees) = (std::pin::pin!(asked.buffered(TREES_AT_ONCE)), BTreeMap::new());
+    let mut damage = Vec::new();
     while let Some((status, tree)) = replies.next().await {
-        // It may have been dropped since it was listed.
-        if !status.as_ref().is_err_and(|error| error.code == Code::UnknownTree) {
-            trees.insert(tree, status?);
+        match status {
+            // It may have been dropped since it was listed.
+            Err(error) if error.code == Code::UnknownTree => {}
+            Err(error) if error.code == Code::Corrupt => damage.push(format!("{tree}: {}", error.message)),
+            status => _ = trees.insert(tree, status?),
         }
     }
-    Ok(trees)
+    Ok((trees, damage))
 }
 
 fn print_members(members: &[MemberStatus], trees: &BTreeMap<String, TreeStatus>) -> Result<()> {

@@ -2,7 +2,8 @@
 //!
 //! Nodes may remember later appends of an incarnation that this store has served, and its fences are there for good.
 //! Each attempt tries the same ids in the same order, and so keeps what the last has copied. It may have a later
-//! snapshot by then. That takes the claim over, and the earlier one can no longer publish.
+//! snapshot by then. That takes the claim over, and the earlier one can no longer publish. The claim ends when the
+//! name's second record gets the incarnation, which is before any append.
 
 use rootline_protocol::{Code, Error, Result};
 
@@ -10,7 +11,8 @@ use super::image::Image;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::mix;
-use crate::format::backup::RestoreClaim;
+use crate::catalog::{load_descriptor, noted_incarnation};
+use crate::format::backup::{BackupRecord, RestoreClaim};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::manifest::Manifest;
 use crate::format::names;
@@ -27,6 +29,14 @@ pub async fn claim_an_incarnation(target: &Storage, name: &str, image: &Image) -
 
 async fn claim(target: &Storage, name: &str, image: &Image, id: u64) -> Result<bool> {
     let (store, folder, path) = (&target.store, names::tree_folder(id), names::restore_claim(id));
+    // A tree with no appends leaves no other trace, and the note goes when the name has its next tree.
+    if noted_incarnation(store, name).await? == Some(id) {
+        let end = |claim: &mut RestoreClaim| {
+            *claim = RestoreClaim { version: claim.version.max(1), snapshot: None };
+            Ok(())
+        };
+        return store.swap(&path, end).await.map(|_| false);
+    }
     let claimed = loop {
         let stored = free_name(target, name).await?;
         let is_empty = store.list_page(&folder, &folder, 1).await?.is_empty();
@@ -58,14 +68,34 @@ async fn claim(target: &Storage, name: &str, image: &Image, id: u64) -> Result<b
 /// A restore publishes by a swap of the descriptor that it read before it last looked at its claim.
 async fn void_earlier_publishing(target: &Storage, name: &str, image: &Image) -> Result<()> {
     let seen = free_name(target, name).await?.version;
+    let least = least_version(target, name).await?;
     let touch = |stored: &mut Descriptor| {
         if stored.version == 0 {
             stored.banks.clone_from(&image.descriptor.banks);
         }
-        stored.version += u64::from(stored.version == seen);
+        if stored.version == seen {
+            stored.version = least.max(seen + 1);
+        }
         Ok(())
     };
     target.store.swap(&names::descriptor(name), touch).await.map(drop)
+}
+
+/// Of the name's next descriptor. Nodes may have seen one that is lost, and versions rise more slowly than the clock.
+pub async fn least_version(target: &Storage, name: &str) -> Result<u64> {
+    match load_descriptor(&target.store, name, &Trace::default()).await {
+        Err(error) if error.code == Code::Corrupt => Ok(target.runtime.unix_ms()),
+        loaded => loaded.map(|_| 0),
+    }
+}
+
+/// The snapshot of a restore that has published this tree and not ended.
+pub async fn unfinished(target: &Storage, stored: &Descriptor) -> Result<Option<BackupRecord>> {
+    if stored.state != State::Live {
+        return Ok(None);
+    }
+    let path = names::restore_claim(stored.current.id);
+    Ok(target.store.load::<RestoreClaim>(&path, &Trace::default()).await?.snapshot)
 }
 
 /// Fails unless the incarnation may still be published in the place of the `stored` descriptor.

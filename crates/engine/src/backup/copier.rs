@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rootline_protocol::Result;
 use rustc_hash::FxHashMap;
 
-use super::files::{COPIES_IN_FLIGHT, Listed, archived};
+use super::files::{COPIES_IN_FLIGHT, Listed, RUNS_AT_ONCE, archived};
 use super::shelf::Shelf;
 use super::{Copied, another_history};
 use crate::base::Trace;
@@ -24,7 +24,6 @@ use crate::format::stream_name::StreamName;
 use crate::lsm::Storage;
 use crate::store::Fetched;
 
-const RUNS_AT_ONCE: usize = 64;
 /// A file starts with its nonce, its sum or its filter.
 const START_BYTES: u32 = 4096;
 
@@ -78,7 +77,7 @@ pub struct Copier {
     from: Origin,
     to: Destination,
     /// The incarnation in whose folder the copies go.
-    to_tree: u64,
+    pub to_tree: u64,
     /// The prints of what the other side should have, archived runs aside, by its keys there.
     there: Mutex<FxHashMap<FileKey, (u64, Check)>>,
     /// For any other file.
@@ -145,10 +144,10 @@ impl Copier {
         stream::iter(fences.clone()).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
     }
 
-    /// Copies the names of the streams of the incarnation `from_tree` that `is_wanted` accepts.
+    /// Copies the names of the streams that `is_wanted` accepts from one tree's folder to another's.
     pub async fn copy_names<F: Future<Output = Result<bool>>>(
         &self,
-        from_tree: u64,
+        (from_tree, to_tree): (u64, u64),
         is_wanted: impl Fn(StreamName) -> F,
     ) -> Result<()> {
         let store = &self.from.storage.store;
@@ -156,9 +155,9 @@ impl Copier {
             let decode = |bytes: Bytes| Some((StreamName::decode(&bytes)?, bytes));
             let (stream, bytes) = store.examine(&self.from.locate(location), decode).await?.content?;
             if is_wanted(stream).await? {
-                self.to.write(&names::stream_name(self.to_tree, &name), bytes.clone(), false).await?;
+                self.to.write(&names::stream_name(to_tree, &name), bytes.clone(), false).await?;
                 if let Destination::Tree(storage) = &self.to {
-                    storage.store.upload(&names::stream_name_copies(self.to_tree).join(name), bytes).await?;
+                    storage.store.upload(&names::stream_name_copies(to_tree).join(name), bytes).await?;
                 }
             }
             Ok(())

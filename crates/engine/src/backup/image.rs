@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use itertools::{Itertools, izip};
 use rootline_protocol::Result;
 
+use super::generations::folder;
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::catalog::{History, Snapshot, Tree, unknown_tree};
@@ -28,6 +29,7 @@ pub struct Image {
     pub lists_fences: bool,
     /// As in [`BackupRecord`].
     pub displaced: BTreeMap<String, String>,
+    pub generation: u64,
 }
 
 #[derive(Clone)]
@@ -106,7 +108,16 @@ impl Image {
             .map(|(earlier, later)| PartitionImage::up_to(tree, earlier, later, cut.end(earlier.key.number)));
         let partitions = try_join_all(partitions.collect_vec()).await?;
         let (lists_fences, displaced) = (true, BTreeMap::new());
-        Ok(Some(Image { unix_ms, nodes, descriptor, history, partitions, lists_fences, displaced }))
+        Ok(Some(Image {
+            unix_ms,
+            nodes,
+            descriptor,
+            history,
+            partitions,
+            lists_fences,
+            displaced,
+            generation: 0,
+        }))
     }
 
     /// Whether this is the `earlier` one, or has grown out of it.
@@ -137,14 +148,17 @@ impl Image {
             history: self.history.0,
             fences: self.partitions.iter().map(|partition| partition.fences.clone()).collect(),
             displaced: self.displaced.clone(),
+            generation: self.generation,
         }
     }
 
     pub fn decode(record: &BackupRecord) -> Option<Image> {
         let (descriptor, mut partitions) = (Descriptor::decode(&record.descriptor)?, Vec::new());
         for (number, (manifest, nonces)) in (0..).zip(&record.partitions) {
-            let (key, manifest) =
-                (PartitionKey { tree: descriptor.salt, number }, Manifest::decode(manifest)?);
+            let (key, manifest) = (
+                PartitionKey { tree: folder(descriptor.salt, record.generation), number },
+                Manifest::decode(manifest)?,
+            );
             let fences = record.fences.get(usize::from(number)).cloned().unwrap_or_default();
             partitions.push(PartitionImage {
                 key,
@@ -153,7 +167,7 @@ impl Image {
                 fences,
             });
         }
-        let BackupRecord { unix_ms, nodes, history, .. } = *record;
+        let BackupRecord { unix_ms, nodes, history, generation, .. } = *record;
         let (lists_fences, displaced) = (!record.fences.is_empty(), record.displaced.clone());
         Some(Image {
             unix_ms,
@@ -163,6 +177,7 @@ impl Image {
             partitions,
             lists_fences,
             displaced,
+            generation,
         })
     }
 }

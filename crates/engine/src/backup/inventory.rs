@@ -19,7 +19,7 @@ use crate::store::PAGE_OBJECTS;
 
 const CHECKS_IN_FLIGHT: usize = 128;
 
-/// The files that no later image can need either, so another backup may be at work meanwhile. `None` if a file
+/// The files that no later image in this folder can need either, so another backup may be at work meanwhile. `None` if a file
 /// that this one needs is missing or damaged. It reads them all, as a restore would.
 pub async fn replaced_files(backup: &Arc<Storage>, image: &PartitionImage) -> Result<Option<Vec<FileKey>>> {
     match compare(backup, image).await {

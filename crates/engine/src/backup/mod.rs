@@ -4,7 +4,7 @@
 //! manifests, its fences and where each log ends. That is an `image`. `files` says what one needs, and the `copier`
 //! takes that to the backup's `shelf`. `inventory` sees that all is there, and `save` commits the record. `restore`
 //! turns it into a tree again, in an incarnation that it has a `claim` on. The levels are left out. Files are kept
-//! under the tree's salt, which every restored copy shares.
+//! under the tree's salt, which every restored copy shares, or in one of the later `generations` of that folder.
 //!
 //! What always holds:
 //! - The tree's store is only read, and nothing in it is pinned. If compaction collects a file before it is
@@ -16,6 +16,7 @@
 mod claim;
 mod copier;
 mod files;
+mod generations;
 mod image;
 mod inventory;
 mod restore;

@@ -8,11 +8,13 @@ use object_store::ObjectStore;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep_until};
 
-use super::claim::{claim_an_incarnation, confirm_claim, free_name, name_is_taken};
+use super::claim::{
+    claim_an_incarnation, confirm_claim, free_name, least_version, name_is_taken, unfinished,
+};
 use super::copier::{Copier, Destination, Origin};
 use super::image::{Image, PartitionImage};
 use super::{Copied, MOST_SNAPSHOTS, files, outrun, storages};
-use crate::base::{Environment, Trace};
+use crate::base::{Environment, Peers, Trace};
 use crate::catalog::{Tree, note_name};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::log_end::LogEnd;
@@ -28,19 +30,21 @@ pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, na
     let [target, backup] = storages(&environment, backups, name)?;
     let absent = || Code::UnknownTree.error(format!("there is no finished backup of {name} there"));
     let (mut version, mut image) = Image::load(&backup).await?;
-    image.as_ref().ok_or_else(absent)?;
+    let first = image.as_ref().ok_or_else(absent)?;
+    let stored: Descriptor = target.store.load(&names::descriptor(name), &Trace::default()).await?;
+    if let Some(published) = unfinished(&target, &stored).await? {
+        finish(&Tree::new(target.clone(), name, &stored), &*environment.peers).await?;
+        if published == first.record(0) {
+            return Ok(Copied { nodes: first.nodes, unix_ms: first.unix_ms, ..Copied::default() });
+        }
+    }
     let vacated = (free_name(&target, name).await?.current, Instant::now());
     let mut restore =
         Restore { target, backup, vacated, archived_to: BTreeMap::new(), copied: Copied::default() };
     for _ in 0..MOST_SNAPSHOTS {
         let (tried, outcome) = (version, restore.put_back(name, image.ok_or_else(absent)?).await);
         match outcome {
-            Ok(tree) => {
-                if let Err(error) = nudge_from_outside(&tree, &*environment.peers).await {
-                    tracing::warn!(%error, "no compact node could be told; they build the levels at the first append");
-                }
-                return Ok(restore.copied);
-            }
+            Ok(tree) => return finish(&tree, &*environment.peers).await.map(|()| restore.copied),
             // A later backup deletes the files that it does not need.
             Err(error) if error.code == Code::Corrupt => {
                 (version, image) = Image::load(&restore.backup).await?;
@@ -52,6 +56,14 @@ pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, na
         }
     }
     Err(outrun())
+}
+
+/// The note ends the claim. Until then, the next restore does this again.
+async fn finish(tree: &Tree, peers: &dyn Peers) -> Result<()> {
+    if let Err(error) = nudge_from_outside(tree, peers).await {
+        tracing::warn!(%error, "no compact node could be told; they build the levels at the first append");
+    }
+    note_name(&tree.storage, &tree.name, tree.id).await
 }
 
 struct Restore {
@@ -81,7 +93,6 @@ impl Restore {
         self.copied = Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes };
         outcome?;
         self.publish(name, &image, &descriptor).await?;
-        note_name(&self.target, name, tree.id).await?;
         Ok(tree)
     }
 
@@ -118,18 +129,24 @@ impl Restore {
                 let is_ours = found.state == State::Live && found.current.id == id;
                 return is_ours.then_some(()).ok_or_else(|| name_is_taken(name));
             }
-            confirm_claim(target, &found, image, id).await?;
+            let least = least_version(target, name).await?;
+            let confirmed = confirm_claim(target, &found, image, id).await;
+            if confirmed.is_err() && found != target.store.load(&path, &Trace::default()).await? {
+                continue;
+            }
+            confirmed?;
             if found.current != self.vacated.0 {
                 self.vacated = (found.current, Instant::now());
             }
             // Nodes answer from a dropped incarnation for a while, and its lost ids may be given out again.
-            if found.current != Incarnation::default() || id != image.descriptor.current.id {
+            if found.version.max(least) > 0 || id != image.descriptor.current.id {
                 sleep_until(self.vacated.1 + target.settings.descriptor_lifetime).await;
             }
             let replace = |stored: &mut Descriptor| {
                 if *stored == found {
                     let retired = std::mem::take(&mut stored.retired);
-                    *stored = Descriptor { version: stored.version, retired, ..descriptor.clone() };
+                    *stored =
+                        Descriptor { version: stored.version.max(least), retired, ..descriptor.clone() };
                 }
                 Ok(())
             };
@@ -167,5 +184,5 @@ async fn restore_stream_names(copier: &Copier, tree: &Tree) -> Result<()> {
         let opening = Term::STREAM.row(first_id);
         Ok(!tree.partition(number).rows(&(opening..=opening), 1, trace).await?.is_empty())
     };
-    copier.copy_names(tree.salt, was_opened).await
+    copier.copy_names((tree.salt, tree.id), was_opened).await
 }

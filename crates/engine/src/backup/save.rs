@@ -10,6 +10,7 @@ use rootline_protocol::{Error, Result};
 
 use super::copier::{Copier, Destination, Origin};
 use super::files;
+use super::generations::{can_share_folder, delete_left_folders, folder};
 use super::image::{Image, PartitionImage};
 use super::inventory::replaced_files;
 use super::shelf::Shelf;
@@ -20,7 +21,7 @@ use crate::catalog::{Catalog, Tree, unknown_tree};
 use crate::format::backup::BackupRecord;
 use crate::format::file::Prelude;
 use crate::format::manifest::Manifest;
-use crate::format::names::{self, FileKey};
+use crate::format::names::{self, FileKey, PartitionKey};
 use crate::format::soundness::if_sound;
 use crate::lsm::Storage;
 
@@ -30,31 +31,40 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
     let tree = Catalog::new(source.clone()).open(tree, &Trace::default()).await?;
     backup.store.probe_conditional_writes().await?;
     let (version, previous) = Image::load(&backup).await?;
-    let (mut there, mut archived_to) = (Vec::new(), Vec::new());
+    let (mut there, mut archived_to, mut generation) = (Vec::new(), Vec::new(), 0);
     if let Some(previous) = &previous {
         check_history(&tree, &backup, previous).await?;
         there = unless_damaged(files::recent(&backup, &previous.partitions).await)?.unwrap_or_default();
-        archived_to = previous.partitions.iter().map(|part| part.manifest.archive.end).collect();
+        if can_share_folder(&tree, previous, &there).await? {
+            archived_to = previous.partitions.iter().map(|part| part.manifest.archive.end).collect();
+            generation = previous.generation;
+        } else {
+            tracing::info!(
+                "the last backup is of a copy that has merged its files otherwise; copying all of them"
+            );
+            (there, generation) = (Vec::new(), version + 1);
+        }
     }
     let shelf = Shelf::new(backup.clone(), version + 1);
     let from = Origin { storage: source, displaced: Default::default() };
-    let copier = Copier::new(from, (Destination::Backup(shelf.clone()), tree.salt), there);
+    let copier =
+        Copier::new(from, (Destination::Backup(shelf.clone()), folder(tree.salt, generation)), there);
     let copy = async {
-        let whole = match copy_all(&tree, &backup, &copier, previous.as_ref(), archived_to).await? {
+        let whole = match copy_all(&tree, &shelf, &copier, previous.as_ref(), archived_to).await? {
             Some(whole) => whole,
             None => {
                 tracing::warn!(
                     "files of the backup are lost or damaged; comparing each, and copying those again"
                 );
                 copier.doubt_what_is_there();
-                let whole = copy_all(&tree, &backup, &copier, previous.as_ref(), Vec::new()).await?;
+                let whole = copy_all(&tree, &shelf, &copier, previous.as_ref(), Vec::new()).await?;
                 whole.ok_or_else(|| {
                     Error::unavailable("something deletes or damages the backup's files as they are copied")
                 })?
             }
         };
         // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
-        copier.copy_names(tree.id, |_| ready(Ok(true))).await.map(|()| whole)
+        copier.copy_names((tree.id, tree.salt), |_| ready(Ok(true))).await.map(|()| whole)
     };
     let copied = copy.await;
     // A dropped tree's objects vanish, also from listings.
@@ -62,7 +72,7 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
         return Err(unknown_tree(&tree.name));
     }
     let (mut image, replaced) = copied?;
-    image.displaced = shelf.displaced();
+    (image.displaced, image.generation) = (shelf.displaced(), generation);
 
     let (record, committed) = (image.record(version), image.record(version + 1));
     let commit = |stored: &mut BackupRecord| {
@@ -76,6 +86,7 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
     backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
     shelf.settle().await?;
     backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
+    delete_left_folders(&backup, &image, version + 1).await?;
     Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copier.copied() })
 }
 
@@ -119,7 +130,7 @@ fn unless_damaged<T>(outcome: Outcome<T>) -> Result<Option<T>> {
 /// An image that the backup has every file of, and the files that it replaces. `None` if it lacks some.
 async fn copy_all(
     tree: &Tree,
-    backup: &Arc<Storage>,
+    shelf: &Shelf,
     copier: &Arc<Copier>,
     previous: Option<&Image>,
     archived_to: Vec<u64>,
@@ -131,9 +142,11 @@ async fn copy_all(
         if let Some(earlier) =
             previous.and_then(|previous| previous.partitions.get(usize::from(part.key.number)))
         {
-            keep_lost_fences(backup, earlier, part).await?;
+            keep_lost_fences(shelf, earlier, part, copier.to_tree).await?;
         }
-        let Some(files) = replaced_files(backup, &part.under(tree.salt)).await? else { return Ok(None) };
+        let Some(files) = replaced_files(&shelf.storage, &part.under(copier.to_tree)).await? else {
+            return Ok(None);
+        };
         replaced.extend(files);
     }
     Ok(Some((image, replaced)))
@@ -141,14 +154,18 @@ async fn copy_all(
 
 /// The backup may have the only copy of one that the tree has lost.
 async fn keep_lost_fences(
-    backup: &Storage,
+    shelf: &Shelf,
     earlier: &PartitionImage,
     part: &mut PartitionImage,
+    folder: u64,
 ) -> Result<()> {
     for (&number, &nonce) in &earlier.fences {
         if let Entry::Vacant(lost) = part.fences.entry(number) {
-            let kept = backup.store.examine(&earlier.key.slot(number).path(), if_sound).await?.content.ok();
-            if kept.and_then(|kept| Prelude::decode(&kept)).is_some_and(|prelude| prelude.nonce == nonce) {
+            let kept = shelf.storage.store.examine(&earlier.key.slot(number).path(), if_sound).await?.content;
+            if let Ok(kept) = kept
+                && Prelude::decode(&kept).is_some_and(|prelude| prelude.nonce == nonce)
+            {
+                shelf.put(&PartitionKey { tree: folder, ..earlier.key }.slot(number).path(), kept).await?;
                 lost.insert(nonce);
             }
         }

@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
-use super::Tree;
-use super::used_names::load_descriptor;
+use super::{Tree, incarnation_if_damaged, load_descriptor};
 use crate::base::{Flights, Trace};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::names;
 use crate::lsm::Storage;
+use crate::store::Store;
 
 const DESCRIPTOR_READS_IN_FLIGHT: usize = 64;
 /// A descriptor counts only with a confirmation of the store that is at most this much older.
@@ -51,6 +51,15 @@ pub enum Freshness {
 
 pub fn unknown_tree(name: &str) -> Error {
     Code::UnknownTree.error(format!("there is no tree named {name}"))
+}
+
+async fn counts_as_live(store: &Store, name: &str) -> Result<bool> {
+    match load_descriptor(store, name, &Trace::default()).await {
+        Err(error) if error.code == Code::Corrupt => {
+            incarnation_if_damaged(store, name).await?.map(|_| true).ok_or(error)
+        }
+        loaded => Ok(loaded?.state == State::Live),
+    }
 }
 
 impl Catalog {
@@ -140,7 +149,7 @@ impl Catalog {
         Ok(listed.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
     }
 
-    /// A name whose descriptor is lost counts as live.
+    /// A name whose descriptor is lost or damaged counts as live.
     pub async fn live_names(&self) -> Result<Vec<String>> {
         let (store, known) = (&self.storage.store, &self.liveness.lock().clone());
         let look = |ObjectMeta { location, e_tag, .. }| async move {
@@ -148,10 +157,7 @@ impl Catalog {
             // What is read may be newer than the ETag, which then never comes back: versions rise.
             let is_live = match cached {
                 Some(&is_live) => is_live,
-                None => {
-                    let name = location.filename().unwrap_or_default();
-                    load_descriptor(store, name, &Trace::default()).await?.state == State::Live
-                }
+                None => counts_as_live(store, location.filename().unwrap_or_default()).await?,
             };
             Result::<_>::Ok(((location, e_tag.unwrap_or_default()), is_live))
         };

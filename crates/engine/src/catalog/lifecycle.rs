@@ -10,17 +10,16 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use rootline_protocol::{Code, Error, Result, limits};
-use tokio::time::sleep;
 
 use super::closing::close;
-use super::used_names::{load_descriptor, noted_incarnation};
+use super::damaged::give_up_if_damaged;
+use super::used_names::load_descriptor;
 use super::{Tree, note_name, unknown_tree};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
-use crate::format::names::{self, PartitionKey};
-use crate::format::record::Record;
+use crate::format::names;
 use crate::lsm::Storage;
 
 /// Creates the tree with `default` partitions, unless it exists. Either way it ends with at least `wanted`.
@@ -108,9 +107,10 @@ async fn change_live(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()
 pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<Descriptor> {
     let path = names::descriptor(name);
     let found = match load_descriptor(&storage.store, name, &Trace::default()).await {
-        Err(error) if error.code == Code::Corrupt && only.is_none() => {
-            return give_up_if_damaged(storage, name).await?.ok_or(error);
-        }
+        Err(error) if error.code == Code::Corrupt => match give_up_if_damaged(storage, name, only).await? {
+            Some(given_up) => return Ok(given_up),
+            None => load_descriptor(&storage.store, name, &Trace::default()).await?,
+        },
         found => found?,
     };
     if found.state == State::Absent || only.is_some_and(|only| only != found.current.id) {
@@ -144,37 +144,4 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
         Ok(())
     };
     storage.store.swap(&names::descriptor(name), change).await.map(drop)
-}
-
-/// Step 1 for a damaged descriptor. No node can renew it, and the wait outlasts what any remembers of it. Versions rise
-/// more slowly than the clock, so the new one is above theirs. The files stay unless the name's second record has their
-/// incarnation.
-async fn give_up_if_damaged(storage: &Storage, name: &str) -> Result<Option<Descriptor>> {
-    let path = names::descriptor(name);
-    let found = storage.store.examine(&path, |bytes| Descriptor::decode(&bytes)).await?;
-    if !matches!(found.content, Err(Fault::Damaged(_))) {
-        return Ok(None);
-    }
-    sleep(storage.settings.descriptor_lifetime).await;
-    let mut given_up = Descriptor { version: storage.runtime.unix_ms(), ..Descriptor::default() };
-    given_up.banks.first = storage.runtime.random() as u16 % BANKS;
-    if let Some(id) = noted_incarnation(&storage.store, name).await? {
-        (given_up.state, given_up.current.id) = (State::Dropping, id);
-        given_up.grow_to(stored_partitions(storage, id).await?);
-    }
-    Ok(storage.store.replace(&path, found, given_up.encode()).await?.then_some(given_up))
-}
-
-/// Enough to cover each that has an object. It lists one object of each.
-async fn stored_partitions(storage: &Storage, tree: u64) -> Result<u16> {
-    let folder = names::tree_folder(tree);
-    let (mut after, mut count) = (folder.clone(), 1);
-    while let Some(object) = storage.store.list_page(&folder, &after, 1).await?.pop()
-        && let Some(Ok(number)) = object.location.parts().nth(2).map(|part| part.as_ref().parse::<u16>())
-    {
-        count = count.max(number.saturating_add(1));
-        // This sorts after all that a partition has.
-        after = PartitionKey { tree, number }.folder().path().join("z").max(object.location);
-    }
-    Ok(count)
 }

@@ -3,6 +3,7 @@
 
 mod bulk;
 mod closing;
+mod damaged;
 mod directory;
 mod fence;
 mod latest;
@@ -11,8 +12,9 @@ mod snapshot;
 mod tree;
 mod used_names;
 
+pub use damaged::incarnation_if_damaged;
 pub use directory::{Catalog, Freshness, unknown_tree};
 pub use fence::fence;
 pub use snapshot::{Cut, History, Snapshot};
 pub use tree::Tree;
-pub use used_names::note_name;
+pub use used_names::{load_descriptor, note_name, noted_incarnation};

@@ -10,6 +10,7 @@ use rootline_protocol::{Code, Error, Result};
 
 use crate::base::Trace;
 use crate::base::fault::Fault;
+use crate::format::backup::RestoreClaim;
 use crate::format::descriptor::Descriptor;
 use crate::format::names;
 use crate::format::record::Count;
@@ -19,6 +20,8 @@ use crate::store::{Store, denied};
 /// Notes the descriptor's incarnation, unless that is done for the `expected` one. Mends a damaged note.
 ///
 /// Each attempt looks for the descriptor first, since the store may have gone back to before there was one.
+///
+/// It ends the claim of restores on that incarnation, which must never be published again: nodes remember its growth.
 pub async fn note_name(storage: &Storage, name: &str, expected: u64) -> Result<()> {
     let (store, path, used) = (&storage.store, names::descriptor(name), names::used_name(name));
     let read_descriptor = move |store: Store| {
@@ -38,6 +41,11 @@ pub async fn note_name(storage: &Storage, name: &str, expected: u64) -> Result<(
         if std::mem::replace(&mut note.record.count, id) == id {
             return Ok(());
         }
+        let end_claim = |claim: &mut RestoreClaim| {
+            claim.snapshot = None;
+            Ok(())
+        };
+        store.swap(&names::restore_claim(id), end_claim).await?;
         let check = || read_descriptor(store.clone()).map_ok(drop);
         if store.offer_record(&used, note, check).await?.is_some() {
             return Ok(());
@@ -46,11 +54,11 @@ pub async fn note_name(storage: &Storage, name: &str, expected: u64) -> Result<(
 }
 
 /// The incarnation that the name was last noted to have.
-pub(super) async fn noted_incarnation(store: &Store, name: &str) -> Result<Option<u64>> {
+pub async fn noted_incarnation(store: &Store, name: &str) -> Result<Option<u64>> {
     Ok(Some(store.hold::<Count>(&names::used_name(name)).await?.record.count).filter(|&id| id > 1))
 }
 
-pub(super) async fn load_descriptor(store: &Store, name: &str, trace: &Trace) -> Result<Descriptor> {
+pub async fn load_descriptor(store: &Store, name: &str, trace: &Trace) -> Result<Descriptor> {
     let (path, used) = (names::descriptor(name), names::used_name(name));
     let descriptor: Descriptor = store.load(&path, trace).await?;
     if descriptor.version > 0 {

@@ -25,6 +25,8 @@ pub struct BackupRecord {
     pub fences: Vec<BTreeMap<u64, u64>>,
     /// For an object whose key another history had taken, the key under which it is.
     pub displaced: BTreeMap<String, String>,
+    /// The partitions' files are in the folder of the tree's salt plus this.
+    pub generation: u64,
 }
 
 impl Record for BackupRecord {
@@ -32,7 +34,7 @@ impl Record for BackupRecord {
     const VERSION: u16 = 5;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        upgrade::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, [0u8; 3])
+        upgrade::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, [0u8; 4])
     }
 }
 
@@ -46,7 +48,7 @@ impl Versioned for BackupRecord {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RestoreClaim {
     pub version: u64,
-    /// The latest, which alone may be published.
+    /// The latest, which alone may be published. `None` once the incarnation has been a tree.
     pub snapshot: Option<BackupRecord>,
 }
 

@@ -18,6 +18,7 @@ pub const DISPLACED: &str = "displaced";
 pub const CATALOG: &str = "catalog";
 pub const USED_NAMES: &str = "used-names";
 pub const ROSTER: &str = "members/roster";
+pub const TREES: &str = "trees";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
 
@@ -132,7 +133,7 @@ pub fn next_directory(after: &str) -> String {
 
 /// All that an incarnation of a tree stores.
 pub fn tree_folder(tree: u64) -> Path {
-    format!("trees/{tree:016x}").into()
+    format!("{TREES}/{tree:016x}").into()
 }
 
 impl PartitionKey {

@@ -26,6 +26,7 @@ pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
+pub use replace::Examined;
 pub use replies::Throttling;
 use replies::found;
 use rootline_protocol::{Code, Error, Result, Role};

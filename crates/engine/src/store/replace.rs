@@ -1,10 +1,12 @@
 //! Replaces an object that may be damaged, and only if it is still the one that was judged.
 
 use bytes::Bytes;
+use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
-use rootline_protocol::Result;
+use rootline_protocol::{Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Class, Fetched, Store};
 use crate::base::Trace;
@@ -18,7 +20,8 @@ pub struct Examined<T> {
 }
 
 impl Store {
-    /// Reads a whole object until `decode` accepts it.
+    /// Reads a whole object until `decode` accepts it. It is damaged only if most reads give the same bytes:
+    /// those that are garbled on the way differ, and say nothing of what is stored.
     pub async fn examine<T>(&self, path: &Path, decode: impl Fn(Bytes) -> Option<T>) -> Result<Examined<T>> {
         self.examine_in(Class::Bulk.outside_jobs(), path, decode).await
     }
@@ -29,13 +32,20 @@ impl Store {
         path: &Path,
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> Result<Examined<T>> {
-        let last_read = Mutex::new(PutMode::Create);
+        let (last_read, refused) = (Mutex::new(PutMode::Create), Mutex::new(Vec::new()));
         let decode = |Fetched { bytes, meta }| {
             *last_read.lock() = PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version });
-            decode(bytes)
+            let content = decode(bytes.clone());
+            refused.lock().extend(content.is_none().then(|| xxh3_64(&bytes)));
+            content
         };
+        let most_agree =
+            |reads: &[u64]| reads.iter().counts().into_values().any(|alike| 2 * alike > reads.len());
         match self.read_in(class, path, None, &Trace::default(), decode).await {
             Err(Fault::Other(error)) => Err(error),
+            Err(Fault::Damaged(_)) if !most_agree(&refused.lock()) => {
+                Err(Error::unavailable(format!("the object store garbles the reads of {path}")))
+            }
             content @ Err(Fault::Missing(_)) => Ok(Examined { content, unchanged: PutMode::Create }),
             content => Ok(Examined { content, unchanged: last_read.into_inner() }),
         }

@@ -3,7 +3,7 @@
 use axum::Json;
 use rootline_protocol::identity::{Incarnation, TreeIncarnation};
 use rootline_protocol::json::TreeList;
-use rootline_protocol::{TreeDescription, TreeStatus, query_string};
+use rootline_protocol::{Code, TreeDescription, TreeStatus, query_string};
 use serde::Serialize;
 
 use super::call::Call;
@@ -64,7 +64,16 @@ pub async fn describe_tree(call: Call) -> Reply<Json<TreeDescription>> {
 pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
     let node = call.node(Right::Read)?;
     query_string::parse_nothing(call.query())?;
-    let (incarnation, _permit) = call.admit(node.incarnation(call.tree()?)).await?;
+    let tree = call.tree()?;
+    let find = async {
+        match node.incarnation(tree).await {
+            Err(error) if error.code == Code::Corrupt => {
+                node.incarnation_if_damaged(tree).await?.ok_or(error)
+            }
+            found => found,
+        }
+    };
+    let (incarnation, _permit) = call.admit(find).await?;
     Ok(Json(TreeIncarnation { incarnation: Incarnation(incarnation) }))
 }
 

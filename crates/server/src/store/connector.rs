@@ -19,6 +19,7 @@ use rootline_engine::{is_copy_of_slow_request, note_next_page};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::dns::Resolver;
+use super::pages;
 use crate::transport::is_loopback_host;
 
 /// Only a backstop: the engine times out, hedges and retries by itself.
@@ -111,8 +112,9 @@ impl HttpService for Connector {
             return client.call(request).await;
         }
         let place = self.place_for_read(is_copy_of_slow_request()).await;
-        if request.uri().query().is_some_and(continues_a_listing) {
+        if request.uri().query().is_some_and(pages::continues_a_listing) {
             note_next_page();
+            return pages::fetch(|| client.call(request.clone())).await;
         }
         let hold_until_read = move |frame| {
             let _held = &place;
@@ -120,11 +122,6 @@ impl HttpService for Connector {
         };
         Ok(client.call(request).await?.map(|body| HttpResponseBody::new(body.map_frame(hold_until_read))))
     }
-}
-
-/// By the parameter of S3 and Google, or of Azure.
-fn continues_a_listing(query: &str) -> bool {
-    query.split('&').any(|pair| pair.starts_with("continuation-token=") || pair.starts_with("marker="))
 }
 
 /// This machine, or a metadata service, which a proxy would answer with its own machine's role.

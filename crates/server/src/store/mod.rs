@@ -7,6 +7,7 @@ mod connector;
 mod diagnosis;
 mod dns;
 mod marker;
+mod pages;
 mod renewal;
 mod services;
 mod striped;

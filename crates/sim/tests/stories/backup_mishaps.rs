@@ -379,3 +379,98 @@ fn a_backup_mends_damage_anywhere_in_a_file_that_it_still_needs() {
         assert_restores(&tree, backup, acknowledged).await;
     });
 }
+
+#[test]
+fn late_deletes_take_nothing_from_the_backup_of_a_copy_that_has_merged_less() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let name = open_named(&tree, "job").await;
+        let mut pen = Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        cluster.kill("compact-0");
+        pen.write(5).await;
+        cluster.kill("ingest-0");
+        back_up(&tree).await.unwrap();
+        let copy = world.store.bucket.lock().clone();
+        cluster.restart("compact-0").await;
+        wait(10.0).await;
+        assert_eq!(world.commits(), [""; 0]);
+
+        let deletes = hold(&world, "original", |request| {
+            request.verb == Verb::Delete && is_copy_in(request, "/trees/")
+        });
+        let go_on = async {
+            deletes.sprung().await;
+            go_over_to(&tree, &copy).await;
+            let later = back_up(&tree).await.unwrap();
+            deletes.release();
+            later
+        };
+        let (_, (backup, acknowledged)) = futures::join!(cluster.back_up("original", "main"), go_on);
+        assert_restores(&tree, backup, acknowledged).await;
+        assert_eq!(open_named(&tree, "job").await, name);
+
+        // The next one stays in the new folder, and nothing is left in the old.
+        back_up(&tree).await.unwrap();
+        assert_eq!(back_up(&tree).await.unwrap().0.files, 0);
+        assert_eq!(copies_in(&world, "/data/").len(), world.stored(Object::Data).len());
+        assert_eq!(copies_in(&world, "/log/").len(), world.stored(Object::Slot).len());
+    });
+}
+
+#[test]
+fn a_backup_replaces_no_copy_whose_reads_are_garbled() {
+    stories(0..2, |world| async move {
+        let (_, tree) = scene(&world, [1, 1, 0]).await;
+        open_named(&tree, "job").await;
+        back_up(&tree).await.unwrap();
+        world.store.trap_all(Mishap::CorruptRead, |request| {
+            request.verb == Verb::Get && is_copy_in(request, "/streams/")
+        });
+        let second = async { assert!(back_up(&tree).await.unwrap_err().is_retryable()) };
+        let requests = world.store.requests_during(second).await;
+        assert!(!requests.iter().any(|request| request.is_write() && is_copy_in(request, "/trees/")));
+    });
+}
+
+#[test]
+fn a_restore_that_meets_garbled_reads_keeps_the_tokens() {
+    stories(0..2, |world| async move {
+        let (tree, mut follower, _, _) = two_backups(&world).await;
+        let death = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Descriptor));
+        tree.cluster.restore("main").await.unwrap_err();
+        death.release();
+        let first = world.stored(Object::Manifest).remove(0);
+        let garbling =
+            world.store.trap_all(Mishap::CorruptRead, move |request| request.key.as_ref() == first);
+        assert!(tree.cluster.restore("main").await.unwrap_err().is_retryable());
+        garbling.release();
+        tree.cluster.restore("main").await.unwrap();
+        assert_intact(&tree).await;
+        tree.follow(&mut follower).await.unwrap();
+    });
+}
+
+#[test]
+fn a_restore_that_died_after_publishing_is_finished_by_the_next() {
+    stories(0..2, |world| async move {
+        let (tree, pen) = built_trunk(&world, rootline_engine::Settings::tiny()).await;
+        back_up(&tree).await.unwrap();
+        drop_tree(&tree).await;
+        fall_silent(&tree.cluster).await;
+        let has_published = std::sync::atomic::AtomicBool::new(false);
+        let death = world.store.trap_all(Mishap::Error, move |request| {
+            request.is_from("restore")
+                && has_published
+                    .fetch_or(request.writes(Object::Descriptor), std::sync::atomic::Ordering::Relaxed)
+        });
+        tree.cluster.restore("main").await.unwrap_err();
+        death.release();
+        assert_eq!(tree.cluster.restore("main").await.unwrap().files, 0);
+        wait(30.0).await;
+        fall_silent(&tree.cluster).await;
+        assert!(!world.stored(Object::Spans).is_empty());
+        assert_served_by_levels(&tree, pen.leaf()).await;
+        assert_eq!(tree.cluster.restore("main").await.unwrap_err().code, Code::Conflict);
+    });
+}
