@@ -240,6 +240,10 @@ impl Cluster {
                     process.spawn(assert_no_false_alarm(node.clone(), self.excuses_stops.clone()).boxed());
                     return self.world.network.plug_in(process, node);
                 }
+                // The store has gone back between two writes of its probe.
+                Err(error)
+                    if self.excuses_stops.load(Ordering::Relaxed)
+                        && error.message.contains("racing writes") => {}
                 Err(error) => assert!(error.is_retryable(), "{name} refuses a sound store: {error}"),
             }
             process.kill();

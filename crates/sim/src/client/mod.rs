@@ -70,6 +70,11 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut()
     }
 }
 
+/// For a caller that waits until a lost object is put back.
+pub(crate) fn until_put_back(error: Error) -> Error {
+    if error.code == Code::Corrupt { Error::unavailable(error.message) } else { error }
+}
+
 impl Tree {
     pub async fn create(cluster: &Arc<Cluster>, name: &'static str, partitions: u16) -> Arc<Tree> {
         Self::create_after(cluster, name, partitions, None).await
@@ -144,11 +149,10 @@ impl Tree {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        // An operator waits for a lost object to be put back.
-        let retry = |error: Error| {
-            if error.code == Code::Corrupt { Error::unavailable(error.message) } else { error }
-        };
-        persist(|| async { self.request(&self.cluster.any(), what, &request).await.1.map_err(retry) }).await
+        persist(|| async {
+            self.request(&self.cluster.any(), what, &request).await.1.map_err(until_put_back)
+        })
+        .await
     }
 
     async fn request<T, F>(

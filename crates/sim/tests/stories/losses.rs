@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use rootline_engine::Node;
+use rootline_engine::{Node, Settings};
 use rootline_protocol::Code;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
@@ -209,4 +209,30 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
             assert_intact(&tree).await;
         });
     }
+}
+
+#[test]
+fn a_descriptor_that_is_lost_just_as_a_bank_is_added_is_no_unknown_tree() {
+    story(|world| async move {
+        let settings = Settings { bank_streams: 2, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], settings).await;
+        *cluster.excuses_corrupt.lock() = true;
+        Pen::open(&tree, "ingest-0").await;
+        let lost = Lost::first(&world, Object::Descriptor);
+        // The second look at the descriptor, which follows a refusal, finds it again.
+        let look = hold(&world, "ingest-0", |request| request.reads(Object::UsedName));
+        let open = async {
+            loop {
+                if let Err(refusal) = tree.open_stream("ingest-0").await {
+                    break refusal;
+                }
+            }
+        };
+        let put_back = async {
+            look.sprung().await;
+            lost.put_back(&world);
+            look.release();
+        };
+        assert_eq!(futures::join!(open, put_back).0.code, Code::Corrupt);
+    });
 }
