@@ -79,6 +79,10 @@ impl Admission {
         self.lane.place_bytes
     }
 
+    pub fn is_admitted(&self) -> bool {
+        self.is_admitted.load(Relaxed)
+    }
+
     /// To be called before the query holds this much in all.
     pub async fn hold(&self, bytes: usize) -> Result<()> {
         if bytes > LIGHT_MEMORY_BYTES { self.enter().await } else { Ok(()) }

@@ -57,8 +57,8 @@ pub struct Queries {
     parts: Cache<part::PartKey>,
     plain: Arc<Pools>,
     with_patterns: Arc<Pools>,
-    /// For parts that clients hold. Nobody waits for it.
-    lent: Budget,
+    /// For parts that clients hold, and for scans that have no place yet. Nobody waits for it.
+    lent: Arc<Budget>,
     /// How much of one reply may be in segments, which it holds outside the budgets.
     segment_bytes: usize,
     surveys: across::Surveys,
@@ -72,7 +72,7 @@ impl Queries {
             parts: Cache::new(shares.parts, storage.runtime.clone()),
             plain: Pools::new(shares, 100 - PATTERNS_PERCENT),
             with_patterns: Pools::new(shares, PATTERNS_PERCENT),
-            lent: Budget::new(shares.replies * 10 / 100),
+            lent: Arc::new(Budget::new(shares.replies * 10 / 100)),
             segment_bytes: shares.replies as usize / 256,
             surveys: across::Surveys::new(shares.surveys),
         })

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Event, EventFilter, Format, NodeId, PathQuery, Payloads, Result, SearchQuery};
 use rootline_sim::Tree;
+use rootline_sim::layout::Object;
 
 use crate::kit::*;
 
@@ -116,5 +117,36 @@ fn the_work_on_suggestions_is_bounded_and_every_unknown_kind_is_still_listed() {
         assert_eq!(unknown.len(), 100);
         assert_eq!(unknown.values().next().unwrap()[0], known[0]);
         assert!(unknown.values().skip(5).all(Vec::is_empty));
+    });
+}
+
+#[test]
+fn scans_that_wait_for_a_place_hold_nothing_that_those_with_one_need() {
+    stories(0..1, |world| async move {
+        let settings = Settings { block_bytes: 1 << 20, page_rows: 1024, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], settings).await;
+        let (mut pen, mut payload) = (Pen::open(&tree, "query-0").await, Payloads::default());
+        let kinds: Vec<_> = (0..3000).map(|number| format!("{number:0255}")).collect();
+        payload.push(None, kinds.iter().map(|kind| Event { kind, time: None, body: b"" }));
+        for _ in 0..4 {
+            let id = tree.model.lock().add(pen.stream, None, payload.clone());
+            pen.send(id..id + 1).await;
+        }
+        cluster.settings.lock().memory_bytes = 64 << 20;
+        cluster.restart("query-0").await;
+
+        // They prove heavy too late for a refusal.
+        let late = hold(&world, "query-0", |request| request.reads(Object::Slot));
+        let search = |node: Node| async move {
+            let filter = EventFilter { contains: Some(b"nothing".into()), ..EventFilter::default() };
+            node.search("main", SearchQuery { filter, ..SearchQuery::default() }).await
+        };
+        let release = async {
+            wait(2.0).await;
+            late.release();
+        };
+        let (pages, ()) =
+            tokio::join!(biased; join_all((0..12).map(|_| cluster.call("query-0", search))), release);
+        pages.into_iter().for_each(|page| assert!(page.unwrap().rows.is_empty()));
     });
 }

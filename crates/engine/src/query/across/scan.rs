@@ -118,7 +118,7 @@ impl Scan {
             let scan = for_heads.clone();
             async move {
                 let bytes = excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes);
-                let (room, runtime) = (scan.survey.read_ahead.room(2 * bytes).await, scan.runtime());
+                let (room, runtime) = (scan.survey.room_to_read(2 * bytes).await?, scan.runtime());
                 Ok(runtime.spawn_child(scan.groups_of(blocks, excerpts, room)))
             }
         };

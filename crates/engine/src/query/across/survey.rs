@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, EventFilter, NodeId, Result, Selection};
 use tokio::sync::Semaphore;
+use tokio::task::unconstrained;
 
 use super::census::Census;
 use crate::base::fault::broken_links;
@@ -17,7 +19,7 @@ use crate::query::Queries;
 use crate::query::admission::Admission;
 use crate::query::kinds::unknown_in;
 use crate::query::pools::Pools;
-use crate::query::read_ahead::ReadAhead;
+use crate::query::read_ahead::{ReadAhead, Room};
 use crate::query::recall::{RECALL_BYTES, Recall};
 
 /// However small the node.
@@ -53,7 +55,8 @@ pub(in crate::query) struct Survey {
     pub pools: Arc<Pools>,
     pub tree: Arc<Tree>,
     pub admission: Arc<Admission>,
-    pub read_ahead: Arc<ReadAhead>,
+    read_ahead: Arc<ReadAhead>,
+    light_reads: Arc<ReadAhead>,
     /// Its reply is sent as it is made.
     pub is_stream: bool,
     pub paths_at_once: usize,
@@ -87,6 +90,7 @@ impl Survey {
         let paths_at_once = (admission.most_bytes() / PATH_BYTES).min(MOST_PATHS);
         Arc::new(Survey {
             read_ahead: ReadAhead::new(reads),
+            light_reads: ReadAhead::new(&queries.lent),
             pools,
             queries: queries.clone(),
             tree,
@@ -102,9 +106,29 @@ impl Survey {
         })
     }
 
+    /// Only a question with a place holds memory that others wait for. One without may yet wait for their place.
+    pub async fn room_to_read(&self, bytes: usize) -> Result<Room> {
+        if !self.admission.is_admitted()
+            && let Some(room) = unconstrained(self.light_reads.room(bytes)).now_or_never()
+        {
+            return Ok(room);
+        }
+        self.admission.hold(usize::MAX).await?;
+        Ok(self.read_ahead.room(bytes).await)
+    }
+
+    /// The same holds here.
     pub async fn room_to_decode(&self, bytes: usize) -> Result<Option<Reservation>> {
         self.admission.work(bytes).await?;
-        Ok(if bytes > FREE_BYTES { Some(self.pools.decoding.reserve(bytes as u64).await) } else { None })
+        if bytes <= FREE_BYTES {
+            return Ok(None);
+        } else if !self.admission.is_admitted()
+            && let Some(memory) = self.queries.lent.try_reserve(bytes as u64)
+        {
+            return Ok(Some(memory));
+        }
+        self.admission.hold(usize::MAX).await?;
+        Ok(Some(self.pools.decoding.reserve(bytes as u64).await))
     }
 
     /// Accounts for more memory that the question keeps to its end. `cure` says how to ask for less.
