@@ -18,20 +18,21 @@ named two nodes, and counts doubled. Adding the day's reproductions to a tree of
 | record them in the object of a stream's name | they would be backed up and dropped with the target. But it changes the API and a stored format |
 | **record them in a tree of their own** | chosen. It needs no new call or format |
 
-The price is a tree beside each target, which shows in `trees`, is not in the target's backup, and stays if the target is dropped by another client.
+The price is a second tree for each target. At first it showed in `trees`, was in no backup, and outlived a drop by any other client. A script that keeps the newest seven trees would
+have counted it. Now tokens, the list, the drop, `backup` and `restore` all [take it for a part of its target](bug-records-of-copies-leak-and-get-lost.md).
 
-The first version had one such tree for the cluster. A token that is limited to some trees could not reach it, and one that could would reach every team's records. So the tree is named after the
-target, and a token for a tree covers its records.
+Is there a simpler sound design? Without records, twins cannot be told apart. Stream names alone cannot hold them, since a name gives only a first id and cannot be listed. A record inside
+the target needs a new stored format. So the tree stays.
 
 ## Turns
 
 A target's records are one named stream, so the server picks one winner for each turn. A record is written before its nodes are sent, and names the target's stream.
 The next copy waits until that stream is whole, or seals it, and only then reads the target. Sealing a live copy is safe: it gets a conflict, and starts over.
 
-A record states an intent. It counts only for a node that the target has, with the content and parent that the source has. So an interrupted copy or a restored target needs no case of its own.
+A record states an intent. It counts only for a node that the target has, with the history that the source has. So an interrupted copy or a restored target needs no case of its own.
 
 ## Nodes without a record
 
 They are still paired by content, since that finds what earlier releases copied, imports, and copies of copies. Merging nodes of equal content, as a trie does, is wrong: a million corpus
-nodes below one parent may all look alike. So pairs are one to one. They are proposed from below, which tells twins apart by what hangs from them, and accepted from above, only below
-the parent's partner. A pair is then recorded, and never changes. Where such twins differ below and the proposal is wrong, a branch is added again; none hangs from a node that stands for another.
+nodes below one parent may all look alike. So pairs are one to one, and as many as both sides have of a history. Among twins the choice goes by the parent's partner, the subtree, and a proposal
+from below. A pair is then recorded, and never changes. Where the shapes cannot agree, [adding nothing twice comes first](bug-copy-doubles-below-look-alikes.md).

@@ -101,6 +101,12 @@ impl Client {
         Ok(self.json::<TreeIncarnation>(on_tree(Method::GET, tree, "/incarnation")?).await?.incarnation)
     }
 
+    /// The incarnation that the tree was created with, which every restore keeps.
+    pub async fn origin(&self, tree: &str) -> Result<Incarnation> {
+        let found: TreeIncarnation = self.json(on_tree(Method::GET, tree, "/incarnation")?).await?;
+        Ok(found.origin.unwrap_or(found.incarnation))
+    }
+
     /// Drops the tree that has this name now. However late a request arrives, it drops no later one.
     pub async fn drop_tree(&self, tree: &str) -> Result<()> {
         self.drop_incarnation(tree, self.incarnation(tree).await?).await

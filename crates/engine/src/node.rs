@@ -140,8 +140,13 @@ impl Node {
 
     /// The number that tells this tree from all others that have had its name, or have it elsewhere.
     pub async fn incarnation(&self, tree: &str) -> Result<u64> {
+        Ok(self.incarnation_and_origin(tree).await?.0)
+    }
+
+    /// The present incarnation, and the one that the tree was created with, which every restore keeps.
+    pub async fn incarnation_and_origin(&self, tree: &str) -> Result<(u64, u64)> {
         validate_tree_name(tree)?;
-        Ok(self.0.catalog.reopen(tree, &Trace::default()).await?.id)
+        self.0.catalog.reopen(tree, &Trace::default()).await.map(|tree| (tree.id, tree.salt))
     }
 
     /// The one that a drop has to name, if the tree's descriptor is damaged.

@@ -48,6 +48,8 @@ impl TryFrom<String> for Incarnation {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TreeIncarnation {
     pub incarnation: Incarnation,
+    /// The one that it was created with, which every restore keeps. Nodes of 0.4.0 leave it out.
+    pub origin: Option<Incarnation>,
 }
 
 /// Says that these ids are saved in this tree: a batch, all of a sealed stream, or none yet of a new one.

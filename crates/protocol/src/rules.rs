@@ -19,7 +19,7 @@ pub fn validate_tree_name(name: &str) -> Result<()> {
     )))
 }
 
-/// The tree in which `copy-paths` keeps its records for this one.
+/// The tree in which `copy-paths` keeps its records for this one. Tokens, listings, drops and backups take it for a part of it.
 /// A tree of records has none of its own.
 pub fn copies_tree(name: &str) -> Option<String> {
     copies_target(name).is_none().then(|| format!("{name}{COPIES_SUFFIX}"))

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use reqwest::Url;
 use rootline_engine::Copied;
+use rootline_protocol::{Code, copies_target, copies_tree};
 
 use crate::StoreArgs;
 use crate::store::{Bucket, Credentials};
@@ -45,21 +46,35 @@ impl BackupArgs {
     }
 }
 
+/// The records of copies into the tree follow it, so that they cover all its nodes.
 pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
-    match rootline_engine::back_up(environment, backups, &args.tree).await {
-        Ok(copied) => report("backed up", &args.tree, copied),
-        Err(failure) => Err(args.backups().explain(failure).await),
+    for tree in [args.tree.clone()].into_iter().chain(copies_tree(&args.tree)) {
+        match rootline_engine::back_up(environment.clone(), backups.clone(), &tree).await {
+            Ok(copied) => report("backed up", &tree, copied)?,
+            Err(failure) if tree != args.tree && failure.code == Code::UnknownTree => {}
+            Err(failure) => return Err(args.backups().explain(failure).await),
+        }
     }
+    Ok(())
 }
 
+/// The records of copies come first, so that no copy finds the tree without them. Any that are in the store stay.
 pub async fn run_restore(args: BackupArgs) -> anyhow::Result<()> {
     let backups = args.backups().open().await?;
     args.store.claim().await?;
-    match rootline_engine::restore(args.store.environment().await?, backups, &args.tree).await {
-        Ok(copied) => report("restored", &args.tree, copied),
-        Err(failure) => Err(args.store.explain(failure).await),
+    let environment = args.store.environment().await?;
+    for tree in copies_tree(&args.tree).into_iter().chain([args.tree.clone()]) {
+        match rootline_engine::restore(environment.clone(), backups.clone(), &tree).await {
+            Ok(copied) => report("restored", &tree, copied)?,
+            Err(failure) if tree != args.tree && failure.code == Code::UnknownTree => {}
+            Err(failure) if copies_target(&tree).is_some() && failure.code == Code::Conflict => {
+                writeln!(std::io::stdout(), "kept {tree}, which this store has already")?
+            }
+            Err(failure) => return Err(args.store.explain(failure).await),
+        }
     }
+    Ok(())
 }
 
 fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes }: Copied) -> anyhow::Result<()> {

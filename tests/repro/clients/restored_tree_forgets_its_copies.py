@@ -9,8 +9,6 @@ Expected: each later leaf forks from its sibling at depth 1, as in the source.
 --control makes the backups and drops nothing.
 """
 
-# Open: After a drop is undone, `copy-paths` ignores its restored records and may hang a branch from the wrong node.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

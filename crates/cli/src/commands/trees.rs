@@ -7,7 +7,6 @@ use anyhow::{Result, ensure};
 use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
 use rootline_protocol::json::TreeList;
-use rootline_protocol::{Code, copies_tree};
 
 use crate::output::{ReportFormat, note, print, print_headed, print_json, print_table, seconds};
 
@@ -71,24 +70,11 @@ pub struct DropArgs {
 pub async fn drop(client: Client, DropArgs { tree, yes }: DropArgs) -> Result<()> {
     // Learned first, so that the answer cannot drop a tree that was created while the question stood.
     let incarnation = client.incarnation(&tree).await?;
-    // The records of copies into it go too.
-    let mut own_records = None;
-    if let Some(records) = copies_tree(&tree) {
-        own_records = match client.incarnation(&records).await {
-            Err(error) if matches!(error.code, Code::UnknownTree | Code::Forbidden | Code::BadRequest) => {
-                None
-            }
-            found => Some((records, found?)),
-        };
-    }
     if !yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
         note(format!("Drop {tree} and all its nodes for good? [y/N]"));
         let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
         ensure!(matches!(answer.trim(), "y" | "yes"), "{tree} was not dropped");
     }
     client.drop_incarnation(&tree, incarnation).await?;
-    if let Some((records, incarnation)) = own_records {
-        client.drop_incarnation(&records, incarnation).await?;
-    }
     print(format!("Dropped {tree}."))
 }

@@ -153,7 +153,7 @@ async fn an_import_and_copies_of_the_same_nodes_may_race() {
 }
 
 #[tokio::test]
-async fn the_records_go_with_their_target_for_a_token_and_for_a_drop() {
+async fn the_records_go_with_their_target_for_a_token_a_listing_and_a_drop() {
     let (long, other_long) = ("k".repeat(63), "k".repeat(62));
     let tokens = format!("root\nteam trees=t,kept,{long}\nother trees=kept-*,{other_long},{other_long}x*");
     let world = World::with(|config| _ = config.node_env.insert("ROOTLINE_ADMIN_TOKEN".into(), tokens)).await;
@@ -168,7 +168,7 @@ async fn the_records_go_with_their_target_for_a_token_and_for_a_drop() {
         for command in ["describe", "drop"] {
             program.fails(&["--token", "other", command, records], 1, &["token"]).await;
         }
-        assert_eq!(as_team(&["trees"]).await, format!("{target}\n{records}\nt\n"));
+        assert_eq!(as_team(&["trees"]).await, format!("{target}\nt\n"));
         as_team(&["drop", target]).await;
         assert_eq!(as_team(&["trees"]).await, "t\n");
     }

@@ -1,9 +1,11 @@
 //! Creating, listing, describing and dropping trees.
 
+use std::collections::HashSet;
+
 use axum::Json;
 use rootline_protocol::identity::{Incarnation, TreeIncarnation};
 use rootline_protocol::json::TreeList;
-use rootline_protocol::{Code, TreeDescription, TreeStatus, query_string};
+use rootline_protocol::{Code, TreeDescription, TreeStatus, copies_target, copies_tree, query_string};
 use serde::Serialize;
 
 use super::call::Call;
@@ -16,13 +18,18 @@ use crate::tokens::Right;
 pub struct Done {}
 
 /// Lists the trees
+///
+/// The records of copies into a tree show only if that tree is gone.
 #[utoipa::path(get, path = "/v1/trees", tag = "trees", responses((status = 200, body = TreeList)))]
 pub async fn list_trees(call: Call) -> Reply<Json<TreeList>> {
     let node = call.node(Right::Read)?;
     query_string::parse_nothing(call.query())?;
     let (mut trees, _permit) = call.admit(node.list_trees()).await?;
     let readable = call.require(Right::Read)?;
-    trees.retain(|tree| readable.includes(tree));
+    let all = HashSet::<String>::from_iter(trees.iter().cloned());
+    trees.retain(|tree| {
+        readable.includes(tree) && copies_target(tree).is_none_or(|target| !all.contains(target))
+    });
     Ok(Json(TreeList { trees }))
 }
 
@@ -66,15 +73,15 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
     query_string::parse_nothing(call.query())?;
     let tree = call.tree()?;
     let find = async {
-        match node.incarnation(tree).await {
+        match node.incarnation_and_origin(tree).await {
             Err(error) if error.code == Code::Corrupt => {
-                node.incarnation_if_damaged(tree).await?.ok_or(error)
+                Ok((node.incarnation_if_damaged(tree).await?.ok_or(error)?, None))
             }
-            found => found,
+            found => found.map(|(incarnation, origin)| (incarnation, Some(origin))),
         }
     };
-    let (incarnation, _permit) = call.admit(find).await?;
-    Ok(Json(TreeIncarnation { incarnation: Incarnation(incarnation) }))
+    let ((incarnation, origin), _permit) = call.admit(find).await?;
+    Ok(Json(TreeIncarnation { incarnation: Incarnation(incarnation), origin: origin.map(Incarnation) }))
 }
 
 /// Drops a tree for good
@@ -88,7 +95,18 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
     let only = query_string::parse_incarnation(call.query())?;
+    // Learned first, so that the records of the name's next tree stay. Any that are left over show in the list.
+    let mut records = None;
+    if let Some(name) = copies_tree(call.tree()?) {
+        records = node.incarnation(&name).await.ok().map(|incarnation| (name, incarnation));
+    }
     node.drop_tree(call.tree()?, only.map(|Incarnation(number)| number)).await?;
+    if let Some((name, incarnation)) = records
+        && let Err(error) = node.drop_tree(&name, Some(incarnation)).await
+        && error.code != Code::UnknownTree
+    {
+        tracing::warn!(%error, "{name} was not dropped with its tree");
+    }
     Ok(Json(Done {}))
 }
 

@@ -37,7 +37,7 @@ impl Paths {
 
     pub async fn read(client: &Client, tree: &str, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
         progress.begin("Reading", leaves.len() as u64);
-        let (source, fetched) = (client.incarnation(tree).await?, RefCell::new(Ok(Sorter::new())));
+        let (source, fetched) = (client.origin(tree).await?, RefCell::new(Ok(Sorter::new())));
         let (mut unread, mut at_once) = (leaves, limits::UNION_PATHS);
         while !unread.is_empty() {
             let (group, rest) = unread.split_at(at_once.min(unread.len()));

@@ -18,6 +18,7 @@ const READS_IN_FLIGHT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Record {
+    /// Its origin, since a restored tree has the same nodes under the same ids.
     source: Incarnation,
     /// The first id and the length of the target's stream that the copy sends. It may have saved only a part.
     pub stream: Option<(NodeId, u32)>,
@@ -73,7 +74,7 @@ impl Origins {
 pub struct Records<'a> {
     client: &'a Client,
     pub tree: String,
-    /// The target's incarnation: the stream's name, and each record's key.
+    /// The target's origin: the stream's name, and each record's key.
     name: String,
     first_id: NodeId,
 }
@@ -83,7 +84,7 @@ impl<'a> Records<'a> {
         let tree =
             copies_tree(target).with_context(|| format!("{target} is kept for the records of copies"))?;
         client.create_tree(target, None).await?;
-        let name = client.incarnation(target).await?.to_string();
+        let name = client.origin(target).await?.to_string();
         client.create_tree(&tree, None).await?;
         Ok(Records { client, first_id: client.open_named_stream(&tree, &name).await?, tree, name })
     }
