@@ -1,0 +1,49 @@
+# Changed tests, and whether they are as strict
+
+By a checker, a model that wrote none of the changes. It read the code and ran nothing, neither the tests nor the guards' removals nor the edits that it proposes.
+
+It judged every change to an existing test, checker, audit or guard from 0.4.0 (3335716) to f9b571c; the reproductions and the recorder against their finders' originals;
+and eight older commits that had had no check. Pure additions are left out. The rule: a fault test's limits, timing, workload and seed may not be changed to make it pass,
+a wrong test is replaced by one as strict, and a fix may record what it cost.
+
+| test | change | verdict | why |
+|---|---|---|---|
+| `a_restore_under_a_busy_owner_…`, `a_write_that_a_restore_overtakes_…` | After a short loss they accept `corrupt`, and run a repair before they recover | **weaker** | That was a [recorded cost](bug-gap-reads-as-the-end.md) of 729e134. Since 6c2ac1d [only a writer with no record in the copy](strays-and-holes.md#what-needs-verify---repair) needs a repair, and these writers have one. Call `assert_recovers` again |
+| `a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node` | `verify` must name the lost fence, and a repair writes it again | **weaker** | The new demands are stricter, but restarted nodes now read the tree back only after the repair. Restart them and read it back before, too |
+| The simulated clients (a8e5720) | Creates, drops and the writers' appends retry on `corrupt` | **weaker** | It is meant for the seeds that lose objects, and holds wherever `corrupt` is excused. In `a_tree_whose_log_has_a_hole_can_be_dropped` a drop may now get `corrupt` for 90 s. Retry only in those seeds |
+| The simulated start of a node (a8e5720) | It may refuse the store for "racing writes" wherever stops are excused | **weaker** | The reason is a store that goes back during the probe, but the excuse also covers stories and seeds that only lose an object. Give it a flag of its own |
+| The garbage audit (55943b3) | Every write to a slow key counts as late | **weaker** | Only one whose caller has given up is late. The others are excused too: their garbage may wait for a sweep, or for ever in a dropped tree. Count a slow write only if its caller has left when it lands |
+| The seeds' faults (55943b3) | Link limits end at the curtain, not with the last incident | **weaker** | Nodes that recover from the last incidents no longer do so on a limited link, and no reason is recorded. Revert it |
+| The stories of `catch_up` (01788e5) | The closing audit has 8 GiB, not 256 MiB | **weaker** | The audit was wrong to demand an answer past a documented limit. But one question needed the room, and now every read of 52 MB of bodies has it. Keep the memory, and accept `too_large` where the model proves it |
+| The stories of `keep_writing` (fdfe585) | 200 bodies repeat, where all differed | **weaker** | The same wrong audit, mended by easing the workload. A body from 200 batches away passes for the right one. Make them distinct again, with the same change to the audit |
+| `those_that_would_wait_in_vain_are_refused_early` (feb150e) | It raises the door's count of entered bytes by hand | **weaker** | Its figures are now exact, but it passes if the door never counts what enters. Assert that count after the first ticket |
+| `a_page_comes_back_whole_and_a_short_row_…` | It measures the short row of 0.4.0 | **weaker** | The larger row is a [recorded cost](bug-shared-key-never-answers.md), 18.6 bytes for 10.3. But the row that is now written has no bound here. Add one |
+| `aged_tree_for_a_year`, a path's rounds | 1.3 times the first day's, where it was 1.25 | **weaker** | The miss, 1.27, is [recorded](bug-aged-tree-was-loosened.md), and no fix caused it. The bound of 1.25 comes after the assertion that is expected to fail, so the year never reaches it. Give it an expected failure of its own |
+| `a_trickle_in_two_partitions_is_cheap_and_prompt` | $700 and 430 ms, from $400 and 300 | a recorded cost | Of [confirming parents](bug-lost-parent-from-the-cache.md) and of [the record of a log's end](bug-last-slots-lost-with-their-owner.md). The bounds are 9% and 11% over the measured figures |
+| `a_writer_that_waits_for_each_acknowledgement_is_not_paced` | 140 ms, from 80 | a recorded cost | Of the same record: 125 ms. The bound equals the commit interval, so a writer that is always paced still fails |
+| `a_second_backup_copies_only_what_is_new_…` | Reads of the backup's files are not counted against it | a recorded cost | Of [finding damaged copies](bug-backup-keeps-a-damaged-file.md). It demands exactly one for each file |
+| `fresh_keys_come_from_the_owner_…` | The tree falls idle after 600 s, not 10 | a recorded cost | An idle tree now [loses its caches](bug-caches-outlive-their-tree.md). The story is about a merge, and its assertion is the same |
+| The garbage audit (0977871) | One sweep for each 2,000 objects of a folder | as strict | It demanded more than the promise, which had that limit before seed 40403200 failed. Smaller folders still get one sweep, and no garbage may remain. Seed 7004079 only joined the fixed list; why it failed is not recorded |
+| The `errors` check of `chaos` (d0d9c76; ffc7e1e changed only documents) | It accepts `too_large` for counts and outcomes | as strict | The old check forbade a documented refusal. The new one works out the answer's size, and has five doctored records. It believes the limit that the node names, from 4 MiB up |
+| `a_query_outlives_the_files_that_it_began_with` (fdfe585) | One tier | as strict | The file is replaced sooner. It still goes under the held read, and the same attempt must succeed |
+| `a_follower_prints_each_crash_once_through_restarts` (5c77c9b) | It skips one warning of an unknown kind | as strict | That warning is right, and the restart's must still follow |
+| `compare-releases` (c1fad9d) | 120 s for a shape, from 85 | as strict | It is a benchmark's time-out and judges nothing. Both sides had it, and each run of that comparison took under 85 s |
+| `a_path_reads_the_keys_that_it_returns_and_they_add_no_round` | Means of 40 readings, within a quarter of a round | as strict | Single readings [failed on the old code too](bug-large-event-above-a-fork.md). A round that keys add still fails it |
+| `a_query_storm_is_capped_…` | Files of 512 bytes are cached whole | as strict | Longer names had undone its set-up. It still wants four hanging reads and a commit within 1 s |
+| The stories of `copied_of_one_window` | The slow builder is never the levels' keeper | as strict | Their seeds had chosen so by luck. The assertions are the same |
+| `a_hole_in_a_busy_log_gives_corrupt` | It no longer checks that the next slot has no voucher | as strict | That described the set-up under the old rule for holes. The hole and the verdict are the same |
+| `workers_that_revoke_each_other_…` | It counts started jobs, and its root answers `needs` | as strict | Jobs' numbers now come from the clock, and the collector asks `needs`. A search for orphans still panics |
+| The two tests of `import/overlap.rs` | Deleted with their module | as strict | Copies no longer pair nodes by content. `nodes_that_look_alike_are_told_apart_by_later_copies` has the twins |
+| `guards.toml` | Entries follow the code, and two of the old rule for holes give way to those of the new | as strict | Each removes the same protection. Three now also remove a second check that backs it up |
+| `test_page_up_after_the_scrollbar_…` | It waits for the strip | as strict | The scrollbar's height changes until then. The assertions are the same |
+| Tests of HTTP, and five reproductions | `Host: localhost`; the test of the metrics' names asks for OpenMetrics | as strict | An open node now refuses other hosts. Plain metrics have a test of their own |
+| `abandoned.rs`, the fixtures' helpers, the codecs' and other unit tests | New signatures, and shared helpers | as strict | The inputs and assertions are the same |
+| `collector_deletes_from_restored_copy` | It skips the store's unfinished uploads | as strict | They have no key, and broke the script |
+| `backup_beside_a_drop_wipes_names` | Any request for a name is slow, not only a write | as strict | The drop still comes while the backup is at the names |
+| `many_long_kinds_memory` | Unmerged logs, 32 callers and four questions | as strict | The bound is the same, and the first version [missed the cause](bug-very-many-kinds.md) |
+| The other reproductions, and the rest of the recorder | Imports, formats, lints and marks | as strict | Their syntax trees differ in no limit, workload or verdict. Those marked `By hand` do not run in CI |
+| `aged_tree_for_a_year`, requests | A path's reads keep 1.25, and an append's 1.5, where both had 2 | stricter | An append's 1.25 is an expected failure |
+| `chaos`; the recorder's check of counts | A group's `newest` must be its last, in the recorder under skewed clocks too. SIGTERM gets 20 s, not 45 | stricter | Any member passed in `chaos`, and the recorder allowed 2 s |
+| `delete_overtaken_by_a_restore`, `text_exports_are_misread` | A smaller tree fails outright; piped exports are read too | stricter | More is demanded of the same runs |
+| `test_a_follower_lists_the_latest_of_a_flood` | It wants the last 300 ids, not a note that some were skipped | stricter | The old test held the page to its bug |
+| `keys_with_one_hash_are_told_apart`, `the_digest_never_changes`, `a_restore_under_the_write_of_a_quiet_owner_…`, the tests of tokens, TLS, shutdown, outlines and the retention recipe | More cases or assertions | stricter | The old ones stay |
