@@ -10,7 +10,7 @@ a wrong test is replaced by one as strict, and a fix may record what it cost.
 |---|---|---|---|
 | `a_restore_under_a_busy_owner_…`, `a_write_that_a_restore_overtakes_…` | After a short loss they accept `corrupt`, and run a repair before they recover | **weaker** | That was a [recorded cost](bug-gap-reads-as-the-end.md) of 729e134. Since 6c2ac1d [only a writer with no record in the copy](strays-and-holes.md#what-needs-verify---repair) needs a repair, and these writers have one. Call `assert_recovers` again |
 | `a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node` | `verify` must name the lost fence, and a repair writes it again | **weaker** | The new demands are stricter, but restarted nodes now read the tree back only after the repair. Restart them and read it back before, too |
-| The simulated clients (a8e5720) | Creates, drops and the writers' appends retry on `corrupt` | **weaker** | It is meant for the seeds that lose objects, and holds wherever `corrupt` is excused. In `a_tree_whose_log_has_a_hole_can_be_dropped` a drop may now get `corrupt` for 90 s. Retry only in those seeds |
+| The simulated clients (a8e5720) | Creates, drops and the writers' appends retry on `corrupt` | **weaker** | It is meant for the seeds that lose objects, and holds wherever `corrupt` is excused. In `the_files_of_a_tree_with_a_damaged_descriptor_go_with_its_drop` the drop may now get `corrupt` for 90 s. Retry only in those seeds |
 | The simulated start of a node (a8e5720) | It may refuse the store for "racing writes" wherever stops are excused | **weaker** | The reason is a store that goes back during the probe, but the excuse also covers stories and seeds that only lose an object. Give it a flag of its own |
 | The garbage audit (55943b3) | Every write to a slow key counts as late | **weaker** | Only one whose caller has given up is late. The others are excused too: their garbage may wait for a sweep, or for ever in a dropped tree. Count a slow write only if its caller has left when it lands |
 | The seeds' faults (55943b3) | Link limits end at the curtain, not with the last incident | **weaker** | Nodes that recover from the last incidents no longer do so on a limited link, and no reason is recorded. Revert it |
