@@ -10,4 +10,4 @@
 
 **Cost.** Names still gain an eighth, since a person behind the same proxy as a script must get in. Pools grow by a sixteenth, and lanes by three sixteenths or two places. Named callers behind one address with one token count as one against other addresses.
 
-**Test.** The tests of `base/callers.rs`, `a_greedy_caller_leaves_a_place_and_a_late_query_is_not_refused`, `an_origin_gets_no_more_turns_for_its_many_names`, `an_origin_leaves_a_turn_whatever_its_names`; the scripts `greedy_caller_takes_all_scans` and `caller_names_take_every_share`.
+**Test.** The tests of `base/callers.rs`, `a_greedy_caller_leaves_a_place_and_a_wait_for_memory_ends_in_time`, `an_origin_gets_no_more_turns_for_its_many_names`, `an_origin_leaves_a_turn_whatever_its_names`; the scripts `greedy_caller_takes_all_scans` and `caller_names_take_every_share`.

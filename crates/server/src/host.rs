@@ -56,7 +56,12 @@ pub fn fit_into(memory: u64) {
 /// Those that this process uses.
 pub fn cores() -> usize {
     let machine = std::thread::available_parallelism().map_or(1, NonZero::get);
-    MOST_CORES.get().map_or(machine, |&most| most.min(machine))
+    machine.min(most_cores())
+}
+
+/// Those that its memory allows.
+pub fn most_cores() -> usize {
+    MOST_CORES.get().copied().unwrap_or(usize::MAX)
 }
 
 pub fn environment(store: Striped, peers: impl Peers + 'static) -> Environment {

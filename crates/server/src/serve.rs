@@ -1,6 +1,7 @@
 //! `rootline serve`: one node, until a signal.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -20,8 +21,6 @@ use crate::{Config, Limits, Server, StoreArgs, TlsArgs, host, memory, output, pa
 const MIN_MEMORY: ByteSize = ByteSize::mib(64);
 /// What an ingest node holds whatever its budget: the program, and thousands of writers' sockets.
 const INGEST_OVERHEAD: u64 = 48 << 20;
-/// What a query node needs whatever its caches hold. They give way to it, which shows only below 128 MiB.
-const QUERY_OVERHEAD: u64 = 56 << 20;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
@@ -91,12 +90,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let stores = args.store.connect(config.limits.store_reads)?;
     let overhead = if args.role == Role::Ingest { INGEST_OVERHEAD.min(config.memory / 4) } else { 0 };
     let for_the_engine = config.memory - overhead;
-    let most_cache_bytes = match args.role {
-        Role::Query => (config.memory - QUERY_OVERHEAD) / 3,
-        _ => u64::MAX,
-    };
     let settings = Settings {
-        most_cache_bytes,
         one_write_a_second: args.store.limits_rewrites(),
         commit_interval: Duration::from_millis(args.commit_interval),
         ..Settings::for_memory(for_the_engine)
@@ -134,9 +128,10 @@ impl Args {
             let _ = rustix::process::nice(8);
         }
         host::fit_into(self.memory());
-        if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
-            runtime.worker_threads(host::cores());
-        }
+        let wanted = std::env::var("TOKIO_WORKER_THREADS").ok().and_then(|threads| threads.parse().ok());
+        runtime.worker_threads(
+            wanted.map_or(host::cores(), |threads: NonZero<usize>| threads.get().min(host::most_cores())),
+        );
     }
 
     /// The node's budget in bytes.

@@ -3,8 +3,8 @@
 //! A query learns what it costs only as it runs. So it starts at once, and while it stays light it waits for
 //! nothing: the server's cap on queries in flight bounds those. Once it proves heavy it needs a place in a
 //! [`Lane`]. It gets one within [`PATIENCE`] of its start or is refused, having done little. With a place it
-//! is never refused again, so a full node finishes as much as a busy one. Nor is one that proves heavy only
-//! when the time for a refusal has passed: it waits its turn.
+//! is never refused again, so a full node finishes as much as a busy one. A few that prove heavy only when
+//! the time for a refusal has passed may wait their turn.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,18 +12,20 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use rootline_protocol::{Error, Result};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::time::{Instant, sleep_until};
 
 use super::places::{Place, Places};
 use crate::base::Caller;
 
 /// With the way there and back, a refusal takes under 2 s.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// What a query still waits that has just spent its patience.
+/// What a query still waits that has spent its patience on a slow store.
 const LEAST_WAIT: Duration = Duration::from_millis(200);
-/// Past this age a query is no longer refused.
+/// Past this age a refusal is late.
 const LATEST_REFUSAL: Duration = Duration::from_millis(1750);
+/// Were all late queries to wait, they would take every caller's places among the queries, and none would hear why.
+const LATE_WAITERS: usize = 16;
 /// A light query holds no more than this...
 const LIGHT_MEMORY_BYTES: usize = 128 << 10;
 /// ...and works through no more than this, which takes a few milliseconds.
@@ -39,6 +41,7 @@ pub struct Lane {
     place_bytes: usize,
     /// For work that has outgrown its place.
     turns: Arc<Semaphore>,
+    late: Semaphore,
 }
 
 impl Lane {
@@ -46,7 +49,13 @@ impl Lane {
         let places = (bytes / PLACE_BYTES).clamp(2, most_places);
         let place_bytes = LIGHT_MEMORY_BYTES.max((bytes / places) as usize);
         let turns = Arc::new(Semaphore::new(places.div_ceil(PLACES_PER_TURN) as usize));
-        Arc::new(Lane { work, places: Places::new(places), place_bytes, turns })
+        Arc::new(Lane {
+            work,
+            places: Places::new(places),
+            place_bytes,
+            turns,
+            late: Semaphore::new(LATE_WAITERS),
+        })
     }
 
     pub fn admission(self: &Arc<Self>) -> Admission {
@@ -57,6 +66,7 @@ impl Lane {
             began,
             worked: 0.into(),
             is_admitted: false.into(),
+            refusal: SetOnce::new(),
             place: Mutex::default(),
         }
     }
@@ -69,6 +79,8 @@ pub struct Admission {
     began: Instant,
     worked: AtomicUsize,
     is_admitted: AtomicBool,
+    /// It ends the waits of all the query's parts.
+    refusal: SetOnce<Error>,
     /// Its place, and then perhaps its turn.
     place: Mutex<(Option<Place>, Option<OwnedSemaphorePermit>)>,
 }
@@ -97,9 +109,33 @@ impl Admission {
         }
     }
 
-    /// Waits for something else that a query needs. It may be refused only if it has been given nothing yet.
+    /// Waits for memory that queries share. It may be refused only if it has been given nothing yet.
+    pub async fn queue_for<T>(&self, what: &str, turn: impl Future<Output = T>) -> Result<T> {
+        let deadline = (self.began + PATIENCE).max(Instant::now() + LEAST_WAIT);
+        let refuse = async {
+            let is_late = deadline > self.began + LATEST_REFUSAL && !self.is_admitted.load(Relaxed);
+            let seat = is_late.then(|| self.lane.late.try_acquire().ok()).flatten();
+            sleep_until(deadline).await;
+            if seat.is_none() && !self.is_admitted.load(Relaxed) {
+                _ = self.refusal.set(no_room(what));
+            }
+            self.refusal.wait().await
+        };
+        tokio::select! {
+            biased;
+            given = turn => Ok(given),
+            refusal = self.refusal.wait() => Err(refusal.clone()),
+            refusal = refuse => Err(refusal.clone()),
+        }
+    }
+
+    /// The same for what it is never refused after.
     pub async fn wait_for<T>(&self, what: &str, turn: impl Future<Output = T>) -> Result<T> {
-        if self.is_admitted.load(Relaxed) { Ok(turn.await) } else { self.in_time(what, turn).await }
+        self.queue_for(what, turn).await.inspect(|_| self.never_refuse())
+    }
+
+    pub fn never_refuse(&self) {
+        self.is_admitted.store(true, Relaxed);
     }
 
     /// To be called once by work that proves larger than its place. It is not refused, but only a few run
@@ -119,21 +155,14 @@ impl Admission {
     async fn enter(&self) -> Result<()> {
         let mut place = self.place.lock().await;
         if place.0.is_none() {
-            place.0 = Some(self.in_time(self.lane.work, self.lane.places.take(self.caller)).await?);
+            place.0 = Some(self.wait_for(self.lane.work, self.lane.places.take(self.caller)).await?);
         }
         Ok(())
     }
+}
 
-    async fn in_time<T>(&self, what: &str, turn: impl Future<Output = T>) -> Result<T> {
-        let deadline = (self.began + PATIENCE).max(Instant::now() + LEAST_WAIT);
-        let refusal = |_| Error::overloaded(format!("this node has no room for more {what}"));
-        let given = match deadline <= self.began + LATEST_REFUSAL {
-            true => timeout_at(deadline, turn).await.map_err(refusal)?,
-            false => turn.await,
-        };
-        self.is_admitted.store(true, Relaxed);
-        Ok(given)
-    }
+pub fn no_room(what: &str) -> Error {
+    Error::overloaded(format!("this node has no room for more {what}"))
 }
 
 #[cfg(test)]
@@ -174,7 +203,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_greedy_caller_leaves_a_place_and_a_late_query_is_not_refused() {
+    async fn a_greedy_caller_leaves_a_place_and_a_wait_for_memory_ends_in_time() {
         let lane = Lane::new("scans", 1 << 30, 16);
         let enter = |caller: Caller| {
             caller.asks(Instant::now(), async {
@@ -186,12 +215,19 @@ mod tests {
         assert_eq!(greedy.iter().flatten().count(), 18);
         let _other = enter(Caller { origin: 1, name: 40 }).await.unwrap();
 
-        let late = lane.admission();
+        let (light, began) = (lane.admission(), Instant::now());
+        light.queue_for("scans", async {}).await.unwrap();
+        assert!(light.queue_for("scans", std::future::pending::<()>()).await.is_err());
+        assert_eq!(began.elapsed(), PATIENCE);
+        assert!(light.hold(usize::MAX).await.is_err());
+        assert_eq!(began.elapsed(), PATIENCE, "another part of a refused query waits");
+
+        let late = Vec::from_iter((0..40).map(|_| lane.admission()));
         tokio::time::sleep(LATEST_REFUSAL).await;
-        let leave_later = async {
-            tokio::time::sleep(10 * PATIENCE).await;
-            drop(greedy);
-        };
-        assert_eq!(tokio::join!(late.hold(usize::MAX), leave_later).0, Ok(()));
+        let waits = late.iter().map(|late| tokio::time::timeout(100 * PATIENCE, late.hold(usize::MAX)));
+        assert_eq!(
+            futures::future::join_all(waits).await.iter().filter(|wait| wait.is_err()).count(),
+            LATE_WAITERS
+        );
     }
 }

@@ -212,10 +212,11 @@ impl Connections {
         router: Router,
         activity: &Activity,
     ) -> anyhow::Result<()> {
-        let mut socket = Socket::new(socket, activity.watch.clone());
+        let (mut socket, mut has_more) = (Socket::new(socket, activity.watch.clone()), false);
         loop {
-            let more = timeout(IDLE_TIMEOUT, socket.wait_for_more());
-            if !activity.close.run_until_cancelled(more).await.and_then(Result::ok).unwrap_or(Ok(false))? {
+            let more =
+                activity.close.run_until_cancelled(timeout(IDLE_TIMEOUT, socket.wait_for_more(has_more)));
+            if !more.await.and_then(Result::ok).unwrap_or(Ok(false))? {
                 return Ok(timeout(self.limits.patience, socket.shutdown()).await??);
             }
             let pause;
@@ -224,6 +225,7 @@ impl Connections {
                     Some(paused) => paused,
                     None => return Ok(()),
                 };
+            has_more = false;
             if let Pause::InUnwantedBody { rest, is_last } = pause {
                 if is_last {
                     socket.shutdown().await?;
@@ -232,6 +234,7 @@ impl Connections {
                 if !activity.close.run_until_cancelled(skip).await.unwrap_or(Ok(false))? || is_last {
                     return Ok(());
                 }
+                has_more = !socket.unread.is_empty();
             }
         }
     }

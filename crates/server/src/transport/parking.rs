@@ -89,10 +89,14 @@ impl<S: AsyncRead + Unpin> Socket<S> {
         Socket { inner, unread: Vec::new(), watch }
     }
 
-    /// Waits for one more byte, and says whether it came before the end.
-    pub async fn wait_for_more(&mut self) -> io::Result<bool> {
+    /// Waits for one more byte, and says whether it came before the end. It `has_more` if hyper has not seen
+    /// all that was taken back.
+    pub async fn wait_for_more(&mut self, has_more: bool) -> io::Result<bool> {
         // Hyper may finish with no more reading, and must not then seem to wait.
         self.watch.0.awaits_head.store(false, Relaxed);
+        if has_more {
+            return Ok(true);
+        }
         let mut byte = [0];
         let read = self.inner.read(&mut byte).await?;
         self.unread.extend(&byte[..read]);

@@ -189,3 +189,24 @@ async fn compiling_a_regular_expression_holds_up_no_other_request() {
     tokio::select! { biased; _ = others => {}, _ = costly => {} }
     assert!(longest < began.elapsed() / 2 && !longest.is_zero(), "{longest:?} of {:?}", began.elapsed());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_exports_keep_out_neither_another_caller_nor_a_small_union() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let root = rig.open_stream().await;
+    json(rig.append(Format::Arrow, &chain(root, 1, b"x"))).await;
+    rig.large_path().await;
+    let export = "/v1/trees/t/export";
+    let request = format!("GET {export} HTTP/1.1\r\nHost: localhost\r\nRootline-Caller: greedy\r\n\r\n");
+    let mut greedy = Vec::new();
+    loop {
+        greedy.push(rig.raw(&request).await);
+        match read_head(greedy.last_mut().unwrap()).await.0 {
+            200 => assert!(greedy.len() <= 16),
+            status => break assert_eq!(status, 429),
+        }
+    }
+    let _other = rig.stalled_reader("other", export).await;
+    let union = rig.post("/v1/trees/t/paths").body(format!(r#"{{"ids": ["{root}"]}}"#));
+    assert_eq!(id(&json(union.header("rootline-caller", "greedy")).await["nodes"][0]["id"]), root);
+}

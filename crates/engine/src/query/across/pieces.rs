@@ -94,8 +94,11 @@ impl Survey {
     ) -> Outcome<Rows> {
         let bytes = span.head.decoded_bytes(&selector.filter, selector.keys);
         self.admission.work(bytes).await?;
-        let _memory =
-            if bytes > FREE_BYTES { Some(self.pools.encoding.reserve(2 * bytes as u64).await) } else { None };
+        let _memory = if bytes > FREE_BYTES {
+            Some(self.reserve(&self.pools.encoding, 2 * bytes).await?)
+        } else {
+            None
+        };
         let frames = SpanNeeds::of(span, selector).read(&self.queries, &self.tree, &Trace::default()).await?;
         let (span, for_job) = (span.clone(), selector.clone());
         let select = move || {
@@ -134,7 +137,7 @@ impl Survey {
             let bytes = StoredBlock::decoded_bytes(&head, wants);
             self.admission.work(bytes).await?;
             let _memory = if bytes > FREE_BYTES {
-                Some(self.pools.encoding.reserve(2 * bytes as u64).await)
+                Some(self.reserve(&self.pools.encoding, 2 * bytes).await?)
             } else {
                 None
             };

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Error, EventFilter, NodeId, Result, Selection};
+use rootline_protocol::{Code, EventFilter, NodeId, Result, Selection};
 use tokio::sync::Semaphore;
 use tokio::task::unconstrained;
 
@@ -16,7 +16,7 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::lsm::View;
 use crate::query::Queries;
-use crate::query::admission::Admission;
+use crate::query::admission::{Admission, no_room};
 use crate::query::kinds::unknown_in;
 use crate::query::pools::Pools;
 use crate::query::read_ahead::{ReadAhead, Room};
@@ -82,6 +82,16 @@ impl Survey {
         Ok(survey)
     }
 
+    /// The same for one that may be light. It must call [`Self::begin_to_send`].
+    pub fn small_stream(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter) -> Arc<Self> {
+        Survey::begin(queries, tree, filter, true)
+    }
+
+    /// The last moment to refuse a reply of so many bytes.
+    pub async fn begin_to_send(&self, bytes: usize) -> Result<()> {
+        self.admission.hold(bytes).await.map(|()| self.admission.never_refuse())
+    }
+
     fn begin(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter, is_stream: bool) -> Arc<Self> {
         let pools = queries.pools(filter).clone();
         let (lane, reads) =
@@ -131,6 +141,10 @@ impl Survey {
         Ok(Some(self.pools.decoding.reserve(bytes as u64).await))
     }
 
+    pub async fn reserve(&self, budget: &Budget, bytes: usize) -> Result<Reservation> {
+        self.admission.queue_for("scans", budget.reserve(bytes as u64)).await
+    }
+
     /// Accounts for more memory that the question keeps to its end. `cure` says how to ask for less.
     pub fn keep(&self, bytes: usize, cure: &str) -> Result<()> {
         let (budget, mut kept) = (&self.queries.surveys.kept, self.kept.lock());
@@ -145,8 +159,7 @@ impl Survey {
                 self.censuses.lock().clear();
                 reserve()
             });
-            kept.1
-                .push(more.ok_or_else(|| Error::overloaded("this node has no room for more large answers"))?);
+            kept.1.push(more.ok_or_else(|| no_room("large answers"))?);
         }
         kept.0 += bytes;
         Ok(())

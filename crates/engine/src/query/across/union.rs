@@ -31,6 +31,8 @@ use crate::query::select::Selector;
 use crate::query::{Queries, keys};
 use crate::skiptree::Link;
 
+/// A union of so few needs a place only if it proves heavy.
+const FEW_PATHS: usize = 8;
 const PATHS_IN_FLIGHT: usize = 512;
 /// A part is made of pieces that hold this much, where one in a block counts as at least the second.
 const PART_BYTES: usize = 2 << 20;
@@ -43,7 +45,12 @@ pub async fn union(
     query: &PathsQuery,
     format: Format,
 ) -> Result<Chunks> {
-    let survey = Survey::stream(queries, tree.clone(), &query.path.filter).await?;
+    let survey = match &query.leaves {
+        Leaves::Ids(ids) if ids.len() <= FEW_PATHS => {
+            Survey::small_stream(queries, tree.clone(), &query.path.filter)
+        }
+        _ => Survey::stream(queries, tree.clone(), &query.path.filter).await?,
+    };
     tree.renew_manifests(&Trace::default());
     let leaves = match &query.leaves {
         Leaves::Ids(ids) => ids.iter().copied().collect(),
@@ -63,6 +70,8 @@ pub async fn union(
     let distinct = std::mem::take(&mut *gathering.distinct.lock()).into_pieces();
     let work = distinct.iter().map(|piece| piece.depths.len()).sum();
     let pieces = queries.runtime.compute(work, move || disjoint(distinct)).await?;
+
+    survey.begin_to_send(pieces.iter().map(|piece| weight(piece, &selector)).sum()).await?;
 
     let parts = chunks::by_weight(&pieces, PART_BYTES, |piece| weight(piece, &selector))
         .into_iter()

@@ -1,0 +1,17 @@
+# Refusals came after over 4 s
+
+**Found by:** the tester of 0.3.0, a model.
+
+**How it showed.** With 128 callers on a query node of 256 MiB, 343 of 716 refusals took over 4 s, and one 11.9 s.
+
+**Cause, in part.** A scan queued for shared memory with no deadline, and only then asked for a place. One that had a place could still be refused when its answer found no room.
+
+**What was done.** A query without a place waits for memory only as long as for a place, and a refusal ends the waits of all its parts.
+
+**What failed.** Two attempts never refused a query that was over 2 s old: one let it wait, and one started it again. Both passed the script, but only by not answering. Late queries piled up and made the others late, and 82 to 110 of 128 callers had no reply after 60 s. Now only 16 late queries may wait for a lane, and the others are refused.
+
+**Cost.** A question of middling size gets 429 where it used to wait.
+
+**Test.** `a_greedy_caller_leaves_a_place_and_a_wait_for_memory_ends_in_time`. The script `scans_refused_late` still fails: in three runs in which none could wait, 125 to 345 refusals took over 4 s, and the slowest 8.4 s.
+
+**Still open.** Scans still spend seconds somewhere before they ask for a place, which was not traced. Next to try: refuse at 1.5 s any question without a place while others wait for its lane. With the first attempt, on a machine with a load of over 100 on 32 cores, the recorder's `overload` scenario (seed 1, a debug build) had 274 appends refused after up to 5.9 s with "too many appends in flight", and 43 queries after 2.0 to 2.9 s. The appends' cause was not traced. A forwarded append can wait at two doors before it meets that budget.
