@@ -26,6 +26,7 @@ time.sleep(4)
 primary, is_control = gateway.store, "--control" in sys.argv
 lock, uploaded, failed = threading.Lock(), threading.Event(), threading.Event()
 slots = lambda store: sum("/log/" in key and size > 100 for key, size in objects(store, "trees/").items())
+has_run = lambda: any("/0/data/" in key for key in objects(primary, "trees/"))
 
 
 def watch(method, path):
@@ -34,12 +35,11 @@ def watch(method, path):
             if not is_control:
                 gateway.replicate()
             uploaded.set()
-        elif path.endswith("/0/manifest") and uploaded.is_set() and not failed.is_set():
-            if any("/0/data/" in key for key in objects(primary, "trees/")):
-                if is_control:
-                    gateway.replicate()
-                gateway.store = Proxy(primary, lambda *_: s3_error(503, "ServiceUnavailable", "outage")).url
-                failed.set()
+        elif path.endswith("/0/manifest") and uploaded.is_set() and not failed.is_set() and has_run():
+            if is_control:
+                gateway.replicate()
+            gateway.store = Proxy(primary, lambda *_: s3_error(503, "ServiceUnavailable", "outage")).url
+            failed.set()
 
 
 gateway.holds = watch
