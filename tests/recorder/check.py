@@ -4,6 +4,7 @@ import copy
 import functools
 import multiprocessing as mp
 import os
+import signal
 import sys
 from collections import Counter, defaultdict
 
@@ -528,7 +529,10 @@ def report(folder):
                 for name in ("preceded_by", "not_preceded_by")
                 if name in q["params"]
             ]
-    with mp.Pool(min(4, len(os.sched_getaffinity(0)))) as pool:
+    # A worker that has inherited a handler may outlive the signal that ends it, and the pool then waits for ever.
+    with mp.Pool(
+        min(4, len(os.sched_getaffinity(0))), signal.signal, (signal.SIGTERM, signal.SIG_DFL)
+    ) as pool:
         verdicts = pool.map(judge_case, range(len(CASES)), chunksize=4)
     tally, lies = defaultdict(Counter), {}
     for q, (violation, note) in zip(CASES, verdicts):
