@@ -10,8 +10,6 @@ sign of a hole unless the owner's witness has risen since the copy, which it doe
 Expected: the nodes that the replica held, with no repair.
 --control pauses the writer for a second, so that the owner looks before it writes."""
 
-# Open: A busy owner's next commit after a loss of under 4 s leaves the tree `corrupt` until it is repaired.
-
 from rig_gateway import *
 
 

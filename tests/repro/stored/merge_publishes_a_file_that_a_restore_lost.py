@@ -12,8 +12,6 @@ since the manifest is the store's own. The window is all of any job's life: a me
 Expected: the five nodes that the replica held.
 --control takes the replica a moment later, when it has the file."""
 
-# Open: A merge whose file a failover has lost is published all the same, and the nodes that the copy held are deleted.
-
 from rig_gateway import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -10,8 +10,6 @@ Cause: ingest/owner.rs, take_over, runs `note_name` beside the fence and not beh
 Expected: the tree is unknown, and can be created.
 --control sends no request between the restore and the restart."""
 
-# Open: A takeover just after a restore leaves the name of a tree that the copy lacks `corrupt`.
-
 from rig_gateway import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
