@@ -9,8 +9,6 @@ Expected: the fast export takes no more than 5 s and three times as long as it d
 --control: the four clients read a path.
 """
 
-# Open: Slow exports of large nodes make a fast one wait half a second for each of them, at each node.
-
 from rig_arrow import *
 
 NODES = 24

@@ -1,7 +1,8 @@
 //! Sends a part that is too large for its stream's place.
 //!
 //! Such a part is made only when its client is ready for it, in memory that all streams share, and is handed over in
-//! small copies. Streams take turns: once another waits, the part is dropped, and made again in the next turn.
+//! small copies. The stream keeps the next [`OWN_BYTES`] and gives the shared memory back: at once if that is all of the
+//! rest, and otherwise when another stream needs it. Then the part is made again once the client has taken those.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,8 +20,10 @@ use super::survey::Survey;
 use crate::base::Budget;
 
 const CHUNK_BYTES: usize = 64 << 10;
-/// A turn lasts this much longer than the part took to make.
-const LEAST_TURN: Duration = Duration::from_millis(500);
+/// The most of one part that a stream keeps in its own place.
+pub const OWN_BYTES: usize = 8 << 20;
+/// How often the holder of shared memory looks whether another stream needs it.
+const GLANCE: Duration = Duration::from_millis(20);
 
 pub struct LargePart {
     pub survey: Arc<Survey>,
@@ -52,25 +55,37 @@ impl LargePart {
                 return Err(Error::unavailable("the reply's files changed while its client was not reading"));
             }
             Budget::shrink(&mut memory, part.len() as u64);
-            let hand_over = async {
-                for chunk in part[sent..].chunks(CHUNK_BYTES) {
-                    let Ok(room) = client.reserve().await else { break };
-                    room.send(Bytes::copy_from_slice(chunk));
-                    sent += chunk.len();
+            let length = part.len();
+            if length - sent > OWN_BYTES {
+                let turn = async {
+                    // Two fast clients would otherwise make their parts again for every few MiB.
+                    sleep(began.elapsed()).await;
+                    while Arc::strong_count(&pools.waiting_to_send) == 1 {
+                        sleep(GLANCE).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = hand_over(&part[sent..], &client, &mut sent) => break,
+                    () = turn => {}
                 }
-            };
-            let turn = async {
-                sleep(LEAST_TURN + began.elapsed()).await;
-                while Arc::strong_count(&pools.waiting_to_send) == 1 {
-                    sleep(LEAST_TURN / 4).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = hand_over => break,
-                () = turn => {}
+            }
+            let own = part[sent..length.min(sent + OWN_BYTES)].to_vec();
+            drop((part, memory));
+            hand_over(&own, &client, &mut sent).await;
+            if sent == length {
+                break;
             }
         }
         Ok(())
+    }
+}
+
+/// Ends early if the client has gone.
+async fn hand_over(bytes: &[u8], client: &mpsc::Sender<Bytes>, sent: &mut usize) {
+    for chunk in bytes.chunks(CHUNK_BYTES) {
+        let Ok(room) = client.reserve().await else { break };
+        room.send(Bytes::copy_from_slice(chunk));
+        *sent += chunk.len();
     }
 }

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootline_protocol::{Format, Result, Rows, reply};
 
-use super::large::LargePart;
+use super::large::{LargePart, OWN_BYTES};
 use super::survey::Survey;
 
 /// A reply's bytes. Nothing follows an error, so a reply that fails never looks whole.
@@ -17,7 +17,7 @@ pub type Chunks = BoxStream<'static, Result<Bytes>>;
 /// About what a part takes while it waits for its client.
 const PART_BYTES: usize = 1 << 20;
 /// A part is large if its nodes take more than this, or it comes to twice as much.
-const LARGE_BYTES: usize = 4 << 20;
+const LARGE_BYTES: usize = OWN_BYTES / 2;
 
 pub enum Part {
     Made(Bytes),
@@ -34,7 +34,7 @@ impl Survey {
     ) -> Result<Part> {
         if bytes <= LARGE_BYTES {
             let made = now.await?;
-            if made.len() <= 2 * LARGE_BYTES {
+            if made.len() <= OWN_BYTES {
                 return Ok(Part::Made(made));
             }
         }
