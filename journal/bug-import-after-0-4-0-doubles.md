@@ -8,7 +8,7 @@
 
 **Fix.** Where a row or a node is read otherwise than 0.4.0 read it, the former hash is worked out too. If the tree has begun that stream, the file is refused: adding it would double it, and exit code 0 would say that the rows are saved as written.
 
-**Cost.** Such a file is gathered and linked twice, with 8 more bytes a node. A JSON key such as `1e5`, and a quoted key with spaces under a padded header, are read otherwise too, and are not covered.
+**Cost.** Such a file is gathered and linked twice, with 8 more bytes a node. A JSON key such as `1e5`, and a quoted key with spaces under a padded header, are covered by [a later fix](bug-import-after-0-4-0-odd-keys.md).
 
 **Test.** The script `import_after_0_4_0_doubles`.
 

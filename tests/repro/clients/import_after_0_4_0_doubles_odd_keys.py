@@ -6,7 +6,6 @@ Cause: the two spell that key differently, and the name of the import's stream i
 Expected: two nodes, or a refusal. --control has a plain key.
 """
 
-# Open: A file that 0.4.0 imported is saved again if it has a JSON key such as `1e5`, or a quoted key with spaces under a padded header.
 # Needs: PREVIOUS_ROOTLINE
 
 from rig import *

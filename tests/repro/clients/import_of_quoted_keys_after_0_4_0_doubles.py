@@ -9,7 +9,6 @@ Expected: nothing is added.
 """
 
 # Needs: PREVIOUS_ROOTLINE
-# Open: A file whose quoted keys or kinds 0.4.0 trimmed is imported a second time.
 
 from rig import *
 

@@ -8,8 +8,6 @@ Expected: one root, or a refusal that imports nothing.
 --control: the root has a row of its own.
 """
 
-# Open: `--roots unlisted` makes two roots of one that is spelled both `1` and `1.0`.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

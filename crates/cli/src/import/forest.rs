@@ -139,7 +139,7 @@ impl Nodes {
             Some(Roots::Unlisted) => {
                 were_misread |= written != parent;
                 let key = if reading == Reading::Former { parent } else { written };
-                orphans.push(&numbered(key, child.into()), &[])
+                orphans.push(&numbered(parent, child.into()), key.as_bytes())
             }
             _ => bail!(
                 "{} {place}: the parent {parent:?} of {:?} is missing: it has no row; {}",
@@ -159,23 +159,32 @@ impl Nodes {
         Ok(parents)
     }
 
-    /// Adds a root for each parent of the `orphans`.
+    /// Adds a root for each parent of the `orphans`. Its key is as they spell it, or the plain number if they differ.
     fn add_unlisted(&mut self, orphans: Sorter, parents: &mut Vec<u32>) -> Result<()> {
-        let (mut orphans, mut unlisted, mut last) = (orphans.finish()?.read()?, Spool::new()?, Vec::new());
-        while let Some((link, _)) = orphans.take()? {
-            let (parent, child) = unnumbered(link);
-            if last != parent {
+        let (mut orphans, mut unlisted) = (orphans.finish()?.read()?, Spool::new()?);
+        let mut current = None::<(Vec<u8>, String)>;
+        loop {
+            let next = orphans.take()?.map(|(link, written)| (unnumbered(link), written));
+            if let Some((_, key)) =
+                current.take_if(|(root, _)| next.is_none_or(|((parent, _), _)| parent != *root))
+            {
                 ensure!(
                     u64::from(self.count) < limits::STREAM_IDS,
                     "it has over {} nodes",
                     limits::STREAM_IDS
                 );
                 let mut payload = Payloads::default();
-                payload.push(Some(name_text(parent)?), []);
+                payload.push(Some(key.as_str()), []);
                 unlisted.push(&[], payload.bytes_of(0..1))?;
-                (self.count, self.are_ranked, last) = (self.count + 1, false, parent.into());
+                (self.count, self.are_ranked) = (self.count + 1, false);
             }
-            parents[child as usize] = self.count - 1;
+            let Some(((parent, child), written)) = next else { break };
+            let written = str::from_utf8(written)?;
+            let (_, key) = current.get_or_insert_with(|| (parent.to_vec(), written.to_owned()));
+            if key != written {
+                *key = name_text(parent)?.into();
+            }
+            parents[child as usize] = self.count;
         }
         self.unlisted = Some(unlisted.finish()?);
         parents.resize(self.count as usize, NONE);
@@ -269,6 +278,16 @@ impl Nodes {
         nodes.skip(number)?;
         Ok(name_text(nodes.peek().context(DAMAGED)?.0)?.into())
     }
+}
+
+/// The rows in the order of the names that 0.4.0 read.
+pub fn by_former_names(rows: &Records) -> Result<Records> {
+    let (mut rows, mut sorted) = (rows.read()?, Sorter::new());
+    while let Some((key, encoded)) = rows.take()? {
+        let row = postcard::from_bytes::<Row<'_>>(encoded)?.in_reading(Reading::Former);
+        sorted.push(&numbered(row.name, unnumbered(key).1), encoded)?;
+    }
+    sorted.finish()
 }
 
 /// The name in a parent's cell that is no node's name; `None` for no parent.

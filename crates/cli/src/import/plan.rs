@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Batch, NodeId, Payloads, limits};
 
-use super::forest::{Nodes, Reading, numbered};
+use super::forest::{Nodes, Reading, by_former_names, numbered};
 use super::order::{self, NONE};
 use super::source::{self, Row, Rows};
 use super::spill::{Cursor, DAMAGED, Records, Sorter, Spool};
@@ -56,38 +56,45 @@ impl Plan {
         ensure!(row_count > 0, "it has no rows");
 
         let rows = rows.finish()?;
-        let arrange = |reading, memory_per_node: u64| {
+        let check_memory = |nodes: u32, memory_per_node: u64| {
+            memory.check(
+                memory_per_node * u64::from(nodes),
+                &format!("ordering its {}", count(nodes.into(), "node")),
+            )
+        };
+        let arrange = |rows: &Records, reading| {
             progress.begin("Gathering", row_count);
-            let (mut nodes, children) = Nodes::gather(&rows, reading, place, options, memory, progress)?;
-            let check_memory = |nodes: u32| {
-                memory.check(
-                    memory_per_node * u64::from(nodes),
-                    &format!("ordering its {}", count(nodes.into(), "node")),
-                )
-            };
-            check_memory(nodes.count)?;
+            let (mut nodes, children) = Nodes::gather(rows, reading, place, options, memory, progress)?;
+            check_memory(nodes.count, MEMORY_PER_NODE)?;
             progress.begin("Linking", nodes.count.into());
             let (listed, parents) = (nodes.count, nodes.link(children, reading, options, progress)?);
             if nodes.count > listed {
-                check_memory(nodes.count)?;
+                check_memory(nodes.count, MEMORY_PER_NODE)?;
             }
             match order::positions(&parents, limits::PATH_NODES) {
                 Ok(positions) => Ok((nodes, parents, positions)),
                 Err(fault) => bail!(nodes.explain(fault)?),
             }
         };
-        let (nodes, mut parents, mut positions) = arrange(Reading::Present, MEMORY_PER_NODE)?;
+        let (nodes, mut parents, mut positions) = arrange(&rows, Reading::Present)?;
         if nodes.were_misread {
             let digest = |nodes: &Nodes, parents: &[u32], positions: &[u32]| {
                 nodes.place(parents, positions, |_, _| Ok(()))
             };
-            let former = arrange(Reading::Former, MEMORY_PER_NODE + 8)?;
-            let former = digest(&former.0, &former.1, &former.2)?;
-            ensure!(
-                !has_begun(former)? || former == digest(&nodes, &parents, &positions)?,
-                "the tree has these nodes as Rootline 0.4.0 misread them: with NaN left out, a body trimmed, events \
-                 doubled or a root's key respelled. Saved nodes cannot be mended, so import it into another tree"
-            );
+            check_memory(nodes.count, MEMORY_PER_NODE + 8)?;
+            match arrange(&by_former_names(&rows)?, Reading::Former) {
+                Ok(former) => {
+                    let former = digest(&former.0, &former.1, &former.2)?;
+                    ensure!(
+                        !has_begun(former)? || former == digest(&nodes, &parents, &positions)?,
+                        "the tree has these nodes as Rootline 0.4.0 misread them: with NaN left out, a cell trimmed, \
+                         events doubled or a key respelled. Saved nodes cannot be mended, so import it into another tree"
+                    );
+                }
+                Err(error) if error.chain().any(|cause| cause.is::<std::io::Error>()) => return Err(error),
+                // As 0.4.0 read them, the rows are no forest, so it refused the file.
+                Err(_) => {}
+            }
         }
         drop(rows);
         // Until 0.4.0 ties went by the file's names. Trees hold such imports, which a second run must find.

@@ -166,8 +166,17 @@ async fn events_that_come_again_for_each_parent_are_saved_once() {
 #[tokio::test]
 async fn an_unlisted_root_has_its_key_as_written() {
     let world = World::start().await;
-    let file = "key,parent_key\na,1.00\nb,1.0\nc,1\n7,1.0\nz,7.0\n";
+    let file = "key,parent_key\na,2.00\nb,1.0\nc,3\n7,1.0\nz,7.0\n";
     let path = imported(&world, file, &["--roots", "unlisted"]).await;
     assert_eq!(path, json!([["1.0", []], ["7", []], ["z", []]]));
     assert!(world.program().ok(&["import", "t", "file", "--roots", "unlisted"]).await.contains("8 nodes"));
+}
+
+#[tokio::test]
+async fn an_unlisted_root_with_several_spellings_is_one_root() {
+    let world = World::start().await;
+    let file = "key,parent_key\na,1.00\nb,1.0\nc,1\n7,1.0\nz,7.0\n";
+    let path = imported(&world, file, &["--roots", "unlisted"]).await;
+    assert_eq!(path, json!([["1", []], ["7", []], ["z", []]]));
+    assert!(world.program().ok(&["import", "t", "file", "--roots", "unlisted"]).await.contains("6 nodes"));
 }

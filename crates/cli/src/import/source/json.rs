@@ -221,7 +221,13 @@ impl Objects {
                 values.retain(|(column, _)| *column != Column::Body);
                 is_nan = false;
             }
-            anyhow::Ok((values, is_nan))
+            let former = |&(column, _): &(Column, _)| {
+                let written = as_written(fields.get(header, column)?);
+                let former = if column == Column::Body { is_nan.then_some("") } else { bare_power(written) };
+                Some((column, former?))
+            };
+            let former = Vec::from_iter(values.iter().filter_map(former));
+            anyhow::Ok((values, former))
         };
 
         let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
@@ -248,9 +254,18 @@ impl Objects {
     }
 }
 
-/// `is_nan`: the body is a bare `NaN`.
-fn with<'a>(mut cells: Cells<'a>, (values, is_nan): &'a (Vec<(Column, Cow<'_, str>)>, bool)) -> Cells<'a> {
-    cells.former_body = is_nan.then_some(b"");
+/// An object's cells, and those that 0.4.0 read otherwise.
+type Values<'a> = (Vec<(Column, Cow<'a, str>)>, Vec<(Column, &'a str)>);
+
+/// A number such as `1e5`, alone or first in a list, which 0.4.0 left as written.
+fn bare_power(json: &str) -> Option<&str> {
+    let first = json.trim_start_matches('[').split([',', ']']).next()?.trim();
+    let is_number = first.starts_with(|c: char| c == '-' || c.is_ascii_digit());
+    (is_number && first.contains(['e', 'E']) && !first.contains(['.', '+'])).then_some(first)
+}
+
+fn with<'a>(mut cells: Cells<'a>, (values, former): &'a Values<'_>) -> Cells<'a> {
+    former.iter().for_each(|(column, value)| cells.set_former(*column, value.as_bytes()));
     values.iter().for_each(|(column, value)| cells.set(*column, value.as_bytes()));
     cells
 }

@@ -18,13 +18,22 @@ pub struct Cells<'a> {
     pub has_key: bool,
     /// Differs between the exports that a file may have been joined from.
     pub part: u64,
-    /// Where 0.4.0 read another body.
-    pub former_body: Option<&'a [u8]>,
+    /// Where 0.4.0 may have read something else.
+    former: [Option<&'a [u8]>; Column::ALL.len()],
 }
 
 impl<'a> Cells<'a> {
     pub fn set(&mut self, column: Column, cell: &'a [u8]) {
         self.cells[column as usize] = cell;
+    }
+
+    pub fn set_former(&mut self, column: Column, cell: &'a [u8]) {
+        self.former[column as usize] = Some(cell);
+    }
+
+    /// Only if it differs.
+    fn former(&self, column: Column) -> Option<&'a [u8]> {
+        self.former[column as usize].filter(|&former| former != self.get(column))
     }
 
     pub fn has_event(&self) -> bool {
@@ -59,12 +68,24 @@ pub struct Row<'a> {
     time: Option<i64>,
     #[serde(with = "serde_bytes")]
     body: &'a [u8],
-    /// The kind and the body, where 0.4.0 read another body.
     #[serde(borrow)]
-    former: Option<(&'a str, &'a serde_bytes::Bytes)>,
+    former: Option<Former<'a>>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// A row as 0.4.0 read it, where that differs.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Former<'a> {
+    name: &'a str,
+    parent: &'a str,
+    #[serde(borrow)]
+    key: RowKey<'a>,
+    kind: &'a str,
+    /// Only if it differs.
+    #[serde(borrow)]
+    body: Option<&'a serde_bytes::Bytes>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum RowKey<'a> {
     /// In an edge list.
     SameAsName,
@@ -85,7 +106,9 @@ impl<'a> Row<'a> {
 
     pub fn in_reading(self, reading: Reading) -> Row<'a> {
         match (reading, self.former) {
-            (Reading::Former, Some((kind, body))) => Row { kind, body, ..self },
+            (Reading::Former, Some(Former { name, parent, key, kind, body })) => {
+                Row { name, parent, key, kind, body: body.map_or(self.body, |body| body), ..self }
+            }
             _ => self,
         }
     }
@@ -173,11 +196,33 @@ impl<'a> Rows<'a> {
         ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
         ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
         let export = (links != Links::Keys).then_some(cells.part);
-        let former = cells.former_body.filter(|&former| former != cells.get(Column::Body)).map(|former| {
-            let is_event = !(cells.get(Column::Kind).is_empty() && time.is_none() && former.is_empty());
-            (if is_event { kind } else { "" }, former.into())
-        });
-        (self.sink)(Row { place, name, parent, export, key, kind, time, body, former })
+        let mut row = Row { place, name, parent, export, key, kind, time, body, former: None };
+        if Column::ALL.iter().any(|&column| cells.former(column).is_some()) {
+            row.former = Some(Former::of(&row, cells, links, self.options)?);
+        }
+        (self.sink)(row)
+    }
+}
+
+impl<'a> Former<'a> {
+    fn of(row: &Row<'a>, cells: &Cells<'a>, links: Links, options: &'a Options) -> Result<Self> {
+        let text = |column| utf8(cells.former(column).unwrap_or(cells.get(column)));
+        let (name, parent) = match links {
+            Links::Keys => (text(Column::Key)?, text(Column::ParentKey)?),
+            Links::Ids => (text(Column::Id)?, text(Column::Parent)?),
+            Links::Order => (row.name, row.parent),
+        };
+        let key = match row.key {
+            RowKey::SameAsName => RowKey::SameAsName,
+            RowKey::Exported(_) => {
+                RowKey::Exported(Some(text(Column::Key)?).filter(|key| cells.has_key || !key.is_empty()))
+            }
+        };
+        let (mut kind, body) = (text(Column::Kind)?, cells.former(Column::Body));
+        if kind.is_empty() && (row.time.is_some() || !body.unwrap_or(row.body).is_empty()) {
+            kind = options.kind.as_deref().unwrap_or_default();
+        }
+        Ok(Former { name, parent, key, kind, body: body.map(Into::into) })
     }
 }
 

@@ -141,8 +141,8 @@ impl Table {
             } else if rows.options.null.is_none() {
                 self.null_words.note(column, cell, line)?;
             }
-            if column == Column::Body && self.padding.is_some() {
-                cells.former_body = Some(cell.trim_ascii().as_bytes());
+            if self.padding.is_some() {
+                cells.set_former(column, cell.trim_ascii().as_bytes());
             }
             cells.set(column, cell.as_bytes());
         }

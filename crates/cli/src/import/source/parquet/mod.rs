@@ -109,7 +109,9 @@ fn names(fields: &Fields) -> Vec<&str> {
 fn with<'a>(mut cells: Cells<'a>, columns: &'a [Texts], index: usize) -> Result<Cells<'a>> {
     for texts in columns {
         cells.set(texts.column, texts.get(index)?);
-        cells.former_body = texts.former(index).or(cells.former_body);
+        if let Some(former) = texts.former(index) {
+            cells.set_former(texts.column, former);
+        }
         cells.has_key |= texts.column == Column::Key && texts.is_valid(index);
     }
     Ok(cells)
