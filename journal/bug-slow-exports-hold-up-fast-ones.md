@@ -12,4 +12,4 @@ So a slow client costs others at most twice the making of its part for each 8 Mi
 
 **Cost.** One more copy of up to 8 MiB for each part.
 
-**Tests.** The scripts `slow_exports_hold_up_fast_ones` and `large_nodes_export_memory`.
+**Tests.** The scripts `slow_exports_hold_up_fast_ones`, `contending_exports_are_whole` and `large_nodes_export_memory`.
