@@ -4,8 +4,6 @@ Expected (operating.md): heavy queries that find no room "get 429 within 2 s"; t
 over its --memory.
 """
 
-# Open: Refusals come after over 4 s.
-
 import random
 
 from rig import *

@@ -4,15 +4,18 @@
 //! nothing: the server's cap on queries in flight bounds those. Once it proves heavy it needs a place in a
 //! [`Lane`]. It gets one within [`PATIENCE`] of its start or is refused, having done little. With a place it
 //! is never refused again, so a full node finishes as much as a busy one. A few that prove heavy only when
-//! the time for a refusal has passed may wait their turn.
+//! the time for a refusal has passed get their patience afresh.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep_until};
 
 use super::places::{Place, Places};
@@ -24,7 +27,7 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const LEAST_WAIT: Duration = Duration::from_millis(200);
 /// Past this age a refusal is late.
 const LATEST_REFUSAL: Duration = Duration::from_millis(1750);
-/// Were all late queries to wait, they would take every caller's places among the queries, and none would hear why.
+/// So many late queries get their patience afresh.
 const LATE_WAITERS: usize = 16;
 /// A light query holds no more than this...
 const LIGHT_MEMORY_BYTES: usize = 128 << 10;
@@ -72,6 +75,9 @@ impl Lane {
     }
 }
 
+/// A place, or the wait for one. Any part of the query can end the wait, since the one that began it may not be polled.
+type Coming = Shared<BoxFuture<'static, Arc<Place>>>;
+
 /// One query's standing in a lane. Dropping it frees the place.
 pub struct Admission {
     lane: Arc<Lane>,
@@ -82,7 +88,7 @@ pub struct Admission {
     /// It ends the waits of all the query's parts.
     refusal: SetOnce<Error>,
     /// Its place, and then perhaps its turn.
-    place: Mutex<(Option<Place>, Option<OwnedSemaphorePermit>)>,
+    place: Mutex<(Option<Coming>, Option<OwnedSemaphorePermit>)>,
 }
 
 impl Admission {
@@ -115,8 +121,9 @@ impl Admission {
         let refuse = async {
             let is_late = deadline > self.began + LATEST_REFUSAL && !self.is_admitted.load(Relaxed);
             let seat = is_late.then(|| self.lane.late.try_acquire().ok()).flatten();
-            sleep_until(deadline).await;
-            if seat.is_none() && !self.is_admitted.load(Relaxed) {
+            sleep_until(if seat.is_some() { Instant::now() + PATIENCE } else { deadline }).await;
+            drop(seat);
+            if !self.is_admitted.load(Relaxed) {
                 _ = self.refusal.set(no_room(what));
             }
             self.refusal.wait().await
@@ -143,21 +150,22 @@ impl Admission {
     pub async fn outgrow(&self) -> Result<()> {
         self.enter().await?;
         let turn = self.lane.turns.clone().acquire_owned().await;
-        self.place.lock().await.1 = Some(turn.expect("a lane is never closed"));
+        self.place.lock().1 = Some(turn.expect("a lane is never closed"));
         Ok(())
     }
 
     /// Frees the place early, and says whether there was one.
     pub async fn leave(&self) -> bool {
-        std::mem::take(&mut *self.place.lock().await).0.is_some()
+        std::mem::take(&mut *self.place.lock()).0.is_some_and(|place| place.peek().is_some())
     }
 
     async fn enter(&self) -> Result<()> {
-        let mut place = self.place.lock().await;
-        if place.0.is_none() {
-            place.0 = Some(self.wait_for(self.lane.work, self.lane.places.take(self.caller)).await?);
-        }
-        Ok(())
+        let ask = || {
+            let (places, caller) = (self.lane.places.clone(), self.caller);
+            async move { Arc::new(places.take(caller).await) }.boxed().shared()
+        };
+        let place = self.place.lock().0.get_or_insert_with(ask).clone();
+        self.wait_for(self.lane.work, place).await.map(drop).inspect_err(|_| self.place.lock().0 = None)
     }
 }
 
@@ -203,6 +211,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_part_that_is_not_polled_does_not_keep_the_others_from_their_place() {
+        let lane = Lane::new("scans", 1 << 30, 2);
+        let [first, second, third] = std::array::from_fn(|_| lane.admission());
+        tokio::try_join!(first.enter(), second.enter()).unwrap();
+        let mut forgotten = Box::pin(third.enter());
+        assert!((&mut forgotten).now_or_never().is_none());
+        drop(first);
+        assert_eq!(third.enter().now_or_never(), Some(Ok(())));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_greedy_caller_leaves_a_place_and_a_wait_for_memory_ends_in_time() {
         let lane = Lane::new("scans", 1 << 30, 16);
         let enter = |caller: Caller| {
@@ -224,10 +243,11 @@ mod tests {
 
         let late = Vec::from_iter((0..40).map(|_| lane.admission()));
         tokio::time::sleep(LATEST_REFUSAL).await;
-        let waits = late.iter().map(|late| tokio::time::timeout(100 * PATIENCE, late.hold(usize::MAX)));
+        let waits = late.iter().map(|late| tokio::time::timeout(PATIENCE / 2, late.hold(usize::MAX)));
         assert_eq!(
             futures::future::join_all(waits).await.iter().filter(|wait| wait.is_err()).count(),
             LATE_WAITERS
         );
+        assert!(late[0].hold(usize::MAX).await.is_err(), "a late query waits without end");
     }
 }
