@@ -11,8 +11,6 @@ slots, of which a new partition has none. The descriptor comes from the cache (c
 Expected: the append is refused, or its node is there after a restart.
 --control takes the replica after the change."""
 
-# Open: After a loss of under 4 s, appends are acknowledged into a partition or a tree that the store no longer has.
-
 from rig_gateway import *
 
 

@@ -9,8 +9,6 @@ catalog/lifecycle.rs, finish_drop, succeeds although the descriptor is live agai
 Expected: after `PUT`, the tree takes appends, whether it is the old one or a new one.
 --control takes the copy when the drop has begun."""
 
-# Open: A drop that a short restore overtakes leaves a tree that exists and takes no append.
-
 from rig_gateway import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -8,8 +8,6 @@ Cause: ingest/named.rs, claim, swaps with no look at the witness or the log afte
 Expected: the name gives a stream that takes appends.
 --control takes the copy when the stream has been opened."""
 
-# Open: A stream's name that is written into a restored copy gives a stream that takes no append, for good.
-
 from rig_gateway import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -4,13 +4,12 @@
 //! the closing fence that counts is the one after the last slot that the store lists. If there is none, the owner's
 //! last slots are merged, and it reads the manifest for each commit.
 
-use std::future::ready;
 use std::sync::Arc;
 
 use object_store::PutMode;
 use rootline_protocol::{Code, Result};
 
-use super::fence;
+use super::{Tree, fence};
 use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, SlotKind};
@@ -21,37 +20,39 @@ use crate::lsm::Partition;
 use crate::store::PAGE_OBJECTS;
 
 /// Returns how many streams formats 1 and 2 have counted in it.
-pub async fn close(partition: Arc<Partition>) -> Result<u32> {
-    let streams = match fence(&partition, SlotKind::Close).await {
+pub async fn close(tree: &Arc<Tree>, number: u16) -> Result<u32> {
+    let partition = tree.partition(number);
+    let streams = match fence(tree, number, SlotKind::Close).await {
         Ok((view, _)) => view.streams(),
         Err(error) if error.code == Code::Corrupt => {
             match partition.reload_manifest(&Trace::default()).await {
-                Err(error) if error.code == Code::Corrupt => close_manifest(&partition).await?,
+                Err(error) if error.code == Code::Corrupt => close_manifest(tree, &partition).await?,
                 reloaded => reloaded?,
             }
             partition.known().streams()
         }
         Err(error) => return Err(error),
     };
-    close_after_the_last_slot(&partition).await?;
+    close_after_the_last_slot(tree, &partition).await?;
     Ok(streams)
 }
 
 /// For one that is damaged, lost or has gone back. Versions rise more slowly than the clock, so nodes that have
 /// seen any other take this one.
-async fn close_manifest(partition: &Partition) -> Result<()> {
+async fn close_manifest(tree: &Arc<Tree>, partition: &Partition) -> Result<()> {
     let (storage, path) = (&partition.storage, partition.key.manifest());
     loop {
         let found = storage.store.examine(&path, |bytes| Manifest::decode(&bytes)).await?;
         let manifest = found.content.clone().unwrap_or_default();
         let closed = Manifest { version: storage.runtime.unix_ms(), closed: true, ..manifest };
+        tree.clone().confirm_dropped().await?;
         if manifest.closed || storage.store.replace(&path, found, closed.encode()).await? {
             return Ok(());
         }
     }
 }
 
-async fn close_after_the_last_slot(partition: &Arc<Partition>) -> Result<()> {
+async fn close_after_the_last_slot(tree: &Arc<Tree>, partition: &Arc<Partition>) -> Result<()> {
     let (storage, key, trace) = (&partition.storage, partition.key, &Trace::default());
     let mut from = partition.known().end().saturating_sub(1);
     loop {
@@ -69,7 +70,9 @@ async fn close_after_the_last_slot(partition: &Arc<Partition>) -> Result<()> {
         let epoch = Epoch { id: storage.runtime.random(), start: end, follows };
         let (path, file) =
             (key.slot(end).path(), File::fence(epoch, SlotKind::Close, storage.runtime.unix_ms()));
-        storage.store.offer_slot(&path, &file, PutMode::Create, || ready(Ok(()))).await?;
+        let is_wanted = || tree.clone().confirm_dropped();
+        is_wanted().await?;
+        storage.store.offer_slot(&path, &file, PutMode::Create, is_wanted).await?;
         from = end;
     }
 }

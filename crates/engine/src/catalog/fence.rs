@@ -6,22 +6,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join3};
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
+use super::Tree;
 use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, SlotKind};
-use crate::lsm::{Partition, View};
+use crate::lsm::View;
 
 /// A busy owner wins every race for the next slot, until it learns that it should stop.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Appends a fence of this `kind`, and returns a view that holds everything up to it, and its epoch.
 /// A log that is closed already is left as it is.
-pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<View>, Epoch)> {
-    let trace = Trace::default();
+pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc<View>, Epoch)> {
+    let (partition, trace) = (&tree.partition(number), Trace::default());
+    // The witness misses a short loss, which may have taken the partition or the drop.
+    let is_wanted = || {
+        let tree = tree.clone();
+        async move { if kind == SlotKind::Close { tree.confirm_dropped().await } else { tree.confirm().await } }
+    };
+    let failures = || partition.storage.metrics.store_errors.get();
+    let earlier_failures = failures();
     let find_end = async {
         // A tree whose log has a hole can still be dropped.
         if kind == SlotKind::Close {
@@ -30,8 +38,8 @@ pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<Vi
         // A successor must not build on strays that this node remembers.
         Ok(try_join(partition.prove_even_if_closed(&trace), partition.confirm_view(&trace)).await?.0)
     };
-    let (mut view, ()) =
-        try_join(find_end, partition.storage.witness.confirm(Duration::ZERO, &trace)).await?;
+    let (mut view, (), ()) =
+        try_join3(find_end, partition.storage.witness.confirm(Duration::ZERO, &trace), is_wanted()).await?;
     let race_began = Instant::now();
     loop {
         let epoch =
@@ -42,10 +50,14 @@ pub async fn fence(partition: &Arc<Partition>, kind: SlotKind) -> Result<(Arc<Vi
         if race_began.elapsed() > PATIENCE {
             return Err(Error::unavailable("another node keeps writing to the partition's log"));
         }
+        if failures() > earlier_failures {
+            is_wanted().await?;
+        }
         let written_ms = partition.storage.runtime.unix_ms();
-        let won = partition.write_slot(File::fence(epoch, kind, written_ms)).await?;
+        let won = partition.write_slot(File::fence(epoch, kind, written_ms), is_wanted).await?;
         // The slot may have been free only because it was collected. Then the floor has passed it.
-        view = partition.prove_up_to_a_hole(&trace).await?;
+        // A store that has the descriptor now can lose it only with the fence.
+        (view, ()) = try_join(partition.prove_up_to_a_hole(&trace), is_wanted()).await?;
         let is_in_log = view.slot(epoch.start).is_some_and(|slot| slot.header.epoch == epoch);
         if won && is_in_log && kind == SlotKind::Fence {
             return Ok((view, epoch));

@@ -133,10 +133,11 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
         return Ok(());
     }
     let tree = Tree::new(storage.clone(), name, dropping);
-    let streams =
-        try_join_all((0..tree.partition_count()).map(|number| close(tree.partition(number)))).await?;
+    let streams = try_join_all((0..tree.partition_count()).map(|number| close(&tree, number))).await?;
     let change = |descriptor: &mut Descriptor| {
-        if descriptor.state == State::Dropping && descriptor.current.id == tree.id {
+        if descriptor.state == State::Live && descriptor.current.id == tree.id {
+            return Err(tree.has_gone_back());
+        } else if descriptor.state == State::Dropping && descriptor.current.id == tree.id {
             descriptor.state = State::Absent;
             descriptor.first_stream = streams.iter().copied().fold(descriptor.first_stream, u32::max);
             descriptor.retired.push(descriptor.current);

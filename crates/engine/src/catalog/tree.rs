@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
-use rootline_protocol::{NodeId, Result, Role};
+use rootline_protocol::{Error, NodeId, Result, Role};
 use tokio::time::Instant;
 
 use super::latest::Latest;
@@ -22,7 +22,7 @@ use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
 use crate::format::file::BlockEntry;
 use crate::format::levels::LevelsManifest;
-use crate::format::names::{Folder, PartitionKey};
+use crate::format::names::{self, Folder, PartitionKey};
 use crate::format::roster::Member;
 use crate::lsm::{Partition, Storage, View};
 use crate::skiptree::{Levels, StoredLevels};
@@ -132,6 +132,21 @@ impl Tree {
         self.reread(&Trace::default()).await
     }
 
+    /// Succeeds if the store has this incarnation, live and with every bank that this node knows of.
+    pub async fn confirm(self: Arc<Self>) -> Result<()> {
+        if self.is_still_live().await? { Ok(()) } else { Err(unknown_tree(&self.name)) }
+    }
+
+    /// For an incarnation that was seen being dropped. It is live only in a store that has gone back.
+    pub(super) async fn confirm_dropped(self: Arc<Self>) -> Result<()> {
+        if self.is_still_live().await? { Err(self.has_gone_back()) } else { Ok(()) }
+    }
+
+    /// Stops this node.
+    pub(super) fn has_gone_back(&self) -> Error {
+        self.storage.store.has_lost(&names::descriptor(&self.name))
+    }
+
     /// For a command that has gone astray, since who keeps a partition depends on the tree's incarnation and size.
     /// Rereads the descriptor in the background, and fails once that has shown this incarnation dropped.
     pub fn doubt(self: &Arc<Self>) -> Result<()> {
@@ -149,7 +164,12 @@ impl Tree {
     async fn reread(&self, trace: &Trace) -> Result<bool> {
         let (store, name) = (self.storage.store.clone(), self.name.clone());
         let read = |trace| async move { Ok(Arc::new(load_descriptor(&store, &name, &trace).await?)) };
-        Ok(self.learn(&*self.descriptor_reads.fresh(&self.storage.runtime, trace, read).await?))
+        let known = self.size.read().banks.partitions.clone();
+        let descriptor = self.descriptor_reads.fresh(&self.storage.runtime, trace, read).await?;
+        match self.learn(&descriptor) {
+            true if !descriptor.banks.partitions.starts_with(&known) => Err(self.has_gone_back()),
+            is_live => Ok(is_live),
+        }
     }
 
     /// The node of `role` that looks after a partition.

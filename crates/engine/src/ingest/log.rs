@@ -3,6 +3,9 @@
 //! A store that was restored takes any slot, though no reader could reach it. So a commit also needs reads,
 //! begun after its batches came, which show that the slots before are still there. On a busy log they run beside
 //! the write. Last comes the record of the log's end, beside the next slot.
+//!
+//! The store may also have lost the descriptor that gave the partition its bank. A slot that came after that descriptor
+//! would be lost with it, so until there is one, a commit reads the descriptor too.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, Shared, join, join_all, try_join};
+use futures::future::{BoxFuture, Shared, join, join_all, ready, try_join};
 use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -85,6 +88,10 @@ struct State {
     /// When the write of the last slot began.
     last_began: Instant,
     last_silence: Instant,
+    /// The tree's count of banks at each of the last two slots.
+    banks: [usize; 2],
+    /// The witness's count when that last changed.
+    witnessed_at_growth: u64,
     pace: Pace,
     waiting: VecDeque<Group>,
     writing: bool,
@@ -151,11 +158,19 @@ impl Entries {
 }
 
 impl Log {
-    pub fn after_fence(partition: Arc<Partition>, epoch: Epoch, nudger: Arc<Nudger>) -> Arc<Self> {
+    /// The tree had so many `banks` before the fence.
+    pub fn after_fence(
+        partition: Arc<Partition>,
+        epoch: Epoch,
+        banks: usize,
+        nudger: Arc<Nudger>,
+    ) -> Arc<Self> {
         let state = State {
             last: epoch.start,
             last_began: Instant::now(),
             last_silence: Instant::now(),
+            banks: [banks; 2],
+            witnessed_at_growth: partition.storage.witness.voucher().count,
             pace: Pace::new(partition.storage.settings.commit_interval),
             waiting: VecDeque::new(),
             writing: false,
@@ -352,16 +367,33 @@ impl Log {
         Ok(number)
     }
 
+    /// Of several stores the descriptor's may go back alone, which only the witness shows, once it has risen twice.
+    async fn confirm_new_banks(&self) -> Result<()> {
+        let (tree, witness) = (&self.nudger.tree, &self.partition.storage.witness);
+        let (banks, witnessed) = (tree.bank_count(), witness.voucher().count);
+        let are_new = {
+            let mut state = self.state.lock();
+            let [older, last] = state.banks;
+            state.banks = [last, banks];
+            if last != banks {
+                state.witnessed_at_growth = witnessed;
+            }
+            older != banks || witness.stores() > 1 && witnessed < state.witnessed_at_growth + 2
+        };
+        if are_new { tree.clone().confirm().await } else { Ok(()) }
+    }
+
     async fn commit(&self, file: File, number: u64, turn: Turn) -> Result<()> {
         let (partition, trace) = (&self.partition, Trace::default());
-        let (began, look) = (Instant::now(), partition.confirm_slots_before(number));
+        let look = try_join(partition.confirm_slots_before(number), self.confirm_new_banks());
+        let (began, no_check) = (Instant::now(), || ready(Ok(())));
         let won = if turn == Turn::Busy {
-            let (won, looked) = join(partition.write_slot(file), look).await;
+            let (won, looked) = join(partition.write_slot(file, no_check), look).await;
             looked.and(won)?
         } else {
             let trusted_for = if turn == Turn::AfterSilence { Duration::ZERO } else { Duration::MAX };
             try_join(look, partition.storage.witness.confirm(trusted_for, &trace)).await?;
-            partition.write_slot(file).await?
+            partition.write_slot(file, no_check).await?
         };
         if !won {
             return Err(Error::unavailable("another node has taken it over"));

@@ -3,50 +3,74 @@
 //! Whoever finds the name free opens a stream, and offers it with a conditional write. One offer wins. The
 //! others' streams stay empty, since nobody learns their ids. Nobody learns the winner's before the name has a copy,
 //! from which it is put back if it is lost.
+//!
+//! An offer may land in a store that has gone back to before its stream was opened. It is **void**, and the name free.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::{ready, try_join};
 use object_store::path::Path;
 use rootline_protocol::{NodeId, Result, Role};
 
+use super::numbering::Numbering;
 use super::{Ingest, Routed};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::names;
 use crate::format::stream_name::StreamName;
+use crate::lsm::View;
 use crate::store::{Store, denied};
 
-/// Returns the offer that has won.
-async fn claim(store: &Store, path: &Path, offer: NodeId) -> Result<NodeId> {
+/// Returns the offer that has won. One of the `void` ones gives way.
+async fn claim(store: &Store, path: &Path, offer: NodeId, void: &[NodeId]) -> Result<NodeId> {
     let claim = |named: &mut StreamName| {
+        named.first_id.take_if(|first_id| void.contains(first_id));
         named.first_id.get_or_insert(offer);
         Ok(())
     };
     Ok(store.swap(path, claim).await?.first_id.expect("the swap has set it"))
 }
 
+/// False proves that the tree had no such stream when the call began.
+async fn was_opened(tree: &Arc<Tree>, first_id: NodeId, trace: &Trace) -> Result<bool> {
+    let Some(partition) = tree.find_partition(first_id, trace).await? else { return Ok(false) };
+    let is_in = async |view: Arc<View>| {
+        let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
+        Result::<_>::Ok(numbering.first_id(first_id).await? == Some(first_id))
+    };
+    Ok(is_in(partition.view(trace).await?).await? || is_in(partition.prove(trace).await?).await?)
+}
+
 impl Ingest {
     pub async fn open_named(self: &Arc<Self>, tree: Arc<Tree>, name: &str) -> Result<Routed<NodeId>> {
         let (store, path, trace) = (&self.storage.store, names::stream_name(tree.id, name), Trace::default());
         let copy = names::stream_name_copies(tree.id).join(name);
-        let (named, mut copied) =
+        let (mut named, mut copied) =
             try_join(store.load::<StreamName>(&path, &trace), store.hold::<StreamName>(&copy)).await?;
+        let mut void = Vec::new();
+        for first_id in BTreeSet::from_iter(named.first_id.into_iter().chain(copied.record.first_id)) {
+            if !was_opened(&tree, first_id, &trace).await? {
+                void.push(first_id);
+            }
+        }
+        named.first_id.take_if(|first_id| void.contains(first_id));
+        copied.record.first_id.take_if(|first_id| void.contains(first_id));
         let value = match (named.first_id, copied.record.first_id) {
             (Some(first_id), _) => first_id,
-            (None, Some(lost)) => claim(store, &path, lost).await?,
+            (None, Some(lost)) => claim(store, &path, lost, &void).await?,
             (None, None) => {
                 if store.lists(&path).await? && store.load::<StreamName>(&path, &trace).await?.version == 0 {
                     return Err(denied(&path));
                 }
-                claim(store, &path, self.open_stream(tree.clone()).await?.value).await?
+                claim(store, &path, self.open_stream(tree.clone()).await?.value, &void).await?
             }
         };
         // This also mends a damaged copy.
         if copied.record.first_id.replace(value).is_none()
             && store.offer_record(&copy, copied, || ready(Ok(()))).await?.is_none()
         {
-            claim(store, &copy, value).await?;
+            claim(store, &copy, value, &void).await?;
         }
         let partition = tree.partition_of(value, &trace).await?.key.number;
         let roster = self.membership.roster();

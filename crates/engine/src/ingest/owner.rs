@@ -61,10 +61,10 @@ impl Owner {
         nudger: Arc<Nudger>,
         growth: Arc<Growth>,
     ) -> Result<Owner> {
-        let partition = tree.partition(number);
+        let (partition, banks) = (tree.partition(number), tree.bank_count());
         // Trees of release 0.4.0 get the second record of their names here.
         let (fenced, noted) =
-            join(fence(&partition, SlotKind::Fence), note_name(&tree.storage, &tree.name, tree.id)).await;
+            join(fence(&tree, number, SlotKind::Fence), note_name(&tree.storage, &tree.name, tree.id)).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.nudge();
         let (view, epoch) = noted.and(fenced)?;
@@ -73,7 +73,7 @@ impl Owner {
         }
         tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, slot = epoch.start, "took a partition over");
-        let log = Log::after_fence(partition.clone(), epoch, nudger);
+        let log = Log::after_fence(partition.clone(), epoch, banks, nudger);
         let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
         Ok(Owner {
             tree,

@@ -1,11 +1,10 @@
 use rootline_protocol::Role;
 
 use super::log::Log;
-use crate::base::Settings;
 use crate::base::races::{check, on_two_threads};
-use crate::catalog::{Tree, fence};
+use crate::base::{Settings, Trace};
+use crate::catalog::{Catalog, fence, lifecycle};
 use crate::cluster::Membership;
-use crate::format::descriptor::Descriptor;
 use crate::format::file::SlotKind;
 use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
@@ -18,9 +17,10 @@ fn a_log_with_entries_has_exactly_one_writer() {
         let membership =
             Membership::join(storage.witness.clone(), environment.peers, Role::Ingest, "here".into()).await;
         let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
-        let tree = Tree::new(storage, "t", &Descriptor::default());
-        let (_, epoch) = fence(&tree.partition(0), SlotKind::Fence).await.unwrap();
-        let log = Log::after_fence(tree.partition(0), epoch, Nudger::new(outbox, tree, 0));
+        lifecycle::create(&storage, "t", None, 1).await.unwrap();
+        let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
+        let (_, epoch) = fence(&tree, 0, SlotKind::Fence).await.unwrap();
+        let log = Log::after_fence(tree.partition(0), epoch, tree.bank_count(), Nudger::new(outbox, tree, 0));
         on_two_threads(|| {
             let log = log.clone();
             async move {

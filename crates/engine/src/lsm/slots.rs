@@ -68,14 +68,23 @@ impl Partition {
     }
 
     /// Offers a file to the slot that its header names, and says whether the slot took it. A stray gives way.
-    pub async fn write_slot(self: &Arc<Self>, mut file: File) -> Result<bool> {
+    /// After a failure, an attempt also waits for `before_repeat`.
+    pub async fn write_slot<F>(
+        self: &Arc<Self>,
+        mut file: File,
+        before_repeat: impl Fn() -> F,
+    ) -> Result<bool>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
         let (header, trace) = (file.index.slot.take().expect("a slot has a header"), &Trace::default());
         let (number, is_commit) = (header.number, header.kind == SlotKind::Commit);
         // A failure may be a restore under way, after which a commit would be a stray.
         let look_again = || {
-            let partition = self.clone();
+            let (partition, before_repeat) = (self.clone(), before_repeat());
             async move {
                 partition.storage.witness.confirm_store_of(&partition.key.slot(number).path()).await?;
+                before_repeat.await?;
                 if is_commit { partition.confirm_slots_before(number).await } else { Ok(()) }
             }
         };

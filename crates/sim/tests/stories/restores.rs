@@ -678,3 +678,68 @@ fn a_node_forgets_what_it_has_cached_of_a_tree_with_the_tree() {
         assert_eq!(path_unchecked(&tree, "query-1", lost).await.unwrap_err().code, Code::UnknownNode);
     });
 }
+
+#[test]
+fn nothing_is_acknowledged_in_a_partition_or_a_tree_that_a_short_restore_has_lost() {
+    for name in ["main", "new"] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let (copy, partitions) = (Backup::of(&tree), tree.describe("query-0").await.unwrap().partitions);
+            let grow = |node: Node| async move {
+                node.create_tree(name, Some(8)).await?;
+                node.describe_tree(name).await
+            };
+            assert!(partitions < 8);
+            cluster.call("ingest-0", grow).await.unwrap();
+            copy.restore_unwitnessed(&tree);
+            let open = |_| cluster.call("ingest-0", |node| async move { node.open_stream(name).await });
+            let opened = join_all((0..8).map(open)).await.into_iter().flatten().count();
+            assert!(
+                opened <= usize::from(partitions) * usize::from(name == "main"),
+                "{opened} streams were opened"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_name_that_was_written_into_a_restored_copy_gives_a_stream_that_takes_appends() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let open = |node: Node| async move { Ok(node.open_named_stream("main", "job").await?.value) };
+        let (copy, offer) =
+            (Backup::of(&tree), hold(&world, "ingest-0", |request| request.writes(Object::StreamName)));
+        let _either_way = tokio::join!(biased; cluster.call("ingest-0", open), async {
+            offer.sprung().await;
+            copy.restore_unwitnessed(&tree);
+            offer.release();
+        });
+        assert_eq!(world.stored(Object::StreamName).len(), 1);
+        cluster.restart("ingest-0").await;
+        let first_id = persist(|| cluster.call("ingest-0", open)).await.unwrap();
+        assert_eq!(cluster.call("query-0", open).await, Ok(first_id));
+        let seal = |node: Node| async move { node.seal("main", first_id).await.map(drop) };
+        cluster.call("ingest-0", seal).await.expect("the stream was never opened");
+    });
+}
+
+#[test]
+fn a_drop_that_an_outage_has_held_up_closes_no_log_of_the_copy() {
+    story(|world| async move {
+        let (tree, _) = unmerged(&world).await;
+        let copy = Backup::of(&tree);
+        let outage = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Slot));
+        let drop_it = tree.cluster.call("query-0", |node| async move { node.drop_tree("main", None).await });
+        let (dropped, ()) = tokio::join!(biased; drop_it, async {
+            outage.sprung().await;
+            copy.restore_unwitnessed(&tree);
+            wait(0.3).await;
+            outage.release();
+        });
+        dropped.expect_err("the tree is live");
+        tree.cluster.add(Role::Compact).await;
+        tree.cluster.restart_all().await;
+        Pen::start(&tree, 5).await;
+        assert_intact(&tree).await;
+    });
+}
