@@ -6,7 +6,7 @@
 - **Fix**, in `store/traffic`:
   - A large commit that has met no failure is not given up while the store answers other requests. An upload's progress cannot be seen through `object_store`, so that stands for it.
   - Large commits have a width of their own, which halves when one takes over 4 s. The jobs' width would not do: it falls at 0.4 s, so a few slow keys would make all partitions take turns.
-  - Copies of such a commit get rarer as it ages. Their credit alone, 250 kB/s, would fill a slow link.
+  - Copies of such a commit [are few](bug-unanswered-commit.md). Their credit alone, 250 kB/s, would fill a slow link.
   - A partition whose full slot has waited 5 s refuses appends with 429.
 - **Cost.** If only a commit's own connections are dead, it waits longer than 7 s for its next copy. A slot of 8 MiB still cannot pass a link of under 30 kB/s.
 - **Tests.** `commits_that_offer_more_than_the_link_carries_all_finish_and_waste_little`, and `a_large_commit_is_given_up_in_time_if_the_store_answers_nothing` for what must stay.

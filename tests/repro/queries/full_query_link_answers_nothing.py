@@ -9,8 +9,6 @@ share, and all pass the store's deadline of 7 s together (store/traffic/mod.rs, 
 Expected: queries are answered at about the link's rate, and the others refused.
 --control sends two at a time."""
 
-# Open: On a full link all of a query node's reads time out together, and no path is answered.
-
 from collections import Counter
 
 from rig_arrow import *

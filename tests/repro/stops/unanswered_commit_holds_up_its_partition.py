@@ -10,8 +10,6 @@ looks at whether its bytes move, or have all been sent. The node's small tests o
 Expected: the append is saved within 40 s.
 --control sends a small batch, whose requests are held in the same way."""
 
-# Open: A large commit whose first requests get no reply holds up its partition for one to five minutes.
-
 from rig import *
 
 c = Cluster(*SMALL, "--memory", "512MiB")

@@ -6,7 +6,8 @@
 //! while they do not.
 //!
 //! Commits wait for no other class, and not for a store that is merely slow. They have a width of their own, which
-//! falls only when they take seconds, so that those which are begun can finish.
+//! falls only when they take seconds, so that those which are begun can finish. So have lookups, whose bytes would
+//! otherwise all be thrown away at the same deadline.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -25,8 +26,11 @@ const QUEUED: Duration = Duration::from_millis(400);
 
 /// A commit that takes this long had too many others beside it.
 const SLOW_COMMIT: Duration = Duration::from_secs(4);
-/// A smaller commit never waits, and its time says little of the link.
-const LARGE_COMMIT_BYTES: usize = 64 << 10;
+/// So had a lookup that takes this much longer than a small request.
+const SLOW_LOOKUP: Duration = Duration::from_secs(2);
+const LEAST_FOR_LOOKUPS: usize = 1 << 20;
+/// A smaller commit or lookup never waits, and its time says little of the link.
+const LARGE_BYTES: usize = 64 << 10;
 
 pub struct Link {
     state: Mutex<State>,
@@ -40,6 +44,11 @@ struct State {
     commit_width: usize,
     /// The last large commit, if that was slow.
     slow_commit: Option<SlowCommit>,
+    lookup_width: usize,
+    /// What the last small request took.
+    latency: Duration,
+    /// When the last large lookup began that did not queue.
+    quick_lookup: Option<Instant>,
     in_flight: [usize; CLASSES],
 }
 
@@ -63,6 +72,9 @@ impl Default for Link {
             width: *WIDTHS.end(),
             commit_width: *WIDTHS.end(),
             slow_commit: None,
+            lookup_width: *WIDTHS.end(),
+            latency: Duration::ZERO,
+            quick_lookup: None,
             in_flight: [0; CLASSES],
         };
         Link { state: Mutex::new(state), turns: Default::default(), freed: Notify::new() }
@@ -70,12 +82,17 @@ impl Default for Link {
 }
 
 pub fn is_large_commit(class: Class, bytes: usize) -> bool {
-    class == Class::Commit && bytes >= LARGE_COMMIT_BYTES
+    class == Class::Commit && bytes >= LARGE_BYTES
+}
+
+fn is_large_lookup(class: Class, bytes: usize) -> bool {
+    class == Class::Lookup && bytes >= LARGE_BYTES
 }
 
 impl Link {
     pub async fn enter(&self, class: Class, bytes: usize) -> Transfer<'_> {
-        let _turn = match (class.can_wait() && bytes > 0) || is_large_commit(class, bytes) {
+        let is_large = is_large_commit(class, bytes) || is_large_lookup(class, bytes);
+        let _turn = match (class.can_wait() && bytes > 0) || is_large {
             true => Some(self.wait_for_room(class).await),
             false => None,
         };
@@ -85,6 +102,12 @@ impl Link {
 
     pub fn is_full(&self) -> bool {
         self.state.lock().width < WIDTHS.end() / 2
+    }
+
+    /// A lookup's copy would take the link from those that wait for it.
+    pub fn has_room_for_copy(&self, class: Class, bytes: usize) -> bool {
+        let state = self.state.lock();
+        !is_large_lookup(class, bytes) || state.in_flight[class as usize] < state.lookup_width
     }
 
     /// Zero unless commits were slow just before this one was `sent`, or have been since. A larger commit is given no
@@ -99,6 +122,7 @@ impl Link {
         let least = if class == Class::LogMerge { LEAST_FOR_MERGES } else { 0 };
         let has_room = |state: &State| match class {
             Class::Commit => state.in_flight[class as usize] < state.commit_width,
+            Class::Lookup => state.in_flight[class as usize] < state.lookup_width,
             _ => state.in_flight[..=class as usize].iter().sum::<usize>() < state.width.max(least),
         };
         loop {
@@ -112,14 +136,17 @@ impl Link {
 }
 
 impl Transfer<'_> {
-    /// The width settles where a fifth of the bytes queue.
-    pub fn note_success(&self, took: Duration) {
-        self.note_end(took);
-        let width = &mut self.link.state.lock().width;
+    /// The width settles where a fifth of the bytes queue. If a copy has won, the attempts before it were lost.
+    pub fn note_success(&self, took: Duration, winner_took: Duration) {
+        self.note_end(winner_took);
+        let State { width, latency, .. } = &mut *self.link.state.lock();
         *width = match took > QUEUED + transfer_time(self.bytes) {
             true => width.saturating_sub(self.bytes).max(*WIDTHS.start()),
             false => (*width + self.bytes / 4).min(*WIDTHS.end()),
         };
+        if self.bytes < LARGE_BYTES {
+            *latency = winner_took;
+        }
     }
 
     /// Also for one that was given up.
@@ -131,6 +158,16 @@ impl Transfer<'_> {
             state.commit_width = width.clamp(*WIDTHS.start(), *WIDTHS.end());
             state.slow_commit =
                 is_slow.then(|| SlowCommit { bytes: self.bytes, took, ended: Instant::now() });
+        } else if is_large_lookup(self.class, self.bytes) {
+            let (mut state, began) = (self.link.state.lock(), Instant::now().checked_sub(took));
+            let queued = took.saturating_sub(state.latency + transfer_time(self.bytes));
+            if queued < QUEUED {
+                state.lookup_width = (state.lookup_width / 4 * 5).min(*WIDTHS.end());
+                state.quick_lookup = state.quick_lookup.max(began);
+            } else if queued > SLOW_LOOKUP && state.quick_lookup < began {
+                // Had a later one been quick, the key would be slow and not the link.
+                state.lookup_width = (state.lookup_width / 2).max(LEAST_FOR_LOOKUPS);
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A request has a [`Class`], and goes through four steps:
 //! 1. It takes a place in its class's `window`, which narrows while the store throttles, or is slow in a large cluster.
-//! 2. If its class can wait, or it is a large commit, it waits for room on the node's `link`, which earlier classes get first.
+//! 2. If its class can wait, or it is a large commit or lookup, it waits for room on the node's `link`, which earlier classes get first.
 //! 3. It is sent. If it fails, it is sent again after a pause. Writes to one name keep their `pace`.
 //! 4. If it is slow, it is raced against one of a few `copies`. Those wait longer under throttling, and on a
 //!    full link.
@@ -10,6 +10,7 @@
 //! A request that someone waits for is given up after the store's deadline. A job's request has sixteen times
 //! as long, since its failure would waste thousands that succeeded. A large commit that has met no failure goes
 //! on while the store answers other requests: its bytes are probably moving, and would only be sent again.
+//! It may be lost all the same, so it has one copy, which is begun afresh from time to time.
 
 mod copies;
 mod link;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 pub use copies::is_copy_of_slow_request;
 use copies::{Copies, DELAYS, IS_COPY};
+use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use link::{Link, is_large_commit};
@@ -220,16 +222,19 @@ impl Traffic {
         let least_patience = |sent: Instant, copied: Instant| {
             let is_short = window.is_throttled() || link.is_full();
             let spacing = written.map_or(Duration::ZERO, |_| self.pacer.interval());
-            // Each copy slows the others down, so these get rarer.
-            let moving = (2 * link.commit_time(bytes, sent)).max(4 * copied.saturating_duration_since(sent));
+            // A copy may be moving too, so each is given longer than the last.
+            let age = copied.saturating_duration_since(sent);
+            let moving = (2 * link.commit_time(bytes, sent)).max((4 * age).min(self.deadline)).max(age / 4);
             let moving = moving.min(LONGEST_WITHOUT_COPY) * is_large_commit.into();
             spacing.max((DELAYS.end + 4 * transfer) * is_short.into()).max(moving)
         };
         let start = |is_copy| {
             written.inspect(|path| self.pacer.note_write(path));
-            IS_COPY.scope(is_copy, attempt()).map(move |result| (result, is_copy))
+            let began = Instant::now();
+            abortable(IS_COPY.scope(is_copy, attempt()).map(move |result| (result, is_copy, began)))
         };
-        let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start(false)]), Instant::now());
+        let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start(false).0]), Instant::now());
+        let mut only_copy = None::<AbortHandle>;
         let (mut deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
         let at_least_speed = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND);
         let mut moves_until = is_large_commit.then(|| sent + LONGEST_COMMIT.min(allowed + at_least_speed));
@@ -239,11 +244,12 @@ impl Traffic {
         loop {
             tokio::select! {
                 biased;
-                Some((result, is_copy)) = attempts.next() => match result {
-                    Ok(value) => {
+                Some(ended) = attempts.next() => match ended {
+                    Err(_replaced) => {}
+                    Ok((Ok(value), _, began)) => {
                         *self.last_success.lock() = Instant::now();
                         window.note_success(copied.elapsed());
-                        place.1.note_success(sent.elapsed());
+                        place.1.note_success(sent.elapsed(), began.elapsed());
                         if !is_noted {
                             copies.note_request(bytes, false);
                         }
@@ -252,7 +258,8 @@ impl Traffic {
                         }
                         return Ok(value);
                     }
-                    Err(error) => {
+                    Ok((Err(error), is_copy, _)) => {
+                        only_copy.take_if(|_| is_copy);
                         if self.note_failure(&error, written) {
                             window.note_refusal();
                             // Acknowledgements wait for these, so they are the first to find the quota back.
@@ -287,15 +294,20 @@ impl Traffic {
                             timeout_at(deadline, self.pacer.wait_for_turn(path)).await.map_err(crowded)?;
                         }
                         sent = Instant::now();
-                        attempts.push(start(false));
+                        attempts.push(start(false).0);
                     } else if Instant::now() < copy_due {
                         // Meanwhile its stalls have the node test the store.
                         next_attempt = if is_large_commit { copy_due.min(Instant::now() + DELAYS.end) } else { copy_due };
                         continue;
-                    } else if copies.try_spend(bytes) {
+                    } else if link.has_room_for_copy(class, bytes)
+                        && (only_copy.is_some() && sent.elapsed() >= self.deadline / 2 || copies.try_spend(bytes))
+                    {
                         metrics.store_hedges.inc();
                         metrics.store_hedged_bytes.inc_by(bytes as u64);
-                        attempts.push(start(true));
+                        let (copy, handle) = start(true);
+                        attempts.push(copy);
+                        only_copy.inspect(AbortHandle::abort);
+                        only_copy = is_large_commit.then_some(handle);
                     }
                     copied = Instant::now();
                     next_attempt = copied + patience;

@@ -156,8 +156,12 @@ impl Wire {
     }
 
     async fn upload(&self, node: &Traffic, class: Class, bytes: usize) -> Result<()> {
+        self.carry(node, Request { class, bytes, written: Some(&Path::from("a")) }).await
+    }
+
+    async fn carry(&self, node: &Traffic, request: Request<'_>) -> Result<()> {
         let send = || {
-            let wire = self.clone();
+            let (wire, bytes) = (self.clone(), request.bytes);
             async move {
                 let mut left = bytes as f64;
                 while left > 0.0 {
@@ -169,7 +173,7 @@ impl Wire {
                 Ok(())
             }
         };
-        node.run(Request { class, bytes, written: Some(&Path::from("a")) }, send).await
+        node.run(request, send).await
     }
 }
 
@@ -312,5 +316,61 @@ async fn a_lost_commit_is_copied_soon_although_an_earlier_one_was_slow() {
             }
         };
         tokio::select! { () = commits => {}, () = test_store => {} }
+    }
+}
+
+/// Runs `work` while the store answers small requests at once.
+async fn beside_small_reads<T>(node: &Traffic, work: impl Future<Output = T>) -> T {
+    let test_store = async {
+        loop {
+            node.run(READ, || async { Ok(()) }).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! { biased; never = test_store => never, done = work => done }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_lost_request_of_a_large_commit_costs_at_most_the_stores_deadline() {
+    for (bytes, lost) in [(100 << 10, 5), (8 << 20, 5), (8 << 20, 8)] {
+        let (node, path, sent, began) = (traffic(false), Path::from("a"), Mutex::new(0), Instant::now());
+        let attempt = || {
+            *sent.lock() += 1;
+            let is_lost = *sent.lock() <= lost;
+            async move { if is_lost { std::future::pending().await } else { Ok(()) } }
+        };
+        let commit = Request { class: Class::Commit, bytes, written: Some(&path) };
+        beside_small_reads(&node, node.run(commit, attempt)).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(7) * lost, "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_that_ask_for_more_than_the_link_carries_are_answered_at_its_rate() {
+    for (rate, bytes, readers) in [(4e6, 2 << 20, 40), (5e5, 200 << 10, 100), (40e6, 4 << 20, 200)] {
+        let (node, wire, read) = (traffic(false), Wire::new(rate), Mutex::new(0));
+        let keep_reading = async |_| loop {
+            let is_answered = wire.carry(&node, Request { bytes, ..READ }).await.is_ok();
+            *read.lock() += bytes * usize::from(is_answered);
+        };
+        let all = beside_small_reads(&node, join_all((0..readers).map(keep_reading)));
+        assert!(timeout(Duration::from_secs(100), all).await.is_err());
+        let share = *read.lock() as f64 / 100.0 / rate;
+        assert!(share > 0.7, "{share} of {rate} bytes a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_keys_and_a_slow_store_hold_no_lookup_back() {
+    for is_store_slow in [false, true] {
+        let (node, slow) = (traffic(false), Duration::from_secs(3));
+        let usual = if is_store_slow { slow } else { Duration::from_millis(30) };
+        let keep_reading = async |(bytes, latency)| loop {
+            let began = Instant::now();
+            node.run(Request { bytes, ..READ }, || sleep(latency).map(Ok)).await.unwrap();
+            assert!(began.elapsed() < latency + Duration::from_millis(10), "it has waited");
+        };
+        let readers = [(0, usual), (1 << 20, usual)].into_iter().chain([(1 << 20, slow); 6]);
+        assert!(timeout(Duration::from_secs(60), join_all(readers.map(keep_reading))).await.is_err());
     }
 }
