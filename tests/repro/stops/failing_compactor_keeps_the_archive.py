@@ -10,7 +10,6 @@ and no claim is ever 14 s old (compact/visit.rs, is_stuck). Only the log's merge
 Expected: the owner archives, and appends go on.
 --control refuses those reads, so that each job lasts long."""
 
-# Open: A compact node whose jobs fail quickly keeps the owner from archiving, and appends get 429 for good.
 # By hand: It takes five minutes and 1.5 GB of disk.
 
 import rig_arrow

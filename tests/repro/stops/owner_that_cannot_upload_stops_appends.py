@@ -10,7 +10,6 @@ is retried for 112 s (store/traffic/mod.rs, deadlines), and only a merge that is
 Expected: the compact node merges the log, and appends go on.
 --control gives the owner too little memory to merge its log."""
 
-# Open: An owner whose uploads fail keeps its log's merge from the compact nodes, and appends get 429.
 # By hand: It takes over a minute on a busy machine.
 
 import rig_arrow

@@ -10,6 +10,7 @@ mod jobs;
 mod merge;
 mod policy;
 mod stamina;
+mod standing;
 mod summary;
 mod visit;
 

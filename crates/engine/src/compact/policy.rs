@@ -65,7 +65,7 @@ pub fn is_behind(manifest: &Manifest, settings: &Settings) -> bool {
     manifest.backlog_percent(settings) >= CROWDED / 2
 }
 
-/// How long an owner waits for others to do what its appends will wait for.
+/// How long a node waits for another to do what appends will wait for.
 pub fn patience(settings: &Settings) -> Duration {
     2 * settings.store_deadline
 }
@@ -170,7 +170,7 @@ pub fn is_light(view: &View, settings: &Settings) -> bool {
     is_small(view.tail_bytes(), settings) && view.tail.len() < LIGHT_SLOTS.min(settings.backlog_slots / 4)
 }
 
-/// The slots at the start of the log that are due to become a run. Only the last may pass `room` bytes.
+/// The slots at the start of the log that are due to become a run.
 pub fn log_merge(view: &View, has_waited: bool, room: u64, settings: &Settings) -> Option<Range<u64>> {
     let floor = view.manifest.floor;
     let is_due = has_waited
@@ -179,13 +179,18 @@ pub fn log_merge(view: &View, has_waited: bool, room: u64, settings: &Settings) 
     if view.tail.is_empty() || !is_due || view.manifest.is_claimed(&(floor..u64::MAX)) {
         return None;
     }
-    let mut bytes = 0;
+    Some(first_slots(view, room, settings))
+}
+
+/// As many as one merge takes. Only the last may pass `room` bytes.
+pub fn first_slots(view: &View, room: u64, settings: &Settings) -> Range<u64> {
+    let (floor, mut bytes) = (view.manifest.floor, 0);
     let fits = |slot: &&Arc<Slot>| {
         let had_room = bytes < room.min(MOST_FILES_IN_A_LOG_MERGE * settings.file_bytes as u64);
         bytes += slot.bytes;
         had_room
     };
-    Some(floor..floor + view.tail.iter().take_while(fits).count() as u64)
+    floor..floor + view.tail.iter().take_while(fits).count() as u64
 }
 
 /// The slots of neighbouring runs that are due to become one.

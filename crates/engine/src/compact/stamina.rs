@@ -57,6 +57,12 @@ impl Stamina {
         self
     }
 
+    /// For a node that a job was taken from. The one that took it can work.
+    pub fn step_back(&mut self) {
+        self.stands_in_until = Instant::now();
+        self.note_merge(true);
+    }
+
     pub fn note_merge(&mut self, was_slow: bool) {
         if was_slow {
             self.rests_until = Instant::now() + self.next_rest;

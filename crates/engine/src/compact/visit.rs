@@ -2,9 +2,12 @@
 //!
 //! | duty | takes | stays |
 //! |---|---|---|
-//! | the owner | a busy log's merge, from its memory, unless that is small. All else only if its appends would soon wait for that, and then also what others have claimed and do not finish | while the log is busy |
+//! | the owner | a busy log's merge, from its memory, unless that is small. All else only if its appends would soon wait for that | while the log is busy |
 //! | the keeper | all that is left. It also collects garbage | until the partition has settled |
 //! | a helper | a large job that the keeper has offered, being busier | until that is published |
+//!
+//! A node may serve, and yet be unable to finish: the store may refuse it, or only its uploads. So the owner takes over
+//! any job that is overdue and holds up appends, and the keeper any such job of an owner's.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use rootline_protocol::{Result, Role};
 use tokio::time::{Instant, sleep};
 
 use super::stamina::Stamina;
+use super::standing::Standing;
 use super::{Chore, Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
@@ -60,6 +64,7 @@ struct Visit<'a> {
     /// It has offered a job to others, or is a helper that has not looked for one yet.
     may_take_large_job: bool,
     stamina: Stamina,
+    standing: Standing,
 }
 
 pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> Result<()> {
@@ -82,6 +87,7 @@ pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) ->
         has_merged: false,
         may_take_large_job: !is_keeper,
         stamina: Stamina::new(storage),
+        standing: Standing::new(compactor.membership.me.id),
     };
     loop {
         let pause = match visit.take_turn().await {
@@ -108,8 +114,10 @@ impl Visit<'_> {
             Role::Compact => Duty::Helper,
             _ => Duty::Owner,
         };
-        let is_merged_elsewhere =
-            !self.has_merged && policy::is_on_time(&known.manifest, &storage.runtime, settings);
+        let is_overdue = |claim| self.standing.is_overdue(&known.manifest, claim, settings);
+        let is_merged_elsewhere = !self.has_merged
+            && policy::is_on_time(&known.manifest, &storage.runtime, settings)
+            && !known.manifest.jobs.claims.iter().any(is_overdue);
         let follows_log = match duty {
             Duty::Owner => false,
             Duty::Keeper => !is_merged_elsewhere,
@@ -157,8 +165,16 @@ impl Visit<'_> {
             || duty == Duty::Owner
                 && (!self.stamina.watch_cpu(storage).is_resting() && !is_small_owner || is_alone);
         let room = if is_small_owner { compactor.budgets.log_input_bytes() } else { u64::MAX };
-        let log_merge = policy::log_merge(&view, self.last_merged().elapsed() >= interval, room, settings);
-        self.update(duty, &view, log_merge.filter(|_| takes_log).map(Work::Merge)).await?;
+        let is_stuck = |claim: &Claim<Work>| {
+            policy::is_log_merge(&view.manifest, &claim.work) && self.is_stuck(duty, &view, claim)
+        };
+        let log_merge = if view.manifest.jobs.claims.iter().any(is_stuck) {
+            Some(policy::first_slots(&view, room, settings))
+        } else {
+            policy::log_merge(&view, self.last_merged().elapsed() >= interval, room, settings)
+                .filter(|_| takes_log)
+        };
+        self.update(duty, &view, log_merge.map(Work::Merge)).await?;
 
         let known = partition.known();
         let (manifest, is_idle) = (&*known.manifest, self.worker.is_idle());
@@ -201,6 +217,18 @@ impl Visit<'_> {
         }
     }
 
+    /// Whether this node should take the claim's job over.
+    fn is_stuck(&self, duty: Duty, view: &View, claim: &Claim<Work>) -> bool {
+        let (membership, settings) = (&self.compactor.membership, &self.tree.storage.settings);
+        let roster = membership.roster();
+        let is_an_owners =
+            roster.serving().iter().any(|member| member.id == claim.holder && member.role != Role::Compact);
+        (duty == Duty::Owner || duty == Duty::Keeper && is_an_owners)
+            && roster.serves(membership.me.id)
+            && self.standing.is_overdue(&view.manifest, claim, settings)
+            && policy::holds_up_appends(view, &claim.work, settings)
+    }
+
     /// Publishes, revokes and claims.
     async fn update(&mut self, duty: Duty, view: &View, log_merge: Option<Work>) -> Result<()> {
         let (compactor, tree, partition) = (self.compactor, self.tree, &self.partition);
@@ -212,7 +240,9 @@ impl Visit<'_> {
             _ if policy::run_merge(&view.manifest, u64::MAX, settings).is_none() => 0,
             _ => levels::cursor(tree, view.key.number).await,
         };
-        let (may_take, has_offered) = (self.may_take_large_job, AtomicBool::new(false));
+        let stuck =
+            Vec::from_iter(view.manifest.jobs.claims.iter().filter(|claim| self.is_stuck(duty, view, claim)));
+        let (may_take, has_offered) = (self.may_take_large_job || !stuck.is_empty(), AtomicBool::new(false));
         let compact_nodes = roster.count(Role::Compact);
         // One that was slower than the log counts as twice as busy, whatever the cause.
         let load_percent = compactor.load.percent_with_another() << usize::from(self.stamina.is_resting());
@@ -246,14 +276,9 @@ impl Visit<'_> {
             async move { (job.await, counted).0 }
         };
         let is_lost = |claim: &Claim<Work>, seen| {
-            // A compact node may serve, and yet be unable to finish: the store may refuse it, or only its uploads.
-            let is_stuck = duty == Duty::Owner
-                && seen >= policy::patience(settings)
-                && roster
-                    .serving()
-                    .iter()
-                    .any(|member| member.id == claim.holder && member.role == Role::Compact)
-                && policy::holds_up_appends(view, &claim.work, settings);
+            // Its holder may have claimed it anew since the view.
+            let is_stuck =
+                stuck.iter().any(|stuck| (stuck.holder, &stuck.work) == (claim.holder, &claim.work));
             // A new member may be in the manifest before it is in the roster.
             is_stuck || seen >= settings.housekeeping_interval && !is_serving(claim.holder)
         };
@@ -278,6 +303,9 @@ impl Visit<'_> {
     }
 
     fn note_progress(&mut self, view: &View) {
+        if self.standing.note(&view.manifest) {
+            self.stamina.step_back();
+        }
         if self.end.0 != view.end() {
             self.end = (view.end(), Instant::now());
         }

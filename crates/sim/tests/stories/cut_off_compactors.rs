@@ -1,4 +1,4 @@
-//! Compact nodes that answer their peers, and can finish no job.
+//! Nodes that answer their peers, and can finish no job.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,4 +59,49 @@ fn appends_go_on_when_only_the_uploads_of_compact_nodes_fail() {
 #[test]
 fn an_owner_whose_cpu_is_full_stands_in_for_compact_nodes_that_are_cut_off() {
     stories(0..2, |world| async move { assert_appends_go_on(&world, 1, |_| true, true).await });
+}
+
+#[test]
+fn appends_go_on_when_each_job_of_a_compact_node_fails_at_once() {
+    stories(0..2, |world| async move {
+        let damage_patience = Settings::for_memory(1 << 30).damage_patience;
+        let settings = Settings { backlog_slots: 256, backlog_runs: 64, damage_patience, ..busy_logs() };
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let garbling = world.store.trap_all(Mishap::CorruptRead, |request| {
+            request.caller.starts_with("compact") && request.reads(Object::Data)
+        });
+        write(&tree, &mut Pen::start(&tree, 5).await, false).await;
+        garbling.release();
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn appends_go_on_when_only_the_owners_uploads_fail() {
+    stories(0..2, |world| async move {
+        let (_, tree) = scene_with(&world, [1, 1, 1], Settings { backlog_slots: 256, ..busy_logs() }).await;
+        let cut = world.store.trap_all(Mishap::Error, |request| {
+            request.caller.starts_with("ingest") && request.writes(Object::Data)
+        });
+        write(&tree, &mut Pen::start(&tree, 5).await, false).await;
+        cut.sprung().await;
+        cut.release();
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_merge_that_is_slow_on_every_node_is_not_passed_back_and_forth() {
+    stories(0..2, |world| async move {
+        let (_, tree) = scene_with(&world, [1, 1, 1], Settings { backlog_slots: 4096, ..busy_logs() }).await;
+        let slow = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Data));
+        let mut pen = Pen::start(&tree, 5).await;
+        keep_writing(&tree, &mut pen, 45).await;
+        let later = async { _ = keep_writing(&tree, &mut pen, 60).await };
+        let requests = world.store.requests_during(later).await;
+        let swaps = requests.iter().filter(|request| request.writes(Object::Manifest)).count();
+        assert!(swaps <= 2, "{swaps} swaps");
+        slow.release();
+        assert_intact(&tree).await;
+    });
 }
