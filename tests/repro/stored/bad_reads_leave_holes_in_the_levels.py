@@ -9,8 +9,6 @@ other, which moves the cursor on. Nothing records the gap, and the lag shows as 
 Expected: once the reads are whole again, the levels become whole.
 --control has those reads fail with an error."""
 
-# Open: Garbled reads of sound objects leave lasting holes in the levels.
-
 import rig_store
 from rig_arrow import *
 from rig_store import *

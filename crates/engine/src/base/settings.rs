@@ -97,6 +97,8 @@ pub struct Settings {
 
     /// A store request is retried for this long. It outlasts one stall of 5 s.
     pub store_deadline: Duration,
+    /// The levels are built past an object only once its reads have failed their checksums for this long.
+    pub damage_patience: Duration,
     /// Each holds a connection and its reply, or about 100 KB.
     pub store_reads_in_flight: usize,
     /// The store is known to take one write a second to a name. Otherwise a 429 tells.
@@ -219,6 +221,7 @@ impl Settings {
             descriptor_lifetime: Duration::from_secs(6),
             housekeeping_interval: Duration::from_millis(500),
             store_deadline: Duration::from_secs(7),
+            damage_patience: Duration::from_secs(300),
             store_reads_in_flight: (bytes / MIB).clamp(64, 2048) as usize,
             one_write_a_second: false,
             lookups_in_flight: 256,
@@ -253,6 +256,7 @@ impl Settings {
             },
             slot_bytes: 2048,
             idle_after: Duration::from_secs(10),
+            damage_patience: Duration::from_secs(5),
             merge_interval: Duration::from_millis(300),
             light_merge_interval: Duration::from_millis(500),
             merge_fan_in: 2,

@@ -83,6 +83,7 @@ impl Builder {
 
     /// Takes jobs until the levels hold all the tree's runs, or the tree is dropped.
     pub async fn build(&self, tree: &Arc<Tree>) -> Result<()> {
+        tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
         let offered = self.in_work.lock().entry(tree.id).or_default().offered.clone();
         let result = self.take_jobs(tree, &offered).await;
         self.in_work.lock().remove(&tree.id);

@@ -9,6 +9,7 @@ mod probe;
 mod replace;
 mod replies;
 mod slots;
+mod suspects;
 mod traffic;
 mod witness;
 
@@ -31,6 +32,7 @@ pub use replies::Throttling;
 use replies::found;
 use rootline_protocol::{Code, Error, Result, Role};
 pub use slots::Held;
+use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
 pub use traffic::{REWRITE_INTERVAL, is_copy_of_slow_request};
@@ -58,6 +60,7 @@ pub struct Store(Arc<Inner>);
 struct Inner {
     objects: Arc<dyn ObjectStore>,
     traffic: Traffic,
+    suspects: Suspects,
 }
 
 pub struct Fetched {
@@ -67,7 +70,11 @@ pub struct Fetched {
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, runtime: Runtime, settings: &Settings, role: Role) -> Self {
-        Store(Arc::new(Inner { objects, traffic: Traffic::new(runtime, settings, role) }))
+        Store(Arc::new(Inner {
+            objects,
+            traffic: Traffic::new(runtime, settings, role),
+            suspects: Suspects::default(),
+        }))
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -286,7 +293,7 @@ impl Store {
                 None => self.metrics().store_damaged_reads.inc(),
             };
         }
-        Err(Fault::Damaged(path.to_string()))
+        Err(self.judge_unreadable(path))
     }
 
     async fn write<T, F>(&self, class: Class, path: &Path, bytes: usize, attempt: impl Fn() -> F) -> Result<T>

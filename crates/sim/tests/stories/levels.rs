@@ -598,3 +598,34 @@ fn what_the_levels_cost_grows_only_with_the_logarithm_of_a_trees_age() {
         assert!(young.iter().zip(old).all(|(young, old)| old <= 3 * young), "{young:?} have become {old:?}");
     });
 }
+
+fn assert_no_hole_after_garbled_reads(spell: std::time::Duration) {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let garbling = world.store.trap_all(Mishap::CorruptRead, |request| {
+            let is_in_a_block = request.range.as_ref().is_some_and(|range| range.start > 0);
+            request.caller.starts_with("compact") && request.reads(Object::Data) && is_in_a_block
+        });
+        let (mut pen, garble) = (Pen::open(&tree, "query-0").await, async {
+            garbling.sprung().await;
+            tokio::time::sleep(spell).await;
+            garbling.release();
+        });
+        let (leaf, ()) = tokio::join!(biased; pen.write(600), garble);
+        fall_silent(&cluster).await;
+        assert_eq!(cluster.verify("main").await.unwrap().level_problems, [""; 0]);
+        assert_served_by_levels(&tree, leaf).await;
+    });
+}
+
+#[test]
+fn a_spell_of_garbled_reads_leaves_no_hole_in_the_levels() {
+    assert_no_hole_after_garbled_reads(Settings::tiny().damage_patience * 4 / 5);
+}
+
+/// Open: builders never come back to what they have passed over.
+#[test]
+#[should_panic(expected = "rows are missing")]
+fn garbled_reads_that_outlast_a_builders_patience_leave_no_hole_in_the_levels() {
+    assert_no_hole_after_garbled_reads(Settings::tiny().damage_patience * 6);
+}
