@@ -26,6 +26,10 @@ pub struct Cluster {
     pub excuses_corrupt: Mutex<bool>,
     /// Whether the store has lost writes, so that a node may say so and stop.
     pub excuses_stops: Arc<AtomicBool>,
+    /// Whether objects are being lost and put back, which writers wait for.
+    pub(crate) loses_objects: AtomicBool,
+    /// Whether the store may go back under a node that starts.
+    pub(crate) goes_back: AtomicBool,
     members: Mutex<BTreeMap<String, (Role, Process)>>,
 }
 
@@ -37,6 +41,8 @@ impl Cluster {
             settings: Mutex::new(settings),
             excuses_corrupt: Mutex::new(false),
             excuses_stops: Arc::default(),
+            loses_objects: AtomicBool::new(false),
+            goes_back: AtomicBool::new(false),
             members: Mutex::default(),
         });
         for (role, count) in [Role::Ingest, Role::Query, Role::Compact].into_iter().zip(counts) {
@@ -242,8 +248,7 @@ impl Cluster {
                 }
                 // The store has gone back between two writes of its probe.
                 Err(error)
-                    if self.excuses_stops.load(Ordering::Relaxed)
-                        && error.message.contains("racing writes") => {}
+                    if self.goes_back.load(Ordering::Relaxed) && error.message.contains("racing writes") => {}
                 Err(error) => assert!(error.is_retryable(), "{name} refuses a sound store: {error}"),
             }
             process.kill();

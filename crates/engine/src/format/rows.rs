@@ -208,19 +208,22 @@ mod tests {
 
     /// A page of a run of 450,000 nodes of 500 streams.
     #[test]
-    fn a_page_comes_back_whole_and_a_short_row_takes_under_eleven_bytes() {
+    fn a_page_comes_back_whole_and_its_rows_are_small() {
         let id = |node: u64| {
             id::new(3, 70_000 + (node % 500) as u32, (mix(node % 500) % 1_000_000 + node / 500) as u32)
         };
-        let keys = (0..450_000)
-            .map(|node| Term::key(7, node.to_string()).short().row(id(node)))
-            .sorted()
-            .collect_vec();
         let others = [[0, 0, 0], [0, 0, 9], [1, 5, 8], [1, 5, 8], [1, 6, 2], [2, 0, u64::MAX], [u64::MAX; 3]];
-        for rows in [&keys[5000..6024], &others, &[]] {
-            assert_eq!(decode_page(&encode_page(rows)).unwrap(), rows);
+        for (is_short, most_bytes) in [(false, 19), (true, 11)] {
+            let row = |node: u64| {
+                let term = Term::key(7, node.to_string());
+                if is_short { term.short() } else { term }.row(id(node))
+            };
+            let keys = (0..450_000).map(row).sorted().collect_vec();
+            for rows in [&keys[5000..6024], &others, &[]] {
+                assert_eq!(decode_page(&encode_page(rows)).unwrap(), rows);
+            }
+            let bytes = encode_page(&keys[5000..6024]).len();
+            assert!(bytes < most_bytes * 1024, "{bytes}");
         }
-        let bytes = encode_page(&keys[5000..6024]).len();
-        assert!(bytes < 11 * 1024, "{bytes}");
     }
 }

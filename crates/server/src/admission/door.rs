@@ -252,6 +252,7 @@ mod tests {
     async fn those_that_would_wait_in_vain_are_refused_early() {
         let (door, began) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
         let _ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
+        assert_eq!(door.state.lock().entered, door.bytes);
         let wait =
             |number| door.enter(Caller::named(number), usize::MAX).map(|_| began.elapsed().as_millis());
         let waits = async || join_all((0..100).map(wait)).await;

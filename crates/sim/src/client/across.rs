@@ -117,13 +117,25 @@ impl Tree {
         let (name, what, sent) = (self.name, ("counts", query), query.clone());
         let ask = move |node: Node| {
             let query = sent.clone();
-            async move { node.counts(name, query).await }
+            async move {
+                match node.counts(name, query).await {
+                    Err(refusal) if refusal.code == Code::TooLarge => Ok(Err(refusal)),
+                    reply => reply.map(Ok),
+                }
+            }
         };
-        let Some((began, counts)) = self.ask(what, query.selection.under.as_slice(), ask).await? else {
+        let Some((began, reply)) = self.ask(what, query.selection.under.as_slice(), ask).await? else {
             return Ok(Counts::default());
         };
         let mut model = self.model.lock();
         let [least, most] = bounds(&model, began).map(|ids| model.groups(&ids, query));
+        let counts = match reply {
+            Ok(counts) => counts,
+            Err(refusal) => {
+                assert_too_many_groups(&refusal.message, most.keys().map(|(kind, body)| kind.len() + body.as_ref().map_or(0, Vec::len)));
+                return Ok(Counts::default());
+            }
+        };
         let [least_total, most_total] =
             [&least, &most].map(|groups| groups.values().flatten().count() as u64);
         assert!((least_total..=most_total).contains(&counts.total), "the total of {what:?}: {counts:?}");
@@ -299,6 +311,15 @@ impl Tree {
         named.iter().filter(|_| is_certain).for_each(|&id| self.model.lock().learn_saved(id));
         Ok(is_certain.then_some((began, reply)))
     }
+}
+
+/// The refusal must name a limit that any node has, and groups with names of these lengths must pass it.
+fn assert_too_many_groups(message: &str, names: impl Iterator<Item = usize>) {
+    const LEAST_MIB: usize = 4;
+    const GROUP_BYTES: usize = 256;
+    let bytes: usize = names.map(|name| GROUP_BYTES + name).sum();
+    let mib = message.split_once(" MiB").and_then(|(before, _)| before.rsplit(' ').next()?.parse().ok());
+    assert!(mib.is_some_and(|mib: usize| mib >= LEAST_MIB && bytes > mib << 20), "{message:?} for {bytes} bytes");
 }
 
 /// The nodes that an answer must count, and those that it may.

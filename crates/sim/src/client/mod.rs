@@ -9,6 +9,7 @@ mod writes;
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -68,11 +69,6 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut()
             }
         }
     }
-}
-
-/// For a caller that waits until a lost object is put back.
-pub(crate) fn until_put_back(error: Error) -> Error {
-    if error.code == Code::Corrupt { Error::unavailable(error.message) } else { error }
 }
 
 impl Tree {
@@ -150,7 +146,10 @@ impl Tree {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         persist(|| async {
-            self.request(&self.cluster.any(), what, &request).await.1.map_err(until_put_back)
+            self.request(&self.cluster.any(), what, &request)
+                .await
+                .1
+                .map_err(|error| self.until_put_back(error))
         })
         .await
     }
@@ -173,6 +172,12 @@ impl Tree {
         let outcome = reply.as_ref().map(|_| ()).map_err(|error| (error.code, &error.message));
         self.world().note(format_args!("<- {via} {} {what:?}: {outcome:?}", self.name));
         (began, reply)
+    }
+
+    /// For a caller that waits until a lost object is put back.
+    pub(crate) fn until_put_back(&self, error: Error) -> Error {
+        let is_lost = error.code == Code::Corrupt && self.cluster.loses_objects.load(Relaxed);
+        if is_lost { Error::unavailable(error.message) } else { error }
     }
 
     /// Passes on an error that is `deserved`, retryable, or due to damage or to a drop.

@@ -37,6 +37,7 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
     }
     world.note(format_args!("== the store goes back by {lag:?}"));
     cluster.excuses_stops.store(true, Relaxed);
+    cluster.goes_back.store(true, Relaxed);
     *cluster.excuses_corrupt.lock() = true;
     *world.store.bucket.lock() = copy;
     let tree = lost.gone_back_to(&copied);
@@ -51,6 +52,7 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
     sleep(Duration::from_secs(1)).await;
     world.store.all_writes_landed().await;
     cluster.excuses_stops.store(false, Relaxed);
+    cluster.goes_back.store(false, Relaxed);
     cluster.restart_all().await;
 
     if overtakes && !persist(|| cluster.repair(tree.name)).await.expect("repairing").problems.is_empty() {

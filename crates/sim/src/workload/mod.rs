@@ -137,6 +137,7 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         *stage.has_damaged_levels.lock() = true;
     }
     cluster.excuses_stops.store(has_losses, Relaxed);
+    cluster.loses_objects.store(has_losses, Relaxed);
     *cluster.excuses_corrupt.lock() = has_losses;
     let (incidents, answered_reads) = play(stage.clone()).await;
     *cluster.excuses_corrupt.lock() = false;

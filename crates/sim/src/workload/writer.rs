@@ -9,7 +9,6 @@ use rootline_protocol::{Batch, Code, Event, NodeId, Payloads, Result};
 use tokio::time::{sleep, timeout};
 
 use super::{Stage, inputs};
-use crate::client::until_put_back;
 use crate::{Tree, persist};
 
 /// No stream gets this far.
@@ -169,9 +168,10 @@ impl Writer<'_> {
     async fn send(&self, ids: Range<NodeId>) -> Result<()> {
         sleep(self.tree.dice().delay(20)).await;
         // Later batches wait for this one.
-        let owner =
-            persist(|| async { self.tree.append(&self.via(), ids.clone()).await.map_err(until_put_back) })
-                .await?;
+        let owner = persist(|| async {
+            self.tree.append(&self.via(), ids.clone()).await.map_err(|error| self.tree.until_put_back(error))
+        })
+        .await?;
         *self.route.lock() = owner;
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use object_store::path::Path;
@@ -160,7 +160,8 @@ pub(super) async fn send<T: Send + 'static>(
 ) -> Result<T> {
     world.store.history.lock().push(request.clone());
     let (mishap, trap) = world.store.fate(&request, &world.dice);
-    let trip = Trip { world: world.clone(), request, mishap, trap };
+    let waiting = Arc::new(());
+    let trip = Trip { world: world.clone(), request, mishap, trap, caller: Arc::downgrade(&waiting) };
     if mishap == Some(Mishap::LandsLate) {
         world.spawn(trip.run(effect));
         sleep(world.dice.delay(100)).await;
@@ -178,6 +179,8 @@ struct Trip {
     request: Request,
     mishap: Option<Mishap>,
     trap: Option<Trap>,
+    /// Gone once the caller has given up.
+    caller: Weak<()>,
 }
 
 impl Trip {
@@ -203,7 +206,7 @@ impl Trip {
             }
             _ => effect(world, *mishap == Some(Mishap::CorruptRead)),
         };
-        if straggles && outcome.is_ok() {
+        if straggles && (held || self.caller.strong_count() == 0) && outcome.is_ok() {
             world.store.stragglers.lock().insert(request.key.to_string());
         }
         let status = match &outcome {

@@ -121,9 +121,11 @@ impl Costs {
         assert!(is_within, "{what}: {self:#?} against {young:#?}");
     }
 
-    /// The targets that an old tree misses.
-    pub fn assert_as_quick_as(&self, young: &Costs) {
+    pub fn assert_appends_as_cheap_as(&self, young: &Costs) {
         self.assert_within(young, 1.25, "an append's requests", &|costs| costs.append.requests);
+    }
+
+    pub fn assert_paths_as_quick_as(&self, young: &Costs) {
         self.assert_within(young, 1.25, "a path's rounds", &|costs| costs.path_rounds);
     }
 

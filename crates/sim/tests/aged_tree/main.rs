@@ -7,7 +7,7 @@
 mod costs;
 mod writer;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use cap::Cap;
@@ -25,6 +25,8 @@ static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 /// In days.
 const AGES: [(&str, u64); 4] = [("day", 1), ("week", 7), ("month", 30), ("year", 365)];
 const RUNS_A_DAY: u64 = 256;
+
+static YEAR: LazyLock<Vec<Costs>> = LazyLock::new(|| age_through(&AGES));
 
 fn settings() -> Settings {
     let production = Settings::for_memory(256 << 20);
@@ -57,15 +59,22 @@ fn settings() -> Settings {
 #[test]
 fn aged_tree() {
     let costs = age_through(&AGES[..2]);
-    costs[1].assert_as_quick_as(&costs[0]);
+    costs[1].assert_appends_as_cheap_as(&costs[0]);
+    costs[1].assert_paths_as_quick_as(&costs[0]);
 }
 
 #[test]
 #[ignore = "takes 10 minutes"]
 #[should_panic(expected = "an append's requests: ")] // A known issue.
-fn aged_tree_for_a_year() {
-    let costs = age_through(&AGES);
-    costs.iter().for_each(|later| later.assert_as_quick_as(&costs[0]));
+fn appends_after_a_year() {
+    YEAR.iter().for_each(|later| later.assert_appends_as_cheap_as(&YEAR[0]));
+}
+
+#[test]
+#[ignore = "takes 10 minutes"]
+#[should_panic(expected = "a path's rounds: ")] // A known issue.
+fn paths_after_a_year() {
+    YEAR.iter().for_each(|later| later.assert_paths_as_quick_as(&YEAR[0]));
 }
 
 fn age_through(ages: &[(&str, u64)]) -> Vec<Costs> {

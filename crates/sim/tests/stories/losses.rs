@@ -203,6 +203,9 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
             }
             pen.write_slowly(12).await;
             if object == Object::Slot {
+                cluster.restart_all().await;
+                fall_silent(cluster).await;
+                rootline_sim::workload::read_back(&tree).await;
                 assert!(cluster.verify("main").await.unwrap().problems[0].contains(&lost.key));
                 assert!(cluster.repair("main").await.unwrap().repairs[0].contains(&lost.key));
             }

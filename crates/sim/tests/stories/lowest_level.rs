@@ -72,8 +72,6 @@ async fn catch_up(world: &Arc<World>, event_bytes: usize) -> Vec<Request> {
     for tip in tips.into_iter().flatten().step_by(5) {
         assert!(reads_of(&cold_path(&tree, tip).await, Object::Spans) > 0);
     }
-    // A random question may group by body, which a node rightly refuses unless it has room for them all.
-    cluster.settings.lock().memory_bytes = 8 << 30;
     assert_intact(&tree).await;
     requests
 }

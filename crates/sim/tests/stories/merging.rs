@@ -9,7 +9,7 @@ use rootline_engine::Settings;
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Dice, Mishap, Request, World};
+use rootline_sim::world::{Mishap, Request, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -34,7 +34,7 @@ pub fn busy_logs() -> Settings {
 pub async fn keep_writing(tree: &Tree, pen: &mut Pen, seconds: usize) -> f64 {
     let mut worst = 0.0f64;
     for batch in 0..5 * seconds {
-        let (pause, body) = (tokio::time::sleep(Duration::from_millis(200)), noise(batch as u64 % 200));
+        let (pause, body) = (tokio::time::sleep(Duration::from_millis(200)), noise(tree, 3000));
         let mut payload = rootline_protocol::Payloads::default();
         payload.push(None, [rootline_protocol::Event { kind: "log", time: None, body: &body }]);
         let id = tree.model.lock().add(pen.stream, pen.tip, payload);
@@ -48,10 +48,8 @@ pub async fn keep_writing(tree: &Tree, pen: &mut Pen, seconds: usize) -> f64 {
     worst
 }
 
-/// 3,000 bytes that do not compress. There are few such bodies, so that a count by body fits in a node's memory.
-fn noise(seed: u64) -> Vec<u8> {
-    let dice = Dice::new(seed);
-    (0..375).flat_map(|_| dice.roll(0..u64::MAX).to_le_bytes()).collect()
+fn noise(tree: &Tree, bytes: usize) -> Vec<u8> {
+    (0..bytes / 16).flat_map(|_| tree.dice().roll(0..u128::MAX).to_le_bytes()).collect()
 }
 
 fn writers_of(requests: &[Request], sort: Object) -> BTreeSet<&str> {

@@ -317,23 +317,6 @@ async fn assert_recovers(tree: &Arc<Tree>, backup: Backup) {
     assert_intact(tree).await;
 }
 
-/// The same after a loss that the witnesses do not show, whose strays look like slots behind a hole.
-async fn assert_recovers_with_a_repair(tree: &Arc<Tree>, backup: Backup) {
-    tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
-    wait(1.0).await;
-    // Until the repair, the tree is the copy or `corrupt`. The checked client judges a description.
-    *tree.model.lock() = backup.1.clone();
-    *tree.cluster.excuses_corrupt.lock() = true;
-    tree.cluster.restart("query-0").await;
-    if let Err(refusal) = persist(|| tree.describe("query-0")).await {
-        assert_eq!(refusal.code, Code::Corrupt);
-    }
-    *tree.cluster.excuses_corrupt.lock() = false;
-    tree.cluster.kill("query-0");
-    assert_eq!(tree.cluster.repair("main").await.unwrap().problems, [""; 0]);
-    assert_recovers(tree, backup).await;
-}
-
 /// The owner is killed as soon as it notices, and the store changes under its requests with no error.
 #[test]
 fn a_restore_under_a_busy_owner_leaves_the_copy_and_no_late_acknowledgement() {
@@ -369,11 +352,7 @@ fn a_restore_under_a_busy_owner_leaves_the_copy_and_no_late_acknowledgement() {
             };
             let (_, in_copy) = futures::join!(join_all(write), restore);
             left_strays.fetch_or(world.commits().len() > in_copy, Ordering::Relaxed);
-            if age > 4.0 {
-                assert_recovers(&tree, backup).await;
-            } else {
-                assert_recovers_with_a_repair(&tree, backup).await;
-            }
+            assert_recovers(&tree, backup).await;
         });
         assert!(left_strays.load(Ordering::Relaxed), "no write landed past the restored log's end");
     }
@@ -403,7 +382,7 @@ fn a_write_that_a_restore_overtakes_carries_no_later_acknowledgement() {
         };
         let (_lost_with_the_rest, ()) = futures::join!(append_unchecked(&tree, &mut pen), overtake);
         append_unchecked(&tree, &mut pen).await.expect_err("no reader could find it");
-        assert_recovers_with_a_repair(&tree, backup).await;
+        assert_recovers(&tree, backup).await;
     });
 }
 
