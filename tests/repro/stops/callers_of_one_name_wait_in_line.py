@@ -10,8 +10,6 @@ a turn at the name without a deadline, and then writes without reading again. So
 Expected: all are answered within a few seconds.
 --control has a store without that limit."""
 
-# Open: On a store that takes one write a second to a name, those who open one named stream or create one tree together are answered 1.1 s apart.
-
 from rig import *
 
 CALLERS = 30

@@ -12,8 +12,6 @@ Expected: all partitions take appends within a few seconds.
 PREVIOUS_ROOTLINE names a build of 0.4.0. --control makes the tree with this release, so that it is only a restart."""
 
 # Needs: PREVIOUS_ROOTLINE
-# Open: After an upgrade on a store that takes one write a second to a name, a node's partitions of a tree resume 1.1 s apart.
-
 import rig
 from rig import *
 

@@ -6,7 +6,7 @@ use object_store::PutMode;
 use object_store::path::Path;
 use rootline_protocol::Result;
 
-use super::traffic::Class;
+use super::traffic::{Class, Request};
 use super::{Fetched, Store, checking_repeats};
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -17,6 +17,7 @@ use crate::format::record::Versioned;
 pub struct Held<T> {
     pub record: T,
     unchanged: PutMode,
+    is_own_write: bool,
 }
 
 impl Store {
@@ -59,26 +60,36 @@ impl Store {
     /// Reads a record that only repeats what others say. So one that is damaged counts as absent, and can be replaced.
     pub async fn hold<T: Versioned>(&self, path: &Path) -> Result<Held<T>> {
         let found = self.examine_in(Class::Record, path, |bytes| T::decode(&bytes)).await?;
-        Ok(Held { record: found.content.unwrap_or_default(), unchanged: found.unchanged })
+        Ok(Held {
+            record: found.content.unwrap_or_default(),
+            unchanged: found.unchanged,
+            is_own_write: false,
+        })
     }
 
-    /// Writes a record's next version. `None` if another write has come between, perhaps an attempt of this very call.
+    /// Writes a record's next version. `None` if another write may have come between, perhaps an attempt of this very call.
     /// After a failure, an attempt waits for `before_repeat`.
     pub async fn offer_record<T: Versioned, F>(
         &self,
         path: &Path,
-        Held { mut record, unchanged }: Held<T>,
+        Held { mut record, unchanged, is_own_write }: Held<T>,
         before_repeat: impl Fn() -> F,
     ) -> Result<Option<Held<T>>>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
+        let traffic = &self.0.traffic;
+        if is_own_write {
+            traffic.pacer.wait_for_turn(path).await;
+        } else if !traffic.pacer.take_turn(path).await {
+            return Ok(None);
+        }
         *record.version() += 1;
         let bytes = record.encode();
         let attempt = || self.clone().put_version(path.clone(), bytes.clone(), unchanged.clone());
-        let written =
-            self.write(Class::Commit, path, bytes.len(), checking_repeats(before_repeat, attempt)).await?;
-        Ok(written.map(|version| Held { record, unchanged: PutMode::Update(version) }))
+        let request = Request { class: Class::Commit, bytes: bytes.len(), written: Some(path) };
+        let written = traffic.run_in_turn(request, checking_repeats(before_repeat, attempt)).await?;
+        Ok(written.map(|version| Held { record, unchanged: PutMode::Update(version), is_own_write: true }))
     }
 
     /// The least time between two writes to a name.

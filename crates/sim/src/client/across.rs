@@ -132,7 +132,10 @@ impl Tree {
         let counts = match reply {
             Ok(counts) => counts,
             Err(refusal) => {
-                assert_too_many_groups(&refusal.message, most.keys().map(|(kind, body)| kind.len() + body.as_ref().map_or(0, Vec::len)));
+                assert_too_many_groups(
+                    &refusal.message,
+                    most.keys().map(|(kind, body)| kind.len() + body.as_ref().map_or(0, Vec::len)),
+                );
                 return Ok(Counts::default());
             }
         };
@@ -319,7 +322,10 @@ fn assert_too_many_groups(message: &str, names: impl Iterator<Item = usize>) {
     const GROUP_BYTES: usize = 256;
     let bytes: usize = names.map(|name| GROUP_BYTES + name).sum();
     let mib = message.split_once(" MiB").and_then(|(before, _)| before.rsplit(' ').next()?.parse().ok());
-    assert!(mib.is_some_and(|mib: usize| mib >= LEAST_MIB && bytes > mib << 20), "{message:?} for {bytes} bytes");
+    assert!(
+        mib.is_some_and(|mib: usize| mib >= LEAST_MIB && bytes > mib << 20),
+        "{message:?} for {bytes} bytes"
+    );
 }
 
 /// The nodes that an answer must count, and those that it may.
