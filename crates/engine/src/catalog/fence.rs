@@ -28,6 +28,14 @@ pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc
         let tree = tree.clone();
         async move { if kind == SlotKind::Close { tree.confirm_dropped().await } else { tree.confirm().await } }
     };
+    // A failure may be a restore under way, which has taken the slots that the fence would follow.
+    let look_again = || {
+        let (partition, is_wanted) = (partition.clone(), is_wanted());
+        async move {
+            is_wanted.await?;
+            if kind == SlotKind::Close { Ok(()) } else { partition.confirm_view(&Trace::default()).await }
+        }
+    };
     let failures = || partition.storage.metrics.store_errors.get();
     let earlier_failures = failures();
     let find_end = async {
@@ -51,10 +59,10 @@ pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc
             return Err(Error::unavailable("another node keeps writing to the partition's log"));
         }
         if failures() > earlier_failures {
-            is_wanted().await?;
+            look_again().await?;
         }
         let written_ms = partition.storage.runtime.unix_ms();
-        let won = partition.write_slot(File::fence(epoch, kind, written_ms), is_wanted).await?;
+        let won = partition.write_slot(File::fence(epoch, kind, written_ms), look_again).await?;
         // The slot may have been free only because it was collected. Then the floor has passed it.
         // A store that has the descriptor now can lose it only with the fence.
         (view, ()) = try_join(partition.prove_up_to_a_hole(&trace), is_wanted()).await?;
