@@ -1,10 +1,11 @@
-"""40 counts reach a query node together, and the store pauses for 2.5 s. They never end, and the node serves no large path meanwhile.
+"""40 counts reach a query node together, and the store pauses for 2.5 s. They stand still, and the node serves no large path meanwhile.
 
 Promises M6 (heavy queries get 429 or are finished), F8 and B7. A busy CPU does the same with no pause at the store, and 200 counts do it at 4 GiB.
 
 Cause: since 2c83a33, a query that proves heavy after 1.55 s waits for its place without a limit (`in_time` in query/admission.rs). A scan takes
 its room in the `loading` budget first, and holds it while it waits (`groups_of` in query/across/scan.rs). The waiting scans so hold the memory
-that those with the places need. In 0.4.0 their refusal freed it. Paths use the same budget. It lasts until the clients leave.
+that those with the places need. In 0.4.0 their refusal freed it. Paths use the same budget. It lasts until the clients leave,
+or the queries pass their deadline of 120 s.
 
 Expected: each count gets 200 or 429, and a path is served. --control asks only two counts.
 """
