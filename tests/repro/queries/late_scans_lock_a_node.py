@@ -10,8 +10,6 @@ or the queries pass their deadline of 120 s.
 Expected: each count gets 200 or 429, and a path is served. --control asks only two counts.
 """
 
-# Open: Scans that wait late for a place hold the memory of those that have one, so all stand still, and large paths get 429.
-
 from rig_arrow import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
