@@ -27,7 +27,7 @@ Only the second half of each row was built. The others were ruled out by arithme
 
 ## Measured
 
-`aged_tree_for_a_year` gives one partition 10.6 million files in 165,000 runs, in the simulation. These are the reads of a cold path of 9 nodes in 9 files,
+The year's run of `aged_tree` gives one partition 10.6 million files in 165,000 runs, in the simulation. These are the reads of a cold path of 9 nodes in 9 files,
 which is nearly all lookups:
 
 | the archive's tables | hour | day | month | year | year / hour |

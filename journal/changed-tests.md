@@ -6,6 +6,11 @@ It judged every change to an existing test, checker, audit or guard from 0.4.0 (
 and eight older commits that had had no check. Pure additions are left out. The rule: a fault test's limits, timing, workload and seed may not be changed to make it pass,
 a wrong test is replaced by one as strict, and a fix may record what it cost.
 
+**Since then,** the eleven weaker changes were undone. A second checker, a model that wrote none of it, read the result and found ten as strict as before. The links' limits were restored after that, as it asked,
+and seed 1000000000029 is [expected to fail](bug-large-events-on-very-slow-links.md). It also judged `many_small_trees_…`, which failed with 83,029 requests of 80,000, to show a recorded cost: the 7,161 for
+[watermarks](names-and-deletes.md#cost) now have a bound of their own, and at its request the others have 77,000. So the total may reach 85,000.
+Nobody has checked the change to `an_unlisted_root_has_its_key_as_written`, which expected `1`, `1.0` and `1.00` to be three roots.
+
 | test | change | verdict | why |
 |---|---|---|---|
 | `a_restore_under_a_busy_owner_…`, `a_write_that_a_restore_overtakes_…` | After a short loss they accept `corrupt`, and run a repair before they recover | **weaker** | That was a [recorded cost](bug-gap-reads-as-the-end.md) of 729e134. Since 6c2ac1d [only a writer with no record in the copy](strays-and-holes.md#what-needs-verify---repair) needs a repair, and these writers have one. Call `assert_recovers` again |

@@ -28,6 +28,8 @@ steps: a harmless write, a look at the store, and then the real write, condition
 On a busy partition the second write of one collection is the first of the next.
 
 ## Cost
+
+A small tree takes about 7 requests for its watermark until it has settled, beside 76 others. Histories of `many_small_trees_…` differ by 5 a tree, which is not explained; the one that was counted had a single sweep.
 - One or two small writes for each collection of a partition, and one more write for each partition of a dropped tree.
 - Two reads for each group of up to 16 deletes, which so take two round trips in place of one.
 - One read, beside the manifest's, when a node has not read that for 6 s.

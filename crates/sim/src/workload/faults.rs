@@ -109,8 +109,8 @@ pub(super) async fn strike(stage: &Arc<Stage>) -> u64 {
     *world.store.faults.lock() = StoreFaults { latency_ms: plan.store.latency_ms, ..StoreFaults::default() };
     *world.network.faults.lock() =
         NetworkFaults { latency_ms: plan.network.latency_ms, ..Default::default() };
-    limit_links(None);
     let count = join_all(incidents).await.len() as u64;
+    limit_links(None);
     stage.calm.notify_one();
     count
 }
@@ -197,7 +197,7 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
         Incident::FullLink => {
             world.network.links.limit(victim, Some(1000 * dice.skewed(1000)));
             over.await;
-            world.network.links.limit(victim, stage.plan.link.filter(|_| Instant::now() < stage.curtain));
+            world.network.links.limit(victim, stage.plan.link);
         }
         Incident::SlowMachine => {
             cluster.process(victim).set_step_time(Some(Duration::from_micros(50 * dice.skewed(400))));

@@ -79,7 +79,7 @@ fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
         assert!(watermarks < 8 * TREES, "{watermarks} requests for watermarks");
         let requests = all.len() - watermarks;
         println!("{requests} requests until {:?}", world.now());
-        assert!(requests < 80 * TREES && world.commits().is_empty(), "{requests} requests");
+        assert!(requests < 77 * TREES && world.commits().is_empty(), "{requests} requests");
     });
 }
 
