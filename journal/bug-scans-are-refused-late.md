@@ -14,4 +14,4 @@
 
 **Test.** `a_greedy_caller_leaves_a_place_and_a_wait_for_memory_ends_in_time`. The script `scans_refused_late` passed three runs of three, with every caller answered. Its slowest refusals took 2.9 to 3.5 s.
 
-**Still open.** That is within the script's 4 s, and not within the promised 2 s: a query that proves heavy late is refused late. With the first attempt, on a machine with a load of over 100 on 32 cores, the recorder's `overload` scenario (seed 1, a debug build) had 274 appends refused after up to 5.9 s with "too many appends in flight", and 43 queries after 2.0 to 2.9 s. The appends' cause was not traced. A forwarded append can wait at two doors before it meets that budget.
+**Still open.** That was within the script's first limit of 4 s, and is not within the promised 2 s, which it now demands: a query that proves heavy late is refused late. With the first attempt, on a machine with a load of over 100 on 32 cores, the recorder's `overload` scenario (seed 1, a debug build) had 274 appends refused after up to 5.9 s with "too many appends in flight", and 43 queries after 2.0 to 2.9 s. The appends' cause was not traced. A forwarded append can wait at two doors before it meets that budget.

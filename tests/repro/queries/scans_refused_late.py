@@ -1,8 +1,10 @@
 """128 callers send heavy questions across a tree to one query node of 256 MiB, beside light appends. The load has a core of its own.
 
-Expected (operating.md): heavy queries that find no room "get 429 within 2 s"; this allows 4 s. The node stays within a quarter
+Expected (operating.md): heavy queries that find no room "get 429 within 2 s". The node stays within a quarter
 over its --memory.
 """
+
+# Open: Under overload, some refusals take over 2 s.
 
 import random
 
@@ -75,11 +77,11 @@ threads = [threading.Thread(target=ask) for _ in range(128)] + [
 ]
 [t.start() for t in threads], [t.join() for t in threads]
 refusals, peak = sorted(r for r in replies if r[1] == 429), c.mib("query0")
-late = [r for r in refusals if r[0] > 4]
+late = [r for r in refusals if r[0] > 2]
 print(
     f"{sum(r[1] == 200 for r in replies)} answers and {len(refusals)} refusals; the slowest: {refusals[-3:]}"
 )
 verdict(
     late or peak > 1.25 * MEMORY,
-    f"{len(late)} refusals took over 4 s; the node peaked at {peak} MiB with --memory {MEMORY}MiB",
+    f"{len(late)} refusals took over 2 s; the node peaked at {peak} MiB with --memory {MEMORY}MiB",
 )
