@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. The suspect is that the broken keeper wins a job back, and that the owner then waits eight times as long for it.
 
-**Test.** `appends_go_on_in_every_history_when_only_the_uploads_of_compact_nodes_fail`, which runs twelve more seeds and is expected to fail.
+**Test.** `appends_go_on_in_every_history_when_only_the_uploads_of_compact_nodes_fail`, which is expected to fail. It runs seed 35, the first that does. Another change may give it another history: then search for a new one.

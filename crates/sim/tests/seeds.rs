@@ -9,8 +9,6 @@ use rootline_sim::world::Ending;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SEEDS_PER_THREAD: usize = 7;
-/// A known issue: large events on links of 40 kB/s.
-const SEED_THAT_FAILS: u64 = FIRST_SEED_WITH_LARGE_EVENTS + 29;
 
 fn endings(seeds: impl IntoIterator<Item = u64>) -> Vec<Ending<Tally>> {
     let start = |seeds: &[u64]| {
@@ -32,7 +30,7 @@ fn run(seeds: impl IntoIterator<Item = u64>) -> Tally {
 
 /// Seeds that did nothing would pass too.
 fn run_hundred_from(first: u64) {
-    let total = run((first..first + 100).filter(|&seed| seed != SEED_THAT_FAILS));
+    let total = run(first..first + 100);
     assert!(total.saved_nodes > 2000 && total.answered_reads > 1000 && total.incidents > 300, "{total:?}");
 }
 
@@ -54,12 +52,6 @@ fn a_hundred_seeds_with_nodes_of_other_clusters_keep_every_promise() {
 #[test]
 fn a_hundred_seeds_with_large_events_keep_every_promise() {
     run_hundred_from(FIRST_SEED_WITH_LARGE_EVENTS);
-}
-
-#[test]
-#[should_panic(expected = "service did not resume")]
-fn large_events_on_very_slow_links_are_searched_in_time() {
-    run([SEED_THAT_FAILS]);
 }
 
 #[test]

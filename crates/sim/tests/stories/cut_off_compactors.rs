@@ -56,6 +56,15 @@ fn appends_go_on_when_only_the_uploads_of_compact_nodes_fail() {
     });
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "no append is refused")]
+fn appends_go_on_in_every_history_when_only_the_uploads_of_compact_nodes_fail() {
+    stories(35..36, |world| async move {
+        assert_appends_go_on(&world, 1, |request| request.writes(Object::Data), false).await
+    });
+}
+
 #[test]
 fn an_owner_whose_cpu_is_full_stands_in_for_compact_nodes_that_are_cut_off() {
     stories(0..2, |world| async move { assert_appends_go_on(&world, 1, |_| true, true).await });
