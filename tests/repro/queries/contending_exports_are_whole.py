@@ -19,8 +19,14 @@ for i in range(3):
 
 def export(pause):
     connection, pieces = http.client.HTTPConnection(query[7:], timeout=120), []
+    give_up = time.time() + 100
     connection.request("GET", "/v1/trees/t/export")
-    reply = connection.getresponse()
+    # One caller has only so many places for exports.
+    while (reply := connection.getresponse()).status == 429 and time.time() < give_up:
+        print("refused:", reply.read())
+        time.sleep(0.25)
+        connection.request("GET", "/v1/trees/t/export")
+    assert reply.status == 200, reply.read()
     while piece := reply.read(3_000_000):
         pieces.append(piece)
         time.sleep(pause)
