@@ -1,0 +1,34 @@
+"""0.4.0 has imported a CSV export with `--null NA`, in which a body or a key is NA. The same command is run again with this release.
+
+It exits with 0, and every node is saved a second time.
+
+Promise: cli.md, "0.4.0 misread some files. A tree into which it has imported one refuses that file".
+Cause: 0.4.0 ignored `--null` in an export. source/csv/mod.rs now empties such a cell, and calls `set_former` only under a padded header.
+Expected: nothing is added.
+--control: the cell is NB.
+"""
+
+# Needs: PREVIOUS_ROOTLINE
+# Open: A CSV export with a cell that is the `--null` word is saved again in a tree into which 0.4.0 imported it with that option.
+
+from rig import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")
+url, bad = c.url("query0"), []
+cell = "NB" if "--control" in sys.argv else "NA"
+for tree, (key, body) in {"body": ("b", cell), "key": (cell, "x")}.items():
+    source, file = f"source-{tree}", f"{c.dir}/{tree}.csv"
+    must(url, "PUT", f"/v1/trees/{source}")
+    root = stream(url, source)
+    append(
+        url,
+        source,
+        [node(root, None, ("log", "boot"), key="a"), node(root + 1, root, ("log", body), key=key)],
+    )
+    words = ("import", tree, file, "--url", url, "--null", "NA")
+    for command in (("export", source, "--url", url, "-o", file), words):
+        subprocess.run([os.environ["PREVIOUS_ROOTLINE"], *command], env=KEYS, check=True)
+    code, _ = run(*words)
+    if (nodes := must(url, "GET", f"/v1/trees/{tree}")["nodes"]) != 2:
+        bad.append(f"in a {tree}: exit {code}, {nodes} nodes for 2")
+verdict(bad, "; ".join(bad))
