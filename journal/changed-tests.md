@@ -9,7 +9,7 @@ a wrong test is replaced by one as strict, and a fix may record what it cost.
 **Since then,** the eleven weaker changes were undone. A second checker, a model that wrote none of it, read the result and found ten as strict as before. The links' limits were restored after that, as it asked;
 one seed [failed with them for a time](bug-large-events-on-very-slow-links.md). It also judged `many_small_trees_…`, which failed with 83,029 requests of 80,000, to show a recorded cost: the 7,161 for
 [watermarks](names-and-deletes.md#cost) now have a bound of their own, and at its request the others have 77,000. So the total may reach 85,000.
-A tester found `an_unlisted_root_has_its_key_as_written` as strict on what its name says. Nobody has checked that the new script `contending_exports_are_whole` now retries a 429, which it had taken for a reply.
+A tester found `an_unlisted_root_has_its_key_as_written` as strict on what its name says. The new script `contending_exports_are_whole` took a 429 for a reply, and now retries it; a third checker found it as strict.
 
 | test | change | verdict | why |
 |---|---|---|---|
