@@ -9,7 +9,6 @@ Expected: nothing is added.
 """
 
 # Needs: PREVIOUS_ROOTLINE
-# Open: A padded CSV file with a quoted `--null` word that has an outer space is saved again in a tree into which 0.4.0 imported it.
 
 from rig import *
 

@@ -9,7 +9,6 @@ Expected: nothing is added.
 """
 
 # Needs: PREVIOUS_ROOTLINE
-# Open: A CSV export with a cell that is the `--null` word is saved again in a tree into which 0.4.0 imported it with that option.
 
 from rig import *
 

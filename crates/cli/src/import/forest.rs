@@ -4,6 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Payloads, limits};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::former::{self, Reading};
 use super::gathered::{Gathered, NODE_BYTES};
 use super::options::Roots;
 use super::order::{Fault, NONE};
@@ -17,13 +18,6 @@ const SMALL_NODE_BYTES: usize = 4 << 20;
 const NODE_COPIES: u64 = 6;
 /// What stands between the names in a cell with several parents.
 const PARENT_SEPARATORS: [char; 4] = [' ', ',', ';', '|'];
-
-/// 0.4.0 got some files wrong. Their nodes have another digest now, so only the former one shows that a tree has them.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reading {
-    Present,
-    Former,
-}
 
 /// The nodes, numbered in the order of their names.
 pub struct Nodes {
@@ -90,6 +84,10 @@ impl Nodes {
             }
             let Some(((_, number), encoded)) = next else { break };
             let row = postcard::from_bytes::<Row<'_>>(encoded)?.in_reading(reading);
+            if row.is_blank() {
+                were_misread = true;
+                continue;
+            }
             let node = current.get_or_insert_with(|| Gathered::new(&row, reading));
             node.add(&row, number, encoded, place, options)
                 .with_context(|| format!("{place} {}", row.place))?;
@@ -124,14 +122,22 @@ impl Nodes {
         progress: &Progress,
     ) -> Result<Vec<u32>> {
         let (mut parents, mut respelled) = (vec![NONE; self.count as usize], Sorter::new());
+        let mut were_misread = false;
         self.find_parents(children, &mut parents, progress, |parent, child, place, _| {
             let Some(written) = first_name(parent, options) else { return Ok(()) };
-            let whole = whole_float(written).with_context(|| format!("{} {place}", self.place))?;
+            let former = former::whole_float(written);
+            let whole = match reading {
+                Reading::Present => {
+                    whole_float(written).with_context(|| format!("{} {place}", self.place))?
+                }
+                Reading::Former => former,
+            };
+            were_misread |= whole != former;
             let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());
             respelled
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
-        let (mut orphans, mut were_misread) = (Sorter::new(), false);
+        let mut orphans = Sorter::new();
         self.find_parents(respelled, &mut parents, progress, |parent, child, place, written| match &options
             .roots
         {

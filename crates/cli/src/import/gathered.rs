@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use rootline_protocol::{Event, Payloads, limits};
 
 use super::Options;
-use super::forest::Reading;
+use super::former::Reading;
 use super::source::Row;
 
 /// A node must fit a batch, in which each event also takes a time and offsets.
@@ -67,10 +67,10 @@ impl Gathered {
                 self.place
             );
         }
-        self.check_same(row.key() == self.key())?;
+        let is_former = self.reading == Reading::Former;
+        self.check_same(is_former || row.key() == self.key())?;
         self.has_other_parents |= row.parent != self.parent;
         self.was_misread |= row.was_misread();
-        let is_former = self.reading == Reading::Former;
         if std::mem::replace(&mut self.export, row.export) != row.export && !is_former {
             self.check_repeat_is_whole()?;
             self.repeated = Some(0);

@@ -3,6 +3,7 @@
 
 mod copy;
 mod forest;
+mod former;
 mod gathered;
 mod memory;
 mod options;

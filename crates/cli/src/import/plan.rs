@@ -9,7 +9,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Batch, NodeId, Payloads, limits};
 
-use super::forest::{Nodes, Reading, by_former_names, numbered};
+use super::forest::{Nodes, by_former_names, numbered};
+use super::former::Reading;
 use super::order::{self, NONE};
 use super::source::{self, Row, Rows};
 use super::spill::{Cursor, DAMAGED, Records, Sorter, Spool};
@@ -47,13 +48,15 @@ impl Plan {
         memory.check(0, "an import")?;
         progress.begin("Reading", 0);
         let (mut rows, mut row_count, mut encoded) = (Sorter::new(), 0u64, Vec::new());
+        let mut has_rows = false;
         let mut add = |row: Row<'_>| {
             row_count += 1;
+            has_rows |= !row.is_blank();
             encoded.clear();
             rows.push(&numbered(row.name, row_count), postcard::to_io(&row, &mut encoded)?)
         };
         let place = source::read(file, &progress.bar, &mut Rows::new(options, memory, &mut add))?;
-        ensure!(row_count > 0, "it has no rows");
+        ensure!(has_rows, "it has no rows");
 
         let rows = rows.finish()?;
         let check_memory = |nodes: u32, memory_per_node: u64| {
@@ -88,7 +91,7 @@ impl Plan {
                     ensure!(
                         !has_begun(former)? || former == digest(&nodes, &parents, &positions)?,
                         "the tree has these nodes as Rootline 0.4.0 misread them: with NaN left out, a cell trimmed, \
-                         events doubled or a key respelled. Saved nodes cannot be mended, so import it into another tree"
+                         --null passed over, events doubled or a key respelled. Saved nodes cannot be mended, so import it into another tree"
                     );
                 }
                 Err(error) if error.chain().any(|cause| cause.is::<std::io::Error>()) => return Err(error),

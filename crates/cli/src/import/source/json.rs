@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 use super::header::{Column, Header};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, skip_while, unreadable};
+use crate::import::former::{self, Reading};
 use crate::import::spelling::whole_number;
 use crate::import::{Memory, Options};
 
@@ -208,7 +209,8 @@ impl Objects {
             let known =
                 header.columns.iter().zip(&fields.0).filter_map(|(column, field)| Some(((*column)?, field)));
             let value = |(column, (Text(name), value)): (Column, &(Text<'_>, &RawValue))| {
-                Ok((column, cell(column, as_written(value), options).with_context(|| name.to_string())?))
+                let cell = cell(column, as_written(value), options, Reading::Present);
+                Ok((column, cell.with_context(|| name.to_string())?))
             };
             let mut values = known
                 .filter(|(column, _)| *column != Column::Events)
@@ -216,15 +218,14 @@ impl Objects {
                 .collect::<Result<Vec<_>>>()?;
             // A data frame's empty cell, in a row that can have no body.
             let has = |wanted| values.iter().any(|(column, cell)| *column == wanted && !cell.is_empty());
-            let mut is_nan = fields.get(header, Column::Body).is_some_and(|body| as_written(body) == "NaN");
+            let is_nan = fields.get(header, Column::Body).is_some_and(|body| as_written(body) == "NaN");
             if is_nan && (has(Column::BodyBase64) || !(has(Column::Kind) || options.kind.is_some())) {
                 values.retain(|(column, _)| *column != Column::Body);
-                is_nan = false;
             }
             let former = |&(column, _): &(Column, _)| {
-                let written = as_written(fields.get(header, column)?);
-                let former = if column == Column::Body { is_nan.then_some("") } else { bare_power(written) };
-                Some((column, former?))
+                let written = Some(as_written(fields.get(header, column)?));
+                let no_text = written.filter(|written| !written.starts_with('"'))?;
+                Some((column, cell(column, no_text, options, Reading::Former).ok()?))
             };
             let former = Vec::from_iter(values.iter().filter_map(former));
             anyhow::Ok((values, former))
@@ -254,15 +255,8 @@ impl Objects {
     }
 }
 
-/// An object's cells, and those that 0.4.0 read otherwise.
-type Values<'a> = (Vec<(Column, Cow<'a, str>)>, Vec<(Column, &'a str)>);
-
-/// A number such as `1e5`, alone or first in a list, which 0.4.0 left as written.
-fn bare_power(json: &str) -> Option<&str> {
-    let first = json.trim_start_matches('[').split([',', ']']).next()?.trim();
-    let is_number = first.starts_with(|c: char| c == '-' || c.is_ascii_digit());
-    (is_number && first.contains(['e', 'E']) && !first.contains(['.', '+'])).then_some(first)
-}
+/// An object's cells, and those that 0.4.0 may have read otherwise.
+type Values<'a> = (Vec<(Column, Cow<'a, str>)>, Vec<(Column, Cow<'a, str>)>);
 
 fn with<'a>(mut cells: Cells<'a>, (values, former): &'a Values<'_>) -> Cells<'a> {
     former.iter().for_each(|(column, value)| cells.set_former(*column, value.as_bytes()));
@@ -271,11 +265,12 @@ fn with<'a>(mut cells: Cells<'a>, (values, former): &'a Values<'_>) -> Cells<'a>
 }
 
 /// A string's text. Any other value stays as written, so a body may be JSON and a key a number.
-pub fn cell<'a>(column: Column, json: &'a str, options: &Options) -> Result<Cow<'a, str>> {
+pub fn cell<'a>(column: Column, json: &'a str, options: &Options, reading: Reading) -> Result<Cow<'a, str>> {
     Ok(match json.as_bytes() {
         b"null" => "".into(),
         // Its syntax is checked, so only an escape that names no character can fail.
         [b'"', ..] => serde_json::from_str::<Text<'_>>(json).ok().context(LONE_SURROGATE)?.0,
+        b"NaN" if reading == Reading::Former => "".into(),
         _ if column == Column::Body => json.into(),
         b"NaN" => "".into(),
         [b'[', ..] if column == Column::ParentKey => {
@@ -285,9 +280,13 @@ pub fn cell<'a>(column: Column, json: &'a str, options: &Options) -> Result<Cow<
                 parents.iter().all(|parent| !parent.get().starts_with('[')),
                 "it must be a string or a number"
             );
-            parents.first().map_or(Ok("".into()), |first| cell(column, first.get(), options))?
+            parents.first().map_or(Ok("".into()), |first| cell(column, first.get(), options, reading))?
         }
         [b'[' | b'{', ..] => bail!("it must be a string or a number"),
-        _ => whole_number(json)?.map_or(json.into(), |whole| whole.to_string().into()),
+        _ => match reading {
+            Reading::Present => whole_number(json)?,
+            Reading::Former => former::whole_float(json),
+        }
+        .map_or(json.into(), |whole| whole.to_string().into()),
     })
 }

@@ -7,7 +7,7 @@ use rootline_protocol::{Event, limits};
 use serde::{Deserialize, Serialize};
 
 use super::header::{Column, Links};
-use crate::import::forest::Reading;
+use crate::import::former::Reading;
 use crate::import::{Memory, Options, spelling};
 
 /// One row as written. A null or absent cell is empty.
@@ -31,9 +31,17 @@ impl<'a> Cells<'a> {
         self.former[column as usize] = Some(cell);
     }
 
-    /// Only if it differs.
-    fn former(&self, column: Column) -> Option<&'a [u8]> {
-        self.former[column as usize].filter(|&former| former != self.get(column))
+    /// Only if they differ.
+    fn former(&self) -> Option<Cells<'a>> {
+        let differs = |(former, cell): (&Option<&[u8]>, &&[u8])| former.is_some_and(|former| former != *cell);
+        self.former.iter().zip(&self.cells).any(differs).then(|| {
+            let cells = std::array::from_fn(|column| self.former[column].unwrap_or(self.cells[column]));
+            Cells { cells, ..*self }
+        })
+    }
+
+    fn is_blank(&self) -> bool {
+        self.cells.iter().all(|cell| cell.trim_ascii().is_empty())
     }
 
     pub fn has_event(&self) -> bool {
@@ -52,7 +60,7 @@ impl<'a> Cells<'a> {
 }
 
 /// A node, with one of its events or none.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Row<'a> {
     /// The line or row number, for messages.
     pub place: u64,
@@ -80,14 +88,16 @@ struct Former<'a> {
     #[serde(borrow)]
     key: RowKey<'a>,
     kind: &'a str,
+    time: Option<i64>,
     /// Only if it differs.
     #[serde(borrow)]
     body: Option<&'a serde_bytes::Bytes>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 enum RowKey<'a> {
     /// In an edge list.
+    #[default]
     SameAsName,
     Exported(Option<&'a str>),
 }
@@ -100,14 +110,19 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// Such a row is kept only for its other reading.
+    pub fn is_blank(&self) -> bool {
+        self.name.is_empty()
+    }
+
     pub fn was_misread(&self) -> bool {
         self.former.is_some()
     }
 
     pub fn in_reading(self, reading: Reading) -> Row<'a> {
         match (reading, self.former) {
-            (Reading::Former, Some(Former { name, parent, key, kind, body })) => {
-                Row { name, parent, key, kind, body: body.map_or(self.body, |body| body), ..self }
+            (Reading::Former, Some(Former { name, parent, key, kind, time, body })) => {
+                Row { name, parent, key, kind, time, body: body.map_or(self.body, |body| body), ..self }
             }
             _ => self,
         }
@@ -154,10 +169,38 @@ impl<'a> Rows<'a> {
         Rows { options, memory, sink, path: PathEnd::default() }
     }
 
-    /// Checks the row and passes it on, unless it is blank.
+    /// Checks the row and passes it on, unless it is blank in both readings.
     pub fn emit(&mut self, cells: &Cells<'_>, links: Links, place: u64) -> Result<()> {
-        if cells.cells.iter().all(|cell| cell.trim_ascii().is_empty()) {
-            return Ok(());
+        let mut above = "";
+        if links == Links::Order && !cells.is_blank() {
+            let text = |column| cells.text(column, limits::KEY_BYTES);
+            above = self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?;
+        }
+        let (mut decoded, mut former_decoded) = (Vec::new(), Vec::new());
+        let mut row = Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? };
+        // If this fails, 0.4.0 refused the file.
+        if let Some(former) = cells.former()
+            && let Ok(Row { name, parent, key, kind, time, body, .. }) =
+                Row::of(&former, links, above, self.options, &mut former_decoded)
+        {
+            let body = (body != row.body).then(|| body.into());
+            row.former = Some(Former { name, parent, key, kind, time, body });
+        }
+        if row.is_blank() && !row.was_misread() { Ok(()) } else { (self.sink)(row) }
+    }
+}
+
+impl<'a> Row<'a> {
+    /// `above` is the node before it in an exported path, and `decoded` takes a body in base64.
+    fn of(
+        cells: &Cells<'a>,
+        links: Links,
+        above: &'a str,
+        options: &'a Options,
+        decoded: &'a mut Vec<u8>,
+    ) -> Result<Self> {
+        if cells.is_blank() {
+            return Ok(Row::default());
         }
         let text = |column| cells.text(column, limits::KEY_BYTES);
         ensure!(cells.get(Column::Events).is_empty(), "events must be a list of objects, in JSON or Parquet");
@@ -165,9 +208,7 @@ impl<'a> Rows<'a> {
         let (name, parent) = match links {
             Links::Keys => (key, text(Column::ParentKey)?),
             Links::Ids => (text(Column::Id)?, text(Column::Parent)?),
-            Links::Order => {
-                (text(Column::Id)?, self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?)
-            }
+            Links::Order => (text(Column::Id)?, above),
         };
         let (key, naming) = match links {
             Links::Keys => (RowKey::SameAsName, "key"),
@@ -175,20 +216,20 @@ impl<'a> Rows<'a> {
         };
         ensure!(!name.is_empty(), "the {naming} is empty; every row names its node");
 
-        let time = spelling::time(text(Column::Time)?.trim(), self.options.time_unit)?;
-        let decoded =
+        let time = spelling::time(text(Column::Time)?.trim(), options.time_unit)?;
+        *decoded =
             BASE64_STANDARD.decode(cells.get(Column::BodyBase64)).context("body_base64 is not base64")?;
         let mut body = cells.get(Column::Body);
         if !decoded.is_empty() {
             ensure!(body.is_empty(), "the row has both a body and a body_base64");
-            body = &decoded;
+            body = decoded;
         }
         let limit = limits::BODY_BYTES;
         ensure!(body.len() <= limit, "the body has {} bytes, and the limit is {limit}", body.len());
 
         let mut kind = utf8(cells.get(Column::Kind))?;
         if kind.is_empty() && (time.is_some() || !body.is_empty()) {
-            kind = self.options.kind.as_deref().filter(|kind| !kind.is_empty()).context(
+            kind = options.kind.as_deref().filter(|kind| !kind.is_empty()).context(
                 "the row has a time or a body but no kind; to make such rows events, add --kind KIND",
             )?;
         }
@@ -196,33 +237,7 @@ impl<'a> Rows<'a> {
         ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
         ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
         let export = (links != Links::Keys).then_some(cells.part);
-        let mut row = Row { place, name, parent, export, key, kind, time, body, former: None };
-        if Column::ALL.iter().any(|&column| cells.former(column).is_some()) {
-            row.former = Some(Former::of(&row, cells, links, self.options)?);
-        }
-        (self.sink)(row)
-    }
-}
-
-impl<'a> Former<'a> {
-    fn of(row: &Row<'a>, cells: &Cells<'a>, links: Links, options: &'a Options) -> Result<Self> {
-        let text = |column| utf8(cells.former(column).unwrap_or(cells.get(column)));
-        let (name, parent) = match links {
-            Links::Keys => (text(Column::Key)?, text(Column::ParentKey)?),
-            Links::Ids => (text(Column::Id)?, text(Column::Parent)?),
-            Links::Order => (row.name, row.parent),
-        };
-        let key = match row.key {
-            RowKey::SameAsName => RowKey::SameAsName,
-            RowKey::Exported(_) => {
-                RowKey::Exported(Some(text(Column::Key)?).filter(|key| cells.has_key || !key.is_empty()))
-            }
-        };
-        let (mut kind, body) = (text(Column::Kind)?, cells.former(Column::Body));
-        if kind.is_empty() && (row.time.is_some() || !body.unwrap_or(row.body).is_empty()) {
-            kind = options.kind.as_deref().unwrap_or_default();
-        }
-        Ok(Former { name, parent, key, kind, body: body.map(Into::into) })
+        Ok(Row { place: 0, name, parent, export, key, kind, time, body, former: None })
     }
 }
 

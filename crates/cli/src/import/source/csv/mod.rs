@@ -19,9 +19,9 @@ use self::quoting::Dialect;
 use super::header::{Column, Header, Links};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
-use crate::import::Options;
 use crate::import::options::Roots;
 use crate::import::spelling::whole_float;
+use crate::import::{Options, former};
 use crate::output::from_spreadsheet_text;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -129,6 +129,7 @@ impl Table {
         for (column, cell) in self.header.columns.iter().zip(&*record) {
             let Some(column) = *column else { continue };
             let mut cell = utf8(cell)?;
+            cells.set_former(column, self.former_cell(column, cell, rows.options).as_bytes());
             if rows.options.null.as_deref() == Some(cell) {
                 cell = "";
             } else if links != Links::Keys {
@@ -141,12 +142,18 @@ impl Table {
             } else if rows.options.null.is_none() {
                 self.null_words.note(column, cell, line)?;
             }
-            if self.padding.is_some() {
-                cells.set_former(column, cell.trim_ascii().as_bytes());
-            }
             cells.set(column, cell.as_bytes());
         }
         rows.emit(&cells, links, line)
+    }
+
+    /// 0.4.0 also trimmed a quoted cell, and applied `--null` neither to a key nor to an export.
+    fn former_cell<'a>(&self, column: Column, cell: &'a str, options: &Options) -> &'a str {
+        match if self.padding.is_some() { cell.trim_ascii() } else { cell } {
+            cell if self.header.links != Links::Keys => former::from_spreadsheet_text(cell),
+            cell if column != Column::Key && options.null.as_deref() == Some(cell) => "",
+            cell => cell,
+        }
     }
 
     fn check_length(&self, record: &ByteRecord) -> Result<()> {

@@ -9,19 +9,14 @@ use arrow_array::{Array, ArrayRef, Float64Array, LargeBinaryArray, MapArray};
 use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow_schema::{ArrowError, DataType, Field, FieldRef};
 
-pub fn json_text(array: &ArrayRef) -> Result<LargeBinaryArray> {
-    encode_all(array, EncoderOptions::default().with_encoder_factory(Arc::new(Lossless)))
-}
+use crate::import::former::Reading;
 
-/// What 0.4.0 read, if that may differ from the [`json_text`].
-pub fn former_json_text(array: &ArrayRef, json: &LargeBinaryArray) -> Option<LargeBinaryArray> {
-    let has = |word: &str| memchr::memmem::find(json.value_data(), word.as_bytes()).is_some();
-    (has("NaN") || has("Infinity")).then(|| encode_all(array, EncoderOptions::default()).ok())?
-}
-
-fn encode_all(array: &ArrayRef, options: EncoderOptions) -> Result<LargeBinaryArray> {
+pub fn json_text(array: &ArrayRef, reading: Reading) -> Result<LargeBinaryArray> {
     let field = Arc::new(Field::new("", array.data_type().clone(), true));
-    let options = options.with_explicit_nulls(true);
+    let mut options = EncoderOptions::default().with_explicit_nulls(true);
+    if reading == Reading::Present {
+        options = options.with_encoder_factory(Arc::new(Lossless));
+    }
     let mut encoder = make_encoder(&field, array, &options)?;
     let encode = |index| {
         array.is_valid(index).then(|| {
