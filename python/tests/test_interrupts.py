@@ -127,6 +127,23 @@ def test_a_node_that_meets_a_close_is_saved_or_refused(tree: Tree) -> None:
             without_hanging(functools.partial(meet, at, close_is_outer))
 
 
+def test_a_callback_that_meets_a_close_runs_and_holds_up_no_later_close(tree: Tree) -> None:
+    def meet(at: int) -> None:
+        w, handed = tree.writer(in_flight=1, linger=math.inf), list[object]()
+        future = w.durable(w.append(None))
+
+        def close() -> None:
+            w.close()
+            w._outbox.callbacks.thread.join()
+
+        interrupted(lambda: future.add_done_callback(handed.append), at, close)
+        w.close()
+        assert handed == [future]
+
+    for at in range(1, 200, 3):
+        without_hanging(functools.partial(meet, at))
+
+
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")  # It meets destructors too.
 def test_an_interrupted_query_leaves_the_client_sound(tree: Tree) -> None:
     with tree.writer() as w:

@@ -24,7 +24,7 @@ class Agenda:
         #: By node, and then by order of asking. Whoever takes a call out of its list makes it.
         self._heap: list[tuple[int, int, list[Callable[[], None]]]] = []
         self._asked = itertools.count()
-        self._is_calling = False
+        self._is_calling = self._is_over = False
         self.thread = exits.WriterThread(self._run, name)
 
     def add(self, node: int, call: Callable[[], None]) -> None:
@@ -40,19 +40,19 @@ class Agenda:
         return node < senders.durable_until or senders.has_ended() or senders.given_up is not None
 
     def is_idle(self) -> bool:
-        return not (self._has_due_call() or self._is_calling)
+        """A call that was added as the thread ended stays in the heap, though its caller has made it."""
+        return self._is_over or not (self._has_due_call() or self._is_calling)
 
     def _has_due_call(self) -> bool:
         return any(self.is_due(node) for node, _, _ in self._heap[:1])
 
     def _run(self) -> None:
-        has_ended = False
-        while not has_ended:
+        while not self._is_over:
             self._senders.bell.wait_for(lambda: self._has_due_call() or self._senders.has_ended())
             has_ended, self._is_calling = self._senders.has_ended(), True
             while self._has_due_call():
                 _call_once(heapq.heappop(self._heap)[2])
-            self._is_calling = False
+            self._is_over, self._is_calling = has_ended, False
             self._senders.bell.ring()
 
 
