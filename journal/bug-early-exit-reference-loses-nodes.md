@@ -2,17 +2,18 @@
 
 **Found by:** an earlier tester of the clients' fixes, a model.
 
-**How it showed.** A closure held `os._exit` from before `import rootline`. Calling it ended the process with 0 and without its nodes.
+**How it showed.** A closure held `os._exit` from before `import rootline`, or the call was `os._exit(work())`, where `work` first imports the client. The process ended
+with 0 and without its nodes.
 
-**Cause.** Only modules' names were wrapped.
+**Cause.** Only names were wrapped, and the function has no hook and raises no audit event.
 
-**Fix.** The garbage collector names the other holders, and closures and default arguments get the wrapper too.
+**Fix.** `redirect.py` changes the function object itself, so it does not matter who holds it. Its C code becomes `PyObject_Vectorcall`, and its `self` a callable module
+that holds the wrapper. No callback of `ctypes` is involved, so exceptions pass as usual. The same goes for `execv` and `execve`.
 
-**Cost.** Two scans of the heap on import: one took 0.02 s with pandas loaded, and 0.1 s with ten million lists.
+**Cost.** It leans on the layout of CPython's function objects, which is checked first, and was tried on 3.11 and 3.14. Where the check fails, or there is no global lock, only
+the name in `os` is wrapped. The function's hash changes, so a set that held it before the import no longer finds it; `os.supports_fd` is mended.
 
-**Test.** `test_an_exit_that_a_function_took_before_the_import_saves`.
+**Tests.** `test_an_exit_that_was_looked_up_before_the_import_saves` and `test_the_functions_that_end_a_process_are_otherwise_as_they_were`.
 
-**On the way.** **Still open:** a reference in a running frame, as in `os._exit(work())` where `work` first imports the client. Python code cannot reach a
-frame's stack, and `os._exit` runs no hook and raises no audit event. Only overwriting the C function's pointer would reach it, at the risk of a crash. Objects'
-attributes and containers are left too: in a class a wrapper would become a method. `test_an_exit_that_was_looked_up_before_the_import_saves_or_fails` is
-expected to fail.
+**On the way.** The first fix asked the garbage collector for the holders, and reached closures and default arguments, but no running frame, container or attribute. A profile
+function would see the call, but slows the whole program and has only one slot. With a plain function as `self`, `os._exit` would no longer be pickled by its name.

@@ -10,8 +10,7 @@
 hash of `multiprocessing`'s key; the first process looks there after its workers have ended, and fails. A pipe would not reach a spawned worker, and a variable
 in the environment would reach unrelated programs.
 
-**Cost.** A program fails for any worker's loss, even one whose status it has read. Still out of reach: an earlier reference to `_exit` outside a module's
-names, since that call has neither a hook nor an audit event; a first process that never imports the client; and a temporary folder that cannot be written. In
-the last two the worker still prints its loss.
+**Cost.** A program fails for any worker's loss, even one whose status it has read. Later fixes reach [any earlier reference](bug-early-exit-reference-loses-nodes.md)
+to `_exit`, and [a first process that never imports the client](bug-pool-owner-without-the-client.md). Where no temporary folder can be written, the loss is only printed.
 
 **Test.** `test_an_exit_that_was_imported_earlier_saves_too` and `test_a_workers_loss_fails_the_program`; the script `unclosed_writer_ends_with_status_0`.

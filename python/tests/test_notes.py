@@ -46,6 +46,74 @@ def test_an_exit_that_a_function_took_before_the_import_saves(tree: Tree, proxy:
     assert tree.describe().nodes == 1
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "os._exit(work() or 0)",
+        "os.execv(sys.executable, work() or ['python', '-c', ''])",
+        "os.execve(sys.executable, work() or ['python', '-c', ''], env={})",
+        "import functools; leave = [functools.partial(os._exit, status=0)]; work(), leave[0]()",
+        "Ends = type('Ends', (), {'now': os._exit}); work(), Ends().now(0)",
+        "end = os._exit; os._exit = lambda status: end(status); os._exit(work() or 0)",
+    ],
+)
+def test_an_exit_that_was_looked_up_before_the_import_saves(tree: Tree, proxy: Proxy, text: str) -> None:
+    assert (has_failed(text, proxy.url, tree), tree.describe().nodes) == (False, 1)
+    refuse_appends(proxy, 409, "conflict")
+    assert has_failed(text, proxy.url, tree)
+
+
+def test_the_functions_that_end_a_process_are_otherwise_as_they_were(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    import gc, inspect, pickle, weakref
+    ends = [os._exit, os.execv, os.execve]
+    look = lambda f: (repr(f), inspect.signature(f), f.__doc__, pickle.dumps(f), f in os.supports_fd)
+    looks = lambda: list(map(look, ends))
+    before, reference = looks(), weakref.ref(os._exit)
+    import rootline
+    gc.collect()
+    assert looks() == before and reference() is os._exit
+    for _ in range(1000):
+        try:
+            os.execv("/", ["/"])
+        except PermissionError:
+            pass
+    worker = multiprocessing.get_context("spawn").Process(target=os._exit, args=[7])
+    worker.start(), worker.join()
+    assert worker.exitcode == 7
+    """
+    assert not has_failed(text, proxy.url, tree)
+
+
+POOLS = {
+    "pool": "with context.Pool(1, maxtasksperchild=1) as pool: assert pool.map(eval, [task] * 2) == [7, 7]",
+    "initializer": "with context.Pool(1, eval, [task]) as pool: assert pool.apply(int) == 0",
+    "executor": "with Executor(1, context) as pool: assert list(pool.map(eval, [task] * 2)) == [7, 7]",
+    "nested": "with Executor(1, context) as pool: pool.submit(exec, pool_of_task, {}).result()",
+}
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+@pytest.mark.parametrize("pool", POOLS)
+def test_a_workers_loss_fails_a_program_that_never_imports_the_client(
+    tree: Tree, proxy: Proxy, pool: str, method: str, is_lost: bool
+) -> None:
+    if is_lost:
+        refuse_appends(proxy, 409, "conflict")
+    work = START + "work(); setattr(sys, f'writer_{id(w)}', w)"
+    task = f"exec({work!r}, {{}}) or 7"
+    pool_of_task = f"import multiprocessing as m\nwith m.Pool(1) as pool: pool.apply(eval, [{task!r}])"
+    text = f"""
+    from concurrent.futures import ProcessPoolExecutor as Executor
+    context, task, pool_of_task = multiprocessing.get_context({method!r}), {task!r}, {pool_of_task!r}
+    {POOLS[pool]}
+    assert "rootline" not in sys.modules
+    """
+    assert has_failed(text, proxy.url, tree) == is_lost
+    assert (tree.describe().nodes == 0) == is_lost
+
+
 def test_a_workers_loss_fails_a_program_that_has_changed_its_temporary_folder(
     tree: Tree, proxy: Proxy, tmp_path: Path
 ) -> None:
@@ -71,7 +139,9 @@ def test_a_workers_loss_fails_its_own_program_among_two_with_one_authkey(tree: T
     assert has_failed(text, proxy.url, tree)
 
 
-@pytest.mark.parametrize("text", ["import rootline; work_in_a_pool()", "work_in_a_pool(); import rootline"])
+@pytest.mark.parametrize(
+    "text", ["import rootline; work_in_a_pool()", "work_in_a_pool(); import rootline", "work_in_a_pool()"]
+)
 def test_a_workers_loss_fails_a_program_whose_temporary_folder_takes_no_file(
     tree: Tree, proxy: Proxy, text: str
 ) -> None:

@@ -12,7 +12,6 @@ Any other death by a signal is a failure already. A worker's loss also fails the
 
 import atexit
 import functools
-import gc
 import multiprocessing.util
 import os
 import sys
@@ -20,11 +19,11 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from rootline import notes, workers
+from rootline import lookout, notes, workers
 from rootline.errors import BadRequest
+from rootline.redirect import redirect
 
 CALLBACK_THREAD = "rootline-callbacks"
 #: Grows whenever a callback on such a thread returns, or appends while the process ends.
@@ -39,9 +38,6 @@ _reporting = threading.RLock()
 _endings: dict[object, float] = {}
 _SIGTERM = object()
 _is_saving_over = False
-
-#: In a list, where `_wrap_everywhere` does not find it.
-_unwrapped = [os._exit]
 
 
 class WriterThread(threading.Thread):
@@ -87,7 +83,9 @@ def will_save_again() -> bool:
 def watch(save: Callable[[], None]) -> bool:
     """Says whether it is called even if a pool ends the process."""
     _savers.add(save)
-    return not workers.is_worker() or _sigterm.catch()
+    if not notes.has_reader():
+        lookout.post(notes.__file__)
+    return not notes.is_worker() or _sigterm.catch()
 
 
 def unwatch(save: Callable[[], None]) -> None:
@@ -99,7 +97,7 @@ def unwatch(save: Callable[[], None]) -> None:
 
 
 def _needs_sigterm() -> bool:
-    return bool(_savers) and workers.is_worker()
+    return bool(_savers) and notes.is_worker()
 
 
 def report_loss(message: str) -> None:
@@ -144,7 +142,7 @@ def _save() -> bool:
 
 def _report_workers() -> None:
     for pid in notes.take():
-        report_loss(f"the worker {pid} may have lost nodes or their hand-overs")
+        report_loss(notes.WORKERS_LOSS.format(pid))
 
 
 def _fail_if_lost() -> None:
@@ -153,7 +151,7 @@ def _fail_if_lost() -> None:
         for output in (sys.stdout, sys.stderr):
             with suppress(Exception):
                 output.flush()
-        _unwrapped[0](1)
+        _exit_now(1)
 
 
 def _save_for_good(ending: object) -> bool:
@@ -184,7 +182,7 @@ def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(end)
     def wrapper(*arguments: Any, **named: Any) -> Any:
         with _ending():  # An `exec` that fails comes back.
-            if _save() and not workers.flush_queues() and workers.is_worker():
+            if _save() and not workers.flush_queues() and notes.is_worker():
                 report_loss("what the last callbacks put into a queue may be lost, since nobody reads it")
             _fail_if_lost()
             return end(*arguments, **named)
@@ -192,25 +190,18 @@ def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def _wrap_everywhere(*ends: Callable[..., Any]) -> None:
-    """Also where they are kept already: in modules' names, in closures and in default arguments."""
-    holders = gc.get_referrers(*ends)  # Before the wrappers are among them.
-    containers = [each for each in holders if type(each) in (tuple, dict) and each is not ends]
-    wrappers = {id(end): _saving_first(end) for end in ends}
-
-    def wrap_values(names: dict[str, Any]) -> None:
-        names.update({name: wrappers[id(old)] for name, old in names.copy().items() if id(old) in wrappers})
-
-    for module in sys.modules.copy().values():
-        if issubclass(type(module), ModuleType):
-            wrap_values(object.__getattribute__(module, "__dict__"))  # `vars` would load a lazy module.
-    for holder in holders + gc.get_referrers(*containers):
-        if type(holder) is CellType:
-            holder.cell_contents = wrappers.get(id(holder.cell_contents), holder.cell_contents)
-        elif type(holder) is FunctionType:
-            wrap_values(holder.__kwdefaults__ or {})
-            if any(id(old) in wrappers for old in holder.__defaults__ or ()):
-                holder.__defaults__ = tuple(wrappers.get(id(old), old) for old in holder.__defaults__ or ())
+def _save_before(name: str) -> Callable[..., Any]:
+    """Returns the function of `os` that does not save."""
+    end: Callable[..., Any] = getattr(os, name)
+    # It is hashed by what it points to.
+    can_take_fd = end in os.supports_fd
+    os.supports_fd.discard(end)
+    built_in = getattr(sys.modules[os.name], name)  # Another library may have wrapped `end` around it.
+    if not (original := redirect(built_in, _saving_first)):
+        setattr(os, name, _saving_first(end))
+    if can_take_fd:
+        os.supports_fd.add(getattr(os, name))
+    return original or end
 
 
 def _before_queues_close() -> None:
@@ -219,7 +210,7 @@ def _before_queues_close() -> None:
 
 
 def _after_workers_end() -> None:
-    if not workers.is_worker():
+    if not notes.is_worker():
         _fail_if_lost()
 
 
@@ -237,10 +228,11 @@ def _forget_parent() -> None:
     _reporting, _is_saving_over = threading.RLock(), False
 
 
-# On import and not with the first writer: `os._exit(work())` looks the function up before the work.
-_sigterm = workers.Sigterm(_needs_sigterm, _at_sigterm, _unwrapped[0])
+_exit_now = _save_before("_exit")
+_save_before("execv")
+_save_before("execve")
+_sigterm = workers.Sigterm(_needs_sigterm, _at_sigterm, _exit_now)
 atexit.register(_at_exit)
-_wrap_everywhere(os._exit, os.execv, os.execve)
 _add_finalizers()
 multiprocessing.util.register_after_fork(_sigterm, _add_finalizers)  # A worker starts without finalizers.
 if hasattr(os, "register_at_fork"):

@@ -1,17 +1,18 @@
 """How a worker, whose status a pool ignores, tells the program's first process of a loss.
 
 A note is an empty file named `ADDRESSEE-PID-BIRTH-TOPIC`. The first process fails at its end if one is left.
+If it never imports the client, its `lookout` runs this file instead, which so imports none of the others.
 """
 
 import hashlib
 import itertools
 import multiprocessing
 import os
+import sys
 from contextlib import suppress
 from pathlib import Path
 
-from rootline.workers import is_worker
-
+WORKERS_LOSS = "the worker {} may have lost nodes or their hand-overs"
 #: The topic of a loss that is certain. Any other is an unsaved batch, which a live worker may yet save.
 LOST = "lost"
 #: The addressee for a worker that was started before the first process imported the client.
@@ -19,6 +20,17 @@ _IMPORTER = "importer"
 _IMPORTED_BY = os.getpid()
 #: Not `tempfile.gettempdir`, which takes a lock that SIGTERM's handler could find held.
 _TEMPORARY = str(Path(os.environ.get("TMPDIR") or os.environ.get("TEMP") or "/tmp").absolute())
+
+
+def is_worker() -> bool:
+    # A spawned worker has no parent yet while it imports the main module.
+    is_starting = getattr(multiprocessing.current_process(), "_inheriting", False)
+    return is_starting or multiprocessing.parent_process() is not None
+
+
+def has_reader() -> bool:
+    """Whether the first process is known to have imported the client."""
+    return _address()[0] != _IMPORTER
 
 
 def leave(topic: str) -> Path | None:
@@ -115,6 +127,21 @@ def _take_an_address() -> None:
         _inherited()["rootline"] = os.urandom(8).hex(), _TEMPORARY
 
 
-_take_an_address()
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_take_an_address)  # A plain fork answers only for its own workers.
+def _fail_if_any_is_left() -> None:
+    if losers := take():
+        for output in (sys.stdout, sys.stderr):
+            with suppress(Exception):
+                output.flush()
+        for pid in losers:
+            with suppress(OSError):
+                os.write(2, f"rootline: {WORKERS_LOSS.format(pid)}\n".encode())
+        os._exit(1)
+
+
+if __name__ == "__main__":
+    _fail_if_any_is_left()
+else:
+    _take_an_address()
+    if hasattr(os, "register_at_fork"):
+        # A plain fork answers only for its own workers.
+        os.register_at_fork(after_in_child=_take_an_address)

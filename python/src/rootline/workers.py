@@ -25,12 +25,6 @@ _C_SIGNALS: Any = vars(signal)["_signal"]
 _set_handler, _set_wakeup_fd = _C_SIGNALS.signal, signal.set_wakeup_fd
 
 
-def is_worker() -> bool:
-    # A spawned worker has no parent yet while it imports the main module.
-    is_starting = getattr(multiprocessing.current_process(), "_inheriting", False)
-    return is_starting or multiprocessing.parent_process() is not None
-
-
 def flush_queues() -> bool:
     """A queue's `put` only fills a buffer. Its one public flush closes it, but an `exec` may come back."""
 
