@@ -15,8 +15,14 @@
 | a space, `-` or a word for a root in CSV | exact, as text | the column is text in Polars and DuckDB too, and no root is null |
 | `-1` for a root in CSV | exact | `parent IS NULL` silently finds no root |
 | `""` for a root in JSON | exact, as text beside a numeric `id` | the same, and a line is no longer a node of the HTTP reply |
+| an id with `_` between its digits, in hexadecimal, or followed by a space that is not ASCII, in CSV | exact, as text | text in Polars too, and the documented `dtype={"parent": "UInt64"}` fails |
+| an id with `+`, leading zeros, `.0` or a tab in CSV; with `_` in JSON | rounds | |
 
-So each cure gives a wrong answer to programs that follow the docs of 0.4.0. Ids below 2^53 would cure it, but stored trees have larger ones.
+The cases are complete. pandas keeps a column with a missing value from floats only if some cell is no number to it. That cell is a root's or a child's. If a root's, the root is not
+missing, and `parent IS NULL` silently finds none. If a child's, the `dtype` that 0.4.0 documents refuses the file, since it must parse that cell. JSON has no such spelling for a child: pandas
+gives its text to Python's `float`, which takes all decimal digits that `int` does.
+
+So each cure breaks programs that follow the docs of 0.4.0 and are exact today. Ids below 2^53 would cure it, but stored trees have larger ones.
 
 **What is exact.** Parquet, which is the default, and the `dtype` options in [python.md](../docs/python.md#pandas).
 
