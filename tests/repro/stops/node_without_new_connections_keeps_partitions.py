@@ -1,7 +1,7 @@
 """F3: "A node that is unreachable ... loses its partitions within 5 s". One that takes no new connection keeps them for good.
 
 An ingest node stops taking new connections, and its open ones go on. A stateful firewall's new rule does that, and so does
-a certificate that expires or a name that no longer resolves. Here a forwarder at its advertised address stops listening.
+a name that no longer resolves. Here a forwarder at its advertised address stops listening.
 No client and no other node can reach it, and each append to its streams gets 503, beside two sound ingest nodes.
 
 Cause: the coordinator's probe (engine/src/cluster/membership/answer.rs) reuses one open connection five times a second,
@@ -11,7 +11,7 @@ What the others find out (`Way::None` in cluster/messenger.rs) reaches no coordi
 Expected: its partitions move, and the append is saved. --control also breaks the open connections.
 """
 
-# Open: An ingest node that takes no new connection, as when its certificate has expired, keeps its partitions, and their appends fail.
+# Open: An ingest node that takes no new connection, as behind a firewall's new rule, keeps its partitions, and their appends fail.
 
 import contextlib
 import socket
