@@ -18,6 +18,10 @@ const SMALL_NODE_BYTES: usize = 4 << 20;
 const NODE_COPIES: u64 = 6;
 /// What stands between the names in a cell with several parents.
 const PARENT_SEPARATORS: [char; 4] = [' ', ',', ';', '|'];
+/// In a child's record, marks a parent that came from a list.
+const FROM_LIST: &str = "list";
+/// There, stands for a name that was cut from a cell which may be one name.
+const IN_DOUBT: &str = "";
 
 /// The nodes, numbered in the order of their names.
 pub struct Nodes {
@@ -78,7 +82,11 @@ impl Nodes {
                 largest = largest.max(payload.bytes_of(0..1).len());
                 payloads.push(unnumbered(&numbered(&node.name, 0)).0, payload.bytes_of(0..1))?;
                 if !node.parent.is_empty() {
-                    children.push(&numbered(&node.parent, count.into()), &node.place.to_be_bytes())?;
+                    let origin = if node.has_parent_list { FROM_LIST } else { "" };
+                    children.push(
+                        &numbered(&node.parent, count.into()),
+                        &[&node.place.to_be_bytes(), origin.as_bytes()].concat(),
+                    )?;
                 }
                 count += 1;
             }
@@ -123,8 +131,14 @@ impl Nodes {
     ) -> Result<Vec<u32>> {
         let (mut parents, mut respelled) = (vec![NONE; self.count as usize], Sorter::new());
         let mut were_misread = false;
-        self.find_parents(children, &mut parents, progress, |parent, child, place, _| {
-            let Some(written) = first_name(parent, options) else { return Ok(()) };
+        self.find_parents(children, &mut parents, progress, |cell, child, place, origin| {
+            let (first, is_one_name) =
+                (first_name(cell, options), origin == FROM_LIST && reading == Reading::Present);
+            let written = if is_one_name { cell } else { first };
+            were_misread |= written != first;
+            if written.trim().is_empty() || is_null_word(written) {
+                return Ok(());
+            }
             let former = former::whole_float(written);
             let whole = match reading {
                 Reading::Present => {
@@ -134,6 +148,12 @@ impl Nodes {
             };
             were_misread |= whole != former;
             let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());
+            // A root without a row gets this key, so it needs to be certain.
+            let written = if reading == Reading::Present && written != cell && may_be_one_name(cell) {
+                IN_DOUBT
+            } else {
+                written
+            };
             respelled
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
@@ -143,6 +163,13 @@ impl Nodes {
         {
             Some(Roots::Parent(none)) if parent == none => Ok(()),
             Some(Roots::Unlisted) => {
+                ensure!(
+                    written != IN_DOUBT,
+                    "{} {place}: the parent of {:?} may be the root {parent:?} and further parents, or one root whose key \
+                     only begins so; give that root a row",
+                    self.place,
+                    self.name(child)?
+                );
                 were_misread |= written != parent;
                 let key = if reading == Reading::Former { parent } else { written };
                 orphans.push(&numbered(parent, child.into()), key.as_bytes())
@@ -296,12 +323,19 @@ pub fn by_former_names(rows: &Records) -> Result<Records> {
     sorted.finish()
 }
 
-/// The name in a parent's cell that is no node's name; `None` for no parent.
-fn first_name<'a>(mut parent: &'a str, options: &Options) -> Option<&'a str> {
-    if options.first_parent {
-        parent = parent.split(PARENT_SEPARATORS).find(|name| !name.is_empty()).unwrap_or_default();
-    }
-    (!parent.trim().is_empty() && !is_null_word(parent)).then_some(parent)
+/// The name in a parent's cell that is no node's name.
+fn first_name<'a>(cell: &'a str, options: &Options) -> &'a str {
+    if options.first_parent { names_in(cell).next().unwrap_or_default() } else { cell }
+}
+
+fn names_in(cell: &str) -> impl Iterator<Item = &str> {
+    cell.split(PARENT_SEPARATORS).filter(|name| !name.is_empty())
+}
+
+/// Numbers and hashes, as in a commit's parents, are each a name. `seed 1` may be one.
+fn may_be_one_name(cell: &str) -> bool {
+    names_in(cell).count() > 1
+        && !names_in(cell).all(|name| name.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
 fn advice_on_missing(parent: &str) -> String {

@@ -17,6 +17,7 @@ pub struct Gathered {
     /// Only where it is not the name, as in an export.
     pub other_key: Option<Option<String>>,
     pub parent: String,
+    pub has_parent_list: bool,
     /// Of its first row.
     pub place: u64,
     /// The encoded rows that have an event, with their numbers.
@@ -38,6 +39,7 @@ impl Gathered {
             name: row.name.into(),
             other_key: (row.key() != Some(row.name)).then(|| row.key().map(String::from)),
             parent: row.parent.into(),
+            has_parent_list: row.has_parent_list,
             place: row.place,
             rows: Vec::new(),
             event_bytes: 0,

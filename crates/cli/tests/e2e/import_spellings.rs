@@ -106,3 +106,43 @@ async fn numbers_that_lost_digits_are_refused() {
         world.program().fails(&["import", "t", "file"], 1, &["line", "lost digits"]).await;
     }
 }
+
+#[tokio::test]
+async fn what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_not() {
+    const PATH: &str = "depth,id,key,kind,time,body,body_base64";
+    let world = World::start().await;
+    let program = world.program();
+    let siblings = |last: u8| {
+        let (root, child) = ("2253278781595470000", "227129318010495000");
+        format!("{PATH},parent\n0,{root},,,,,,\n1,{child}0,,k,,a,,{root}\n1,{child}{last},,k,,b,,{root}\n")
+    };
+    let line_end = |file: String| [file.clone(), file + "\n"];
+    let rows = |rows: [&str; 2]| rows.map(|rows| format!("{CSV}{rows}\n"));
+    let further = |name| format!("key,parent_key,kind,time,{name}\na,,k,1,2\n");
+    let cases = [
+        (line_end("key,parent_key,kind,body,time\na,,k,x".into()), "", "cut short"),
+        (line_end(format!("{PATH},parent\n0,1,,,,,,\n1,2,,k,,x,,")), "", "cut short"),
+        (line_end(format!("{PATH}\n0,1,,k,,,")), "", "cut short"),
+        ([siblings(0), siblings(1)], "", "lost digits"),
+        ([1, 0].map(|depth| format!("{PATH}\n0,7,,k,,a,\n{depth},7,,k,,b,\n")), "", "lost digits"),
+        (rows(["z,seed 1", "z,seed 1\nseed 1,"]), "--roots unlisted --first-parent", "give that root a row"),
+        (rows(["z,x y", "z,0c1f 77ab"]), "--roots unlisted --first-parent", "give that root a row"),
+        (
+            [further("Time"), further("Time").replace(",time,", ",body,")],
+            "--columns skip=Time",
+            "would be lost",
+        ),
+    ];
+    for (number, ([doubtful, sound], options, cause)) in cases.into_iter().enumerate() {
+        let tree = format!("t{number}");
+        let command = Vec::from_iter(["import", &tree, "file"].into_iter().chain(options.split_whitespace()));
+        world.write("file", doubtful);
+        program.fails(&command, 1, &[cause]).await;
+        world.write("file", sound);
+        program.ok(&command).await;
+    }
+
+    world.write("file", further("_time"));
+    program.ok(&["import", "both", "file", "--columns", "skip=_time,time=time"]).await;
+    assert_eq!(program.content("both", "a").await, json!([["a", [["k", 1, ""]]]]));
+}

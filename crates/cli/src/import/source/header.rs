@@ -121,8 +121,22 @@ impl Header {
     }
 }
 
+/// One that spells the name as it is comes first.
+fn naming_of<'a>(name: &str, options: &'a Options) -> Option<&'a Naming> {
+    let alike = || options.columns.iter().filter(|naming| is_same(&naming.1, name));
+    alike().find(|naming| naming.1.trim() == name.trim()).or_else(|| alike().next())
+}
+
+/// `skip=_time` does not ask to leave out `time`. Nor does `skip=Time`, if there is also a column of that very name.
+fn is_asked_to_skip(name: &str, names: &[&str], options: &Options) -> bool {
+    let Some(Naming(None, asked)) = naming_of(name, options) else { return false };
+    let (name, asked) = (name.trim(), asked.trim());
+    let marks = |name: &str| [name.starts_with(char::is_alphanumeric), name.ends_with(char::is_alphanumeric)];
+    name == asked || (marks(name) == marks(asked) && !names.iter().any(|other| other.trim() == asked))
+}
+
 fn meaning(name: &str, options: &Options) -> Option<Column> {
-    if let Some(Naming(column, _)) = options.columns.iter().find(|naming| is_same(&naming.1, name)) {
+    if let Some(Naming(column, _)) = naming_of(name, options) {
         return *column;
     }
     let is_renamed = |column| options.columns.iter().any(|naming| naming.0 == Some(column));
@@ -143,7 +157,7 @@ fn keep(names: &[&str], fits: impl Fn(Column) -> bool, options: &Options) -> Res
 fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options) -> Result<()> {
     let is_skipped = |name: &str| {
         ["", "Unnamed: 0", "__index_level_0__"].contains(&name.trim())
-            || options.columns.iter().any(|naming| naming.0.is_none() && is_same(&naming.1, name))
+            || is_asked_to_skip(name, names, options)
     };
     let unknown = names.iter().zip(columns).filter(|(name, column)| column.is_none() && !is_skipped(name));
     let unknown: Vec<_> = unknown.map(|(name, _)| name).collect();

@@ -235,6 +235,8 @@ impl Objects {
         let own = values(&header, &fields)?;
         let mut node = with(Cells::default(), &own);
         node.has_key = fields.get(&header, Column::Key).is_some_and(|key| key.get().starts_with('"'));
+        node.has_parent_list =
+            fields.get(&header, Column::ParentKey).is_some_and(|parent| parent.get().starts_with('['));
         let events: Option<Vec<Fields<'_>>> = match fields.get(&header, Column::Events) {
             Some(list) => {
                 node.part = place;

@@ -16,6 +16,8 @@ pub struct Cells<'a> {
     cells: [&'a [u8]; Column::ALL.len()],
     /// The format tells an empty key from a null, and this is not a null.
     pub has_key: bool,
+    /// The parent is the first of a list, so it is one name whatever it holds.
+    pub has_parent_list: bool,
     /// Differs between the exports that a file may have been joined from.
     pub part: u64,
     /// Where 0.4.0 may have read something else.
@@ -68,6 +70,8 @@ pub struct Row<'a> {
     pub name: &'a str,
     /// The parent's name; empty for a root.
     pub parent: &'a str,
+    /// See [`Cells::has_parent_list`].
+    pub has_parent_list: bool,
     /// For an export's row, its [`Cells::part`]. Each part that has a node has all of it.
     pub export: Option<u64>,
     #[serde(borrow)]
@@ -159,6 +163,11 @@ impl PathEnd {
             );
             self.parent = std::mem::replace(&mut self.id, id.into());
             self.nodes += 1;
+        } else if !id.is_empty() {
+            ensure!(
+                depth.parse() == Ok(self.nodes - 1),
+                "the id {id} comes again at another depth, so it may have lost digits; in a spreadsheet, load id as text"
+            );
         }
         Ok(&self.parent)
     }
@@ -237,7 +246,18 @@ impl<'a> Row<'a> {
         ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
         ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
         let export = (links != Links::Keys).then_some(cells.part);
-        Ok(Row { place: 0, name, parent, export, key, kind, time, body, former: None })
+        Ok(Row {
+            place: 0,
+            name,
+            parent,
+            has_parent_list: cells.has_parent_list,
+            export,
+            key,
+            kind,
+            time,
+            body,
+            former: None,
+        })
     }
 }
 

@@ -1,13 +1,13 @@
 //! Hands the parser one line at a time. That shows which line a row ends on, how the row was written, and whether
 //! the parser was still inside it when the text ended: by itself it takes an open quote to run to the end of the file.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, Chain, Read};
 
 use crate::import::source::ROW_BYTES;
 
 pub struct Lines {
-    /// Ends with a line end.
-    text: Box<dyn BufRead>,
+    /// With a line end added.
+    text: Chain<Box<dyn BufRead>, &'static [u8]>,
     /// The line of `last`, the latest byte handed out.
     line: u64,
     last: u8,
@@ -22,8 +22,13 @@ impl Lines {
     pub fn after(above: &[u8], text: Box<dyn BufRead>) -> Lines {
         let ends = memchr::memchr2_iter(b'\r', b'\n', above);
         let line = ends.filter(|&at| above[at] == b'\r' || !above[..at].ends_with(b"\r")).count() as u64;
-        let text = Box::new(text.chain(&b"\n"[..]));
+        let text = text.chain(&b"\n"[..]);
         Lines { text, line, last: b'\n', row: Vec::new(), row_line: 0, ended: false }
+    }
+
+    /// The row is the last, and has no line end of its own.
+    pub fn stops_in_row(&self) -> bool {
+        self.text.get_ref().1.is_empty()
     }
 }
 

@@ -1,5 +1,6 @@
 //! CSV and its relatives. The header's known names tell the delimiter, and where the table begins.
 
+mod ids;
 mod lines;
 mod nulls;
 mod padding;
@@ -12,6 +13,7 @@ use std::io::{self, BufRead, Read};
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
+use self::ids::Ids;
 use self::lines::Lines;
 use self::nulls::NullWords;
 use self::padding::Padding;
@@ -34,6 +36,7 @@ pub struct Table {
     header: Header,
     padding: Option<Padding>,
     null_words: NullWords,
+    ids: Ids,
     headers_seen: u64,
 }
 
@@ -52,12 +55,12 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
                 "a quote is never closed, or the row has over {ROW_BYTES} bytes; {}",
                 quoting::ADVICE
             );
-            table.emit(&mut record, &lines.row, line, rows)
+            table.emit(&mut record, lines, rows)
         };
         emit().with_context(|| format!("line {line}"))?;
         lines.row.clear();
     }
-    Ok(())
+    table.ids.check()
 }
 
 impl Table {
@@ -83,6 +86,7 @@ impl Table {
                             header,
                             padding,
                             null_words: NullWords::default(),
+                            ids: Ids::default(),
                             headers_seen: 0,
                         });
                     }
@@ -98,13 +102,8 @@ impl Table {
         )?)
     }
 
-    fn emit(
-        &mut self,
-        record: &mut ByteRecord,
-        written: &[u8],
-        line: u64,
-        rows: &mut Rows<'_>,
-    ) -> Result<()> {
+    fn emit(&mut self, record: &mut ByteRecord, lines: &Lines, rows: &mut Rows<'_>) -> Result<()> {
+        let (written, line) = (&lines.row, lines.row_line);
         // The header itself, which comes again where files were joined.
         let is_name = |(cell, name): (&[u8], &String)| {
             cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell) == name.as_bytes()
@@ -117,6 +116,10 @@ impl Table {
         utf8(record.as_slice())?;
         self.dialect.unquote(record, written, self.padding)?;
         self.check_length(record)?;
+        ensure!(
+            !(lines.stops_in_row() && self.may_be_cut(record)),
+            "the file ends inside this row, so it may be cut short; if the row is whole, add a line end"
+        );
         // Otherwise such a row is refused for its parent.
         if rows.options.roots == Some(Roots::Unlisted) {
             let names = record.iter().map(utf8).collect::<Result<Vec<_>>>()?;
@@ -130,15 +133,20 @@ impl Table {
             let Some(column) = *column else { continue };
             let mut cell = utf8(cell)?;
             cells.set_former(column, self.former_cell(column, cell, rows.options).as_bytes());
+            let is_name = column == if links == Links::Keys { Column::Key } else { Column::Id };
             if rows.options.null.as_deref() == Some(cell) {
                 cell = "";
-            } else if links != Links::Keys {
-                cell = from_spreadsheet_text(cell);
-            } else if column == Column::Key {
-                // Rounding may have given several nodes this key.
+            } else if is_name {
+                // Rounding may have given several nodes this name.
                 if cell.contains(['.', '+']) {
                     whole_float(&cell.trim().replace(',', "."))?;
                 }
+                if column == Column::Id {
+                    self.ids.note(cell.trim());
+                    cell = from_spreadsheet_text(cell);
+                }
+            } else if links != Links::Keys {
+                cell = from_spreadsheet_text(cell);
             } else if rows.options.null.is_none() {
                 self.null_words.note(column, cell, line)?;
             }
@@ -156,6 +164,22 @@ impl Table {
         }
     }
 
+    /// For a row without a line end. Any row may have lost the end of its last cell, which nothing shows.
+    fn may_be_cut(&self, record: &ByteRecord) -> bool {
+        let columns = &self.header.columns;
+        let cell = |column| record.get(columns.iter().position(|&other| other == Some(column))?);
+        let has = |column| cell(column).is_some_and(|cell| !cell.is_empty());
+        let is_short = self.names.iter().skip(record.len()).any(|name| !name.trim().is_empty());
+        (is_short && [Column::Kind, Column::Time, Column::Body].into_iter().any(has))
+            || match columns.last() {
+                Some(Some(Column::Parent)) => !has(Column::Parent) && cell(Column::Depth) != Some(b"0"),
+                Some(Some(Column::BodyBase64)) => {
+                    self.header.links != Links::Keys && has(Column::Kind) && !has(Column::Body)
+                }
+                _ => false,
+            }
+    }
+
     fn check_length(&self, record: &ByteRecord) -> Result<()> {
         let columns = &self.header.columns;
         let is_unnamed = |index: usize| self.names.get(index).is_none_or(|name| name.trim().is_empty());
@@ -170,7 +194,8 @@ impl Table {
         let lacks = |column| missing.contains(&Some(column));
         let has_kind =
             columns.iter().zip(record).any(|(c, cell)| *c == Some(Column::Kind) && !cell.is_empty());
-        if is_long || lacks(Column::Key) || lacks(Column::ParentKey) || (has_kind && lacks(Column::Body)) {
+        let lacks_link = [Column::Key, Column::ParentKey, Column::Parent].into_iter().any(lacks);
+        if is_long || lacks_link || (has_kind && lacks(Column::Body)) {
             bail!(
                 "the row has {} cells and the header names {}; put quotes around a cell that holds {:?} or a line end",
                 record.len(),

@@ -56,8 +56,9 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     let mut row = 0;
     for batch in builder.with_projection(projection).with_batch_size(rows_at_once).build().context(DAMAGED)? {
         let batch = batch.context(DAMAGED)?;
-        let (mut own, mut events) = (Vec::new(), None);
+        let (mut own, mut events, mut has_parent_list) = (Vec::new(), None, false);
         for (&column, array) in header.columns.iter().flatten().zip(batch.columns()) {
+            has_parent_list |= column == Column::ParentKey && array.data_type().is_nested();
             match column {
                 Column::Events => events = Some(Events::new(array, options).context("events")?),
                 _ => own.push(Texts::new(column, array, uuids.contains(&column), options)?),
@@ -67,6 +68,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
             row += 1;
             let mut emit = || {
                 let mut node = with(Cells::default(), &own, index)?;
+                node.has_parent_list = has_parent_list;
                 node.part = if events.is_some() { row } else { 0 };
                 let Some(Events { list, fields }) = events.as_ref().filter(|events| events.has_any(index))
                 else {

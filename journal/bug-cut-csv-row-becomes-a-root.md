@@ -1,0 +1,15 @@
+# A CSV file that is cut inside its last row is imported
+
+**Found by:** the tester of the clients, a model.
+
+**How it showed.** Exit code 0, with the last node as a root and half its body.
+
+**Cause.** A short row was refused only if it lacked `key`, `parent_key` or `body`.
+
+**Fix.** A row that lacks an export's `parent` is refused. So is a last row without a line end, if it has an event and too few cells, or if an export's last cell is empty where it may have had a value.
+
+**Cost.** Such a row needs a line end. A cut inside the last cell of a row that has all its cells still looks like a whole file without one.
+
+**Tests.** `what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_not`; the script `cut_csv_row_becomes_a_root`.
+
+**On the way.** Refusing every short row would refuse files that leave out empty cells at the end, which 0.4.0 read right.

@@ -1,0 +1,13 @@
+# `--first-parent` cuts an unlisted root's key
+
+**Found by:** the tester of the clients, a model.
+
+**How it showed.** The roots `seed 1` and `seed 2` became one node, `seed`.
+
+**Cause.** Every parent without a row was cut at its first separator, and an unlisted root never has a row.
+
+**Fix.** The first of a list is never cut. A cell of text that would give an unlisted root a cut key is refused, unless all its parts are numbers or hashes, as in the parents of a commit.
+
+**Cost.** Such a root needs a row. A cell whose first part has a row still counts as several parents.
+
+**Tests.** `what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_not`; the script `first_parent_splits_an_unlisted_root`.
