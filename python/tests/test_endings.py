@@ -1,6 +1,8 @@
 """A program that has saved its nodes and handled its errors ends with 0, and any other with 1."""
 
 import gc
+import subprocess
+import sys
 import threading
 import weakref
 from collections.abc import Callable
@@ -10,7 +12,7 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
-from proxy import Proxy
+from proxy import Proxy, refusal
 from test_exits import refuse_appends
 from test_interrupts import interrupt, without_hanging
 from test_workers import Program, program  # noqa: F401
@@ -52,6 +54,44 @@ def test_a_kept_error_keeps_no_later_batch(tree: Tree, proxy: Proxy) -> None:
     w.close()
     gc.collect()
     assert batches() <= 4, kept
+
+
+LAST_WORDS = {
+    "destructor": """
+class Run:
+    def __init__(self):
+        self.w = tree.writer()
+        self.node = self.w.append(None)
+    def __del__(self):
+        self.w.durable(self.w.append(self.node, [("pass", "")], key="last")).result()
+run = Run()
+""",
+    "generator": """
+def steps():
+    with tree.writer() as w:
+        node = w.append(None, key="first")
+        try:
+            yield
+        finally:
+            w.append("first", [("pass", "")])
+run = steps()
+next(run)
+""",
+}
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+@pytest.mark.parametrize("text", LAST_WORDS.values(), ids=LAST_WORDS.keys())
+def test_a_node_that_is_appended_while_python_shuts_down_is_saved_or_fails_the_program(
+    tree: Tree, proxy: Proxy, text: str, is_refused: bool
+) -> None:
+    proxy.rule = lambda call: (
+        refusal(409, "conflict") if is_refused and b"pass" in call.body else call.forward()
+    )
+    start = f"import rootline; tree = rootline.Client({proxy.url!r}).tree({tree.name!r})"
+    ended = subprocess.run([sys.executable, "-c", start + text], capture_output=True, text=True, timeout=120)
+    assert (ended.returncode, tree.describe().nodes) == ((1, 1) if is_refused else (0, 2)), ended.stderr
+    assert ("may not be saved: refused" in ended.stderr) if is_refused else not ended.stderr
 
 
 def test_a_refused_writer_is_freed(tree: Tree) -> None:

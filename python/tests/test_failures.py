@@ -2,10 +2,13 @@ import os
 import pickle
 import signal
 import socket
+import ssl
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 import pytest
@@ -15,8 +18,9 @@ from cluster import Cluster, append_chain, cluster_up, lone_node
 from proxy import Answer, Call, Proxy
 
 import rootline
-from rootline import Client, Tree
+from rootline import Client, Tree, forks
 from rootline.connections import new_pool
+from rootline.transport import Request, Transport
 
 
 def with_rows(change: Callable[[pa.Table], pa.Table], *, recount: bool = False) -> Callable[[Answer], None]:
@@ -124,6 +128,58 @@ def test_no_attempt_follows_a_pause_that_outlasts_retry_for(proxy: Proxy, pause:
         Client(proxy.url, retry_for=5).trees()
     assert caught.value.retry_after >= 3600
     assert len(calls) == 1
+
+
+@pytest.mark.parametrize("is_alive", [True, False])
+def test_a_question_that_has_timed_out_gets_all_its_time_at_a_live_node(
+    tree: Tree, proxy: Proxy, monkeypatch: pytest.MonkeyPatch, is_alive: bool
+) -> None:
+    def send(self: Transport, url: str, pool: Any, request: Request, silence_s: float, read: Any) -> Any:
+        allowances.append(silence_s)
+        if len(allowances) == 1:
+            raise rootline.Unavailable("no whole reply") from TimeoutError()
+        return real_send(self, url, pool, request, silence_s, read)
+
+    allowances, real_send = list[float](), Transport._send
+    monkeypatch.setattr(Transport, "_send", send)
+    monkeypatch.setattr("rootline.transport.CHALLENGE_TIMEOUT_S", 60)
+    proxy.rule = lambda call: call.forward() if is_alive or call.target != "/healthz" else None
+    assert Client(proxy.url).tree(tree.name).counts().total == 0
+    assert allowances[:2] == [10, 130 if is_alive else 20]
+
+
+def test_a_fork_waits_for_a_handshake_and_a_handshake_for_a_fork(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A child that inherits one of OpenSSL's locks hangs."""
+
+    def connect(_: object) -> None:
+        has_begun.set()
+        time.sleep(0.3)
+        steps.append("handshake")
+        raise ssl.SSLError
+
+    def ask() -> None:
+        with pytest.raises(rootline.Unavailable):
+            Client("https://127.0.0.1:1", retry_for=0).trees()
+
+    steps, has_begun = list[str](), threading.Event()
+    monkeypatch.setattr(urllib3.connection.HTTPSConnection, "connect", connect)
+    monkeypatch.setattr("rootline.forks.SETUP_S", 600)
+    with ThreadPoolExecutor() as threads:
+        asked = threads.submit(ask)
+        has_begun.wait(60)
+        if not (child := os.fork()):
+            os.kill(os.getpid(), signal.SIGKILL)
+        assert steps == ["handshake"]
+        os.waitpid(child, 0)
+        asked.result()
+
+        has_begun.clear()
+        forks._before_fork()
+        asked = threads.submit(ask)
+        is_held_back = not has_begun.wait(0.3)
+        forks._withdraw(forks._forks)
+        asked.result()
+        assert is_held_back
 
 
 def test_a_query_too_long_for_a_url_is_too_large(tree: Tree) -> None:

@@ -20,12 +20,14 @@ import struct
 import threading
 from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
 
 import urllib3
+
+from rootline import forks
 
 IDLE_CONNECTIONS = 64
 READ_BUFFER_BYTES = 1 << 20
@@ -93,7 +95,8 @@ def new_pool(url: str, tls: ssl.SSLContext | None, proof: Proof | None = None) -
                 return super().getresponse()
 
         def connect(self) -> None:
-            super().connect()
+            with forks.held_back() if parts.scheme == "https" else nullcontext():
+                super().connect()
             if proof and _ask(self.sock, parts, proof.challenge) != proof.answer.encode():
                 self.close()
                 raise ConnectionError("this is not the node that was hinted")

@@ -19,6 +19,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from types import ModuleType
 from typing import Any
 
 from rootline import lookout, notes, workers
@@ -38,6 +39,8 @@ _reporting = threading.RLock()
 _endings: dict[object, float] = {}
 _SIGTERM = object()
 _is_saving_over = False
+#: What sending needs, kept from the last exit hook on if a writer is still open.
+_libraries: dict[str, ModuleType] = {}
 
 
 class WriterThread(threading.Thread):
@@ -117,6 +120,17 @@ def fail_if_saving_is_over() -> None:
 
 
 @contextmanager
+def libraries_put_back() -> Iterator[None]:
+    """Python empties `sys.modules` before the last destructors, but libraries import inside functions."""
+    sys.modules.update(_libraries)
+    try:
+        yield
+    finally:
+        for name in _libraries:
+            sys.modules.pop(name, None)
+
+
+@contextmanager
 def _ending() -> Iterator[None]:
     _endings[token := object()] = time.monotonic()
     try:
@@ -164,6 +178,9 @@ def _save_for_good(ending: object) -> bool:
 
 def _at_exit() -> None:
     _save_for_good(object())
+    if _savers:
+        needed = {*sys.stdlib_module_names, "numpy", "pandas", "pyarrow", "urllib3"}
+        _libraries.update(each for each in sys.modules.copy().items() if each[0].partition(".")[0] in needed)
     _report_workers()
     try:
         if _losses:

@@ -5,6 +5,7 @@ first, without the token, so a server that takes the address over later gets not
 runs behind the calls, which meanwhile go to the given nodes: a useless hint costs them nothing.
 """
 
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -32,7 +33,7 @@ class Hints:
         # No lock, which an interrupt could leave held: a race costs only a second attempt.
         now = time.monotonic()
         due, pause = self._attempts.get(url, (0.0, FIRST_PAUSE_S))
-        if url in self.proven or now < due:
+        if url in self.proven or now < due or sys.is_finalizing():  # Python 3.11 would wait for the thread.
             return
         self._attempts[url] = now + pause, min(2 * pause, LONGEST_PAUSE_S)
 

@@ -13,6 +13,7 @@ threads do not refer to the `Writer`, so that one can be collected while they fi
 
 import math
 import os
+import sys
 import threading
 import time
 import traceback
@@ -322,6 +323,9 @@ class Outbox:
                 return
             if has_ended:
                 raise self._tell_failure() or BadRequest("the writer is closed")
+            if sys.is_finalizing():
+                with exits.libraries_put_back():
+                    senders.send_without_threads(timeout)
             senders.hurry(end)
             if not self.wait_for(has_changed, timeout):
                 setback = senders.last_setback or Unavailable("no reply yet")

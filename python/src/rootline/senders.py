@@ -10,6 +10,7 @@ import math
 import threading
 import time
 from collections import deque
+from functools import partial
 
 from rootline.batch import Batch, EncodedBatch, Tail
 from rootline.bell import Bell
@@ -20,6 +21,10 @@ from rootline.streams import Stream
 
 #: A batch that took longer may have filled the link, so no more are let in beside it.
 BRISK_S = 10.0
+
+
+def _is_before(deadline: float, _: RetryableError) -> bool:
+    return time.monotonic() < deadline
 
 
 class Senders:
@@ -72,6 +77,16 @@ class Senders:
             self._hurried.add(first_id)
             self.bell.ring()
 
+    def send_without_threads(self, timeout: float) -> None:
+        """For destructors that run while Python shuts down. No other thread runs again, or frees a lock."""
+        if self._window:
+            raise Unavailable("Python is shutting down, and an earlier batch is not saved")
+        while self.end_of_stream() > self.durable_until:
+            batch, deadline = self._take().encode(), time.monotonic() + timeout
+            self._stream.append(batch, partial(_is_before, deadline))
+            self.notes.withdraw_before(batch.ids.stop)
+            self.durable_until = self._window.popleft()
+
     def _send_batches(self) -> None:
         try:
             while batch := self._take_due_batch():
@@ -100,13 +115,17 @@ class Senders:
             self.bell.wait_for(lambda: self.has_ended() or is_urgent(), lingering)
             if self.has_ended():
                 return None
-            batch.cut()
-            self.unsent = batch.following()
-            batch.unlink()
-            self._hurried.discard(batch.first_id)
-            self._window.append(self.unsent.first_id)
-            self.bell.ring()
-            return batch
+            return self._take()
+
+    def _take(self) -> Batch:
+        batch = self.unsent
+        batch.cut()
+        self.unsent = batch.following()
+        batch.unlink()
+        self._hurried.discard(batch.first_id)
+        self._window.append(self.unsent.first_id)
+        self.bell.ring()
+        return batch
 
     def _send(self, batch: EncodedBatch, end: int) -> None:
         """A batch that a proxy finds too large goes in halves, and later ones stay well below its size."""

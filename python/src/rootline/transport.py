@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode, urlsplit
 
 import urllib3
 
-from rootline import errors
+from rootline import errors, forks
 from rootline.connections import READ_BUFFER_BYTES, Proof, new_pool
 from rootline.hints import Hints
 
@@ -26,6 +26,8 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.02, 1.0
 #: A writer's threads sleep through a pause, so a proxy cannot ask for a longer one.
 LONGEST_ASKED_PAUSE_S = 10.0
 LONGEST_SILENCE_S = 120.0
+#: A node works on a question for up to 120 s, and is silent meanwhile.
+QUESTION_S = 130.0
 CHALLENGE_TIMEOUT_S = 2.0
 
 
@@ -40,6 +42,10 @@ class Request:
     silence_s: float = 10.0
     #: The reply is handed over once its headers have come, for its chunks to be read to their end.
     streams: bool = False
+
+    @property
+    def is_question(self) -> bool:
+        return self.method == "GET" or self.streams
 
     def target(self) -> str:
         given = {name: _parameter(name, value) for name, value in self.query.items() if value is not None}
@@ -78,6 +84,18 @@ class Reply:
             raise errors.UnexpectedReply(f"{self.url} is not a Rootline node: {body[:80]!r}") from None
 
 
+def _ask_health(url: str, pool: urllib3.HTTPConnectionPool) -> int:
+    health = f"{urlsplit(url).path}/healthz"
+    return pool.request("GET", health, timeout=CHALLENGE_TIMEOUT_S, retries=False).status
+
+
+def _is_alive(url: str, pool: urllib3.HTTPConnectionPool) -> bool:
+    try:
+        return _ask_health(url, pool) == 200
+    except urllib3.exceptions.HTTPError:
+        return False
+
+
 @dataclass(frozen=True)
 class _Connections:
     """One process's own. A forked child that shared its parent's sockets would read the parent's replies."""
@@ -96,7 +114,8 @@ class Transport:
         self._urls = urls
         self._headers = headers
         self._ca_file = ca_file
-        self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        with forks.held_back():
+            self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._failed_at: dict[str, float] = {}
         self._by_process: dict[int, _Connections] = {}
 
@@ -124,8 +143,10 @@ class Transport:
         pause, silence = FIRST_PAUSE_S, request.silence_s
         while True:
             url, pool = self._choose(route)
+            # Not at first, since the silence may be that of a dead connection, or of this node alone.
+            may_be_slow = request.is_question and silence > request.silence_s and _is_alive(url, pool)
             try:
-                return self._send(url, pool, request, silence, read)
+                return self._send(url, pool, request, QUESTION_S if may_be_slow else silence, read)
             except errors.RetryableError as error:
                 # Another node would only forward an append to the same busy owner.
                 is_at_owner = isinstance(error, errors.Overloaded) and url == route
@@ -162,7 +183,7 @@ class Transport:
         request = Request("GET", f"/v1/trees/{tree}/proof", {"member": url})
         proof = self._send(*self._choose(None), request, request.silence_s, Reply.json)
         pool = new_pool(url, self._tls, Proof(proof["challenge"], proof["answer"]))
-        pool.request("GET", f"{urlsplit(url).path}/healthz", timeout=CHALLENGE_TIMEOUT_S, retries=False)
+        _ask_health(url, pool)
         return pool
 
     def _choose(self, route: str | None) -> tuple[str, urllib3.HTTPConnectionPool]:
