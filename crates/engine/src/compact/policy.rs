@@ -29,7 +29,9 @@ const MOST_SLOTS: usize = 512;
 
 /// Whether a merge that [`log_merge`] has picked from a recent view can still be claimed.
 pub fn is_open(manifest: &Manifest, work: &Work) -> bool {
-    let is_open = |slots: &Range<u64>| slots.start == manifest.floor && !manifest.is_claimed(slots);
+    let is_open = |slots: &Range<u64>| {
+        slots.start == manifest.floor && !slots.is_empty() && !manifest.is_claimed(slots)
+    };
     !manifest.closed && matches!(work, Work::Merge(slots) if is_open(slots))
 }
 

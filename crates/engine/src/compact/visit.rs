@@ -7,7 +7,8 @@
 //! | a helper | a large job that the keeper has offered, being busier | until that is published |
 //!
 //! A node may serve, and yet be unable to finish: the store may refuse it, or only its uploads. So the owner takes over
-//! any job that is overdue and holds up appends, and the keeper any such job of an owner's.
+//! any job that is overdue and holds up appends, and the keeper any such job of an owner's. With a merge of the log it takes
+//! all the slots that wait, and claims each next merge in the swap that publishes the last. Otherwise the other would slip in.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -52,6 +53,8 @@ struct Visit<'a> {
     end: (u64, Instant),
     /// The floor, and since when an owner has left it to others.
     waiting: (u64, Instant),
+    /// The end of the slots that it has taken over.
+    taken_over_to: u64,
     /// How many merges of the log this node has claimed, and the floor and the time of the last.
     log_merges: u32,
     log_merge: Option<(u64, Instant)>,
@@ -80,6 +83,7 @@ pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) ->
         floor: (0, now),
         end: (0, now),
         waiting: (0, now),
+        taken_over_to: 0,
         log_merges: 0,
         log_merge: None,
         chore: is_keeper.then(|| Chore::partition(tree, number)),
@@ -168,13 +172,19 @@ impl Visit<'_> {
         let is_stuck = |claim: &Claim<Work>| {
             policy::is_log_merge(&view.manifest, &claim.work) && self.is_stuck(duty, &view, claim)
         };
-        let log_merge = if view.manifest.jobs.claims.iter().any(is_stuck) {
-            Some(policy::first_slots(&view, room, settings))
-        } else {
-            policy::log_merge(&view, self.last_merged().elapsed() >= interval, room, settings)
-                .filter(|_| takes_log)
+        if view.manifest.jobs.claims.iter().any(is_stuck) {
+            self.taken_over_to = view.end();
+        }
+        let due = policy::log_merge(&view, self.last_merged().elapsed() >= interval, room, settings);
+        let (due, taken_over_to) = (due.filter(|_| takes_log).map(Work::Merge), self.taken_over_to);
+        let log_merge = |manifest: &Manifest| {
+            let work = match manifest.floor < taken_over_to {
+                true => Some(Work::Merge(policy::first_slots(&view.under(manifest.clone()), room, settings))),
+                false => due.clone(),
+            };
+            work.filter(|work| policy::is_open(manifest, work))
         };
-        self.update(duty, &view, log_merge.map(Work::Merge)).await?;
+        self.update(duty, &view, log_merge).await?;
 
         let known = partition.known();
         let (manifest, is_idle) = (&*known.manifest, self.worker.is_idle());
@@ -182,10 +192,9 @@ impl Visit<'_> {
         let is_over = match duty {
             Duty::Helper => is_idle,
             Duty::Owner => {
-                if is_alone {
-                    self.worker.collect(manifest);
-                }
+                let has_collected = !is_alone || self.worker.collect(manifest);
                 is_idle
+                    && has_collected
                     && !policy::needs_its_owner(&known, settings)
                     && !policy::is_busy(manifest, &storage.runtime, settings)
             }
@@ -230,8 +239,13 @@ impl Visit<'_> {
     }
 
     /// Publishes, revokes and claims.
-    async fn update(&mut self, duty: Duty, view: &View, log_merge: Option<Work>) -> Result<()> {
-        let (compactor, tree, partition) = (self.compactor, self.tree, &self.partition);
+    async fn update(
+        &mut self,
+        duty: Duty,
+        view: &View,
+        log_merge: impl Fn(&Manifest) -> Option<Work>,
+    ) -> Result<()> {
+        let (compactor, tree, partition) = (self.compactor, self.tree, self.partition.clone());
         let (settings, me, roster) =
             (&tree.storage.settings, compactor.membership.me.id, compactor.membership.roster());
         let is_serving = |id| roster.serving().iter().any(|member| member.id == id);
@@ -251,7 +265,7 @@ impl Visit<'_> {
             let does_upkeep =
                 duty != Duty::Owner || compact_nodes == 0 || policy::is_behind(manifest, settings);
             let upkeep = || policy::upkeep(manifest, held_from, settings).filter(|_| does_upkeep);
-            let work = log_merge.clone().filter(|work| policy::is_open(manifest, work)).or_else(upkeep)?;
+            let work = log_merge(manifest).or_else(upkeep)?;
             let is_new = |claim: &&Claim<Work>| claim.holder == me && claim.job >= view.manifest.jobs.next;
             let has_taken =
                 manifest.jobs.claims.iter().filter(is_new).any(|claim| is_large(manifest, &claim.work));
@@ -283,9 +297,14 @@ impl Visit<'_> {
             is_stuck || seen >= settings.housekeeping_interval && !is_serving(claim.holder)
         };
         if let Some(manifest) = self.worker.update(&*view.manifest, is_lost, next, start).await? {
-            let is_log_merge =
-                |claim: &Claim<Work>| claim.holder == me && Some(&claim.work) == log_merge.as_ref();
+            let is_log_merge = |claim: &Claim<Work>| {
+                claim.holder == me
+                    && claim.job >= view.manifest.jobs.next
+                    && policy::is_log_merge(&manifest, &claim.work)
+            };
             if manifest.jobs.claims.iter().any(is_log_merge) {
+                // The same swap may have published its last one.
+                self.note_floor(&manifest);
                 (self.log_merges, self.log_merge) =
                     (self.log_merges + 1, Some((manifest.floor, Instant::now())));
             }
@@ -305,18 +324,23 @@ impl Visit<'_> {
     fn note_progress(&mut self, view: &View) {
         if self.standing.note(&view.manifest) {
             self.stamina.step_back();
+            self.taken_over_to = 0;
         }
         if self.end.0 != view.end() {
             self.end = (view.end(), Instant::now());
         }
-        let before = std::mem::replace(&mut self.floor.0, view.manifest.floor);
+        self.note_floor(&view.manifest);
+    }
+
+    fn note_floor(&mut self, manifest: &Manifest) {
+        let before = std::mem::replace(&mut self.floor.0, manifest.floor);
         if before == self.floor.0 {
             return;
         }
         let own = self.log_merge.filter(|&(floor, _)| floor == before).map(|(_, claimed)| claimed);
         self.has_merged = own.is_some();
         match own {
-            Some(claimed) => self.stamina.note_merge(claimed.elapsed() > policy::last_fill(&view.manifest)),
+            Some(claimed) => self.stamina.note_merge(claimed.elapsed() > policy::last_fill(manifest)),
             None if before > 0 => self.floor.1 = Instant::now(),
             None => {}
         }

@@ -177,8 +177,7 @@ impl Partition {
         let mut state = self.state.lock();
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
-            let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
-            state.view.tail.iter().for_each(|slot| _ = view.extend(slot));
+            let view = state.view.under(manifest);
             if view.end() > state.view.end() {
                 self.watch();
             }

@@ -86,6 +86,13 @@ impl View {
         last.map_or(self.manifest.floor, |slot| slot.header.number + 1)
     }
 
+    /// With a later manifest, and the slots that follow that.
+    pub fn under(&self, manifest: Manifest) -> View {
+        let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
+        self.tail.iter().for_each(|slot| _ = view.extend(slot));
+        view
+    }
+
     /// Adds a slot if it is the next, and says whether the view has passed its number.
     pub(super) fn extend(&mut self, slot: &Arc<Slot>) -> bool {
         if slot.header.number == self.end() && slot.header.follows() == self.epoch().id {

@@ -56,12 +56,30 @@ fn appends_go_on_when_only_the_uploads_of_compact_nodes_fail() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "no append is refused")]
 fn appends_go_on_in_every_history_when_only_the_uploads_of_compact_nodes_fail() {
     stories(35..36, |world| async move {
         assert_appends_go_on(&world, 1, |request| request.writes(Object::Data), false).await
+    });
+}
+
+/// The owner's swaps are slow to answer, so the other would always be first to claim a merge that is free.
+#[test]
+fn a_compact_node_that_cannot_upload_wins_no_merge_back_until_the_log_has_drained() {
+    stories(0..2, |world| async move {
+        let delay = async {
+            let is_swap = |request: &Request| request.is_from("ingest-0") && request.writes(Object::Manifest);
+            loop {
+                let reply = world.store.trap_all(Mishap::SlowReply, is_swap);
+                while reply.catches() == 0 {
+                    wait(0.05).await;
+                }
+                wait(0.6).await;
+                reply.release();
+            }
+        };
+        let is_upload = |request: &Request| request.writes(Object::Data);
+        tokio::select! { biased; () = assert_appends_go_on(&world, 1, is_upload, false) => {}, () = delay => {} }
     });
 }
 
