@@ -9,7 +9,7 @@
 //!    again, unless a swap of its own may have published them.
 //! 4. The root goes back to before a claim. Later jobs have later numbers, and a worker knows its own by their tokens.
 //! 5. The store goes back to after a claim, and loses what the job has uploaded. The swap that publishes it first looks
-//!    for each of its files.
+//!    for each of its files. It need not look again after it has merely lost to another swap.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures::future::{RemoteHandle, select_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -74,20 +75,35 @@ pub(super) async fn swap<T: Root>(
         change(root);
         Ok(())
     };
+    let last_look = Arc::new(Mutex::new(None::<Look>));
     let check = |before: &T, after: &T| {
-        let (store, files) = (storage.store.clone(), published_files(before, after));
+        let (store, last_look) = (storage.store.clone(), last_look.clone());
+        let (files, version) = (published_files(before, after), *before.clone().version());
         async move {
-            let look = async |name| {
+            let read = async |name| {
                 store.read(&folder.data(name).path(), Extent::first(1), &Trace::default(), |_| Some(())).await
             };
-            store
-                .steadily(|| async {
-                    Ok(try_join_all(files.clone().into_iter().map(&look).collect_vec()).await.map(drop)?)
-                })
-                .await
+            let read_all = || async {
+                Ok(try_join_all(files.iter().copied().map(&read).collect_vec()).await.map(drop)?)
+            };
+            let failures = || store.metrics().store_errors.get();
+            let still_holds =
+                |last: Look| last.files == files && last.version < version && last.failures == failures();
+            if !last_look.lock().take().is_some_and(still_holds) {
+                store.steadily(read_all).await?;
+            }
+            *last_look.lock() = Some(Look { files, version, failures: failures() });
+            Ok(())
         }
     };
     storage.store.swap_if(&path, change, check).await
+}
+
+/// Files that were there at a version of the root, and how many of the node's requests had failed by then.
+struct Look {
+    files: Vec<u64>,
+    version: u64,
+    failures: u64,
 }
 
 /// A job numbers its files from zero, and the root names its last one.
@@ -119,6 +135,8 @@ enum Job<T: Root> {
     },
     /// It failed or was revoked, and writes no more.
     Abandoned,
+    /// It is not to be published, but a swap that failed may have done that.
+    Withdrawn,
 }
 
 impl<T: Root> Worker<T> {
@@ -171,9 +189,8 @@ impl<T: Root> Worker<T> {
                         root.jobs_mut().release(id.job);
                         root.publish(&claim.work, output, &storage.settings);
                     }
-                    (Job::Finished { may_be_published: false, .. } | Job::Abandoned, _) => {
-                        root.jobs_mut().abandon(id)
-                    }
+                    (Job::Finished { may_be_published: false, .. } | Job::Abandoned, _)
+                    | (Job::Withdrawn, Some(_)) => root.jobs_mut().abandon(id),
                     _ => {}
                 }
             }
@@ -244,8 +261,10 @@ impl<T: Root> Worker<T> {
 
     /// One of them may have lost a file, and none can be published alone.
     fn abandon_finished(&mut self, error: Error) -> Error {
-        for job in self.jobs.values_mut().filter(|job| matches!(job, Job::Finished { .. })) {
-            *job = Job::Abandoned;
+        for job in self.jobs.values_mut() {
+            if let Job::Finished { may_be_published, .. } = *job {
+                *job = if may_be_published { Job::Withdrawn } else { Job::Abandoned };
+            }
         }
         Error::unavailable(error.message)
     }

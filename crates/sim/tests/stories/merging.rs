@@ -126,8 +126,30 @@ fn a_small_owner_merges_its_log_only_while_no_compact_node_does() {
         let requests =
             world.store.requests_during(async { _ = keep_writing(&tree, &mut pen, 900).await }).await;
         assert!(writers_of(&requests, Object::Data).contains("ingest-0"));
+        assert!(world.commits().len() < 1024);
         cluster.restart("compact-0").await;
         tree.path("query-0", pen.leaf()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_job_whose_files_are_slow_to_read_is_published_beside_a_busy_owner() {
+    stories(0..2, |world| async move {
+        let (_, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
+        let is_look = |request: &Request| request.reads(Object::Data) && request.range == Some(0..1);
+        let delay = async {
+            for _ in 0..20 {
+                let looks = hold(&world, "compact-0", is_look);
+                wait(3.0).await;
+                looks.release();
+            }
+        };
+        let write = async { _ = tokio::join!(biased; delay, keep_writing(&tree, &mut pen, 60)) };
+        let requests = world.store.requests_during(write).await;
+        let is_upload = |request: &&Request| request.is_from("compact-0") && request.writes(Object::Data);
+        let uploads = requests.iter().filter(is_upload).count();
+        assert!(uploads >= 15, "the keeper has written {uploads} files");
+        assert_intact(&tree).await;
     });
 }
 
