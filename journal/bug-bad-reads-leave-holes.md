@@ -6,6 +6,5 @@
 - **Fix.** In one place, `store/suspects.rs`: a builder's read fails its job until the object has gone on failing for five minutes. The lag shows meanwhile. Equal bytes in each read would be no
   proof, since a fault may zero them all.
 - **Cost.** A really damaged object holds its tree's levels up for five minutes, in which the job is tried again and again.
-- **Left.** Reads that stay garbled for longer still leave holes, which change no answer and which `verify --repair` fills. To come back to them, the levels' manifest would have to record them.
-  `garbled_reads_that_outlast_a_builders_patience_leave_no_hole_in_the_levels` is expected to fail.
+- **Later.** Reads that stayed garbled for longer still left holes, until builders [came back to them](bug-builder-skips-a-file-that-comes-back.md).
 - **Test.** `a_spell_of_garbled_reads_leaves_no_hole_in_the_levels`; the script `bad_reads_leave_holes_in_the_levels`.

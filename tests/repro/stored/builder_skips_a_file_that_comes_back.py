@@ -1,12 +1,11 @@
-"""A data file is missing while the levels are built, and then comes back. The levels lack its spans until `verify --repair`.
+"""A data file is missing while the levels are built, and then comes back. The levels lacked its spans until `verify --repair`.
 
 Promise R14, as the recorder's loss.py checks it: once the object is back, `verify` finds the tree sound. No answer is wrong.
 Cause: levels/build leaves out the nodes of blocks that it cannot read, so that one damaged file does not stop the levels, and keeps no note of them.
-Expected: `verify` exits with 0.
+Expected: `verify` exits with 0, and again once the levels have stopped lagging, when they have spans.
 --control hides no file."""
 
-# Open: The levels lack the spans of a file that was missing while they were built, until `verify --repair`.
-
+from rig_arrow import settle
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
@@ -33,4 +32,9 @@ is_back.set()
 time.sleep(10)
 code, said = c.verify("t")
 print(said[-300:])
-verdict(code, f"with every file back, verify exits with {code}")
+has_settled, later = settle(ingest, "t"), c.verify("t")[0]
+spans = must(ingest, "GET", "/v1/trees/t/status")["levels"][0]["spans"]
+verdict(
+    code or later or not has_settled or not spans,
+    f"with every file back, verify exits with {code} and then {later}; {spans} spans, settled: {has_settled}",
+)

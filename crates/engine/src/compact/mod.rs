@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 pub use jobs::is_archived;
 use merge::Budgets;
 use parking_lot::Mutex;
@@ -257,8 +257,11 @@ impl Compactor {
                 if !tree.is_still_live().await? {
                     let key = PartitionKey { tree: tree.id, number: 0 };
                     self.request(Chore::RetireAgain { tree: tree.name.clone(), key });
+                } else if let Ok(Some(pause)) = result {
+                    let (compactor, chore) = (self.clone(), chore.clone());
+                    self.storage.runtime.spawn(sleep(pause).map(move |()| compactor.request(chore)));
                 }
-                result
+                result.map(drop)
             }
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Retire { tree } => self.retire(tree).await,

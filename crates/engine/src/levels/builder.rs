@@ -12,11 +12,12 @@ use rootline_protocol::{Result, Role};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::build::{Built, Job, Memory};
+use super::build::{Built, Job, MARK_BYTES, Memory};
+use super::put_off::{self, Retries};
 use super::read::files;
 use super::schedule::{Schedule, free_slots};
 use super::{behind_since_ms, repair};
-use crate::base::fault::Outcome;
+use crate::base::fault::{Fault, Outcome};
 use crate::base::{Settings, Stage, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
@@ -81,8 +82,9 @@ impl Builder {
         self.in_work.lock().get(&tree).inspect(|tree| tree.offered.notify_one());
     }
 
-    /// Takes jobs until the levels hold all the tree's runs, or the tree is dropped.
-    pub async fn build(&self, tree: &Arc<Tree>) -> Result<()> {
+    /// Takes jobs until the levels hold all the tree's runs, or the tree is dropped. If work is put off, it says when
+    /// to come back.
+    pub async fn build(&self, tree: &Arc<Tree>) -> Result<Option<Duration>> {
         tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
         let offered = self.in_work.lock().entry(tree.id).or_default().offered.clone();
         let result = self.take_jobs(tree, &offered).await;
@@ -90,7 +92,7 @@ impl Builder {
         result
     }
 
-    async fn take_jobs(&self, tree: &Arc<Tree>, offered: &Notify) -> Result<()> {
+    async fn take_jobs(&self, tree: &Arc<Tree>, offered: &Notify) -> Result<Option<Duration>> {
         let (storage, me) = (&tree.storage, self.membership.me.id);
         let mut worker = Worker::<LevelsManifest>::new(storage.clone(), Folder::Levels(tree.id), me);
         let (mut search, mut floors, mut changed) =
@@ -143,17 +145,24 @@ impl Builder {
                 is_quiet: is_far_behind || quiet >= storage.settings.window_interval,
                 has_ended: quiet >= storage.settings.window_interval + fill.unwrap_or_default(),
             };
-            let is_settled = worker.collect(&manifest) && worker.is_idle() && schedule.is_done(&manifest);
+            let retries = |manifest: &LevelsManifest| {
+                let most_nodes = self.memory.held.bytes() / MARK_BYTES;
+                Retries::of(manifest, storage.runtime.unix_ms(), most_nodes, &storage.settings)
+            };
+            let until_retry = retries(&manifest).until_due();
+            let is_done = schedule.is_done(&manifest) && until_retry != Some(Duration::ZERO);
+            let is_settled = worker.collect(&manifest) && worker.is_idle() && is_done;
             if search.is_over(&*manifest, is_settled) {
-                return Ok(());
+                return Ok(until_retry);
             }
             let roster = self.membership.roster();
             let is_lost = |claim: &Claim<Work>, seen: Duration| {
-                if claim.holder == repair::HOLDER {
-                    return seen >= repair::LONGEST_JOB;
+                match claim.holder {
+                    put_off::NOBODY => false,
+                    repair::HOLDER => seen >= repair::LONGEST_JOB,
+                    // A new member may be in the manifest before it is in the roster.
+                    holder => seen >= storage.settings.housekeeping_interval && !roster.serves(holder),
                 }
-                // A new member may be in the manifest before it is in the roster.
-                seen >= storage.settings.housekeeping_interval && !roster.serves(claim.holder)
             };
             let idler = |manifest: &LevelsManifest| {
                 let peers =
@@ -165,8 +174,12 @@ impl Builder {
             let is_overdue = yielding_since.is_some_and(|since| since.elapsed() >= patience);
             let next = |manifest: &LevelsManifest| {
                 // The others would revoke the claims of one that they do not see.
-                let work = schedule.next(manifest).filter(|_| roster.serves(me) && manifest.has_begun())?;
-                (is_overdue || work.built_level().is_none() || idler(manifest).is_empty()).then_some(work)
+                if !roster.serves(me) || !manifest.has_begun() {
+                    return None;
+                }
+                let takes =
+                    |work: &Work| is_overdue || work.built_level().is_none() || idler(manifest).is_empty();
+                retries(manifest).next(me).or_else(|| schedule.next(manifest).filter(takes))
             };
             let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
             match worker.update(&manifest, is_lost, next, start).await {
@@ -249,8 +262,8 @@ impl Builder {
                 }
             };
             let (spans, bytes): (u64, u64) = (
-                built.iter().flat_map(|added| &added.run).map(|file| file.rows).sum(),
-                built.iter().map(|added| added.span_bytes).sum(),
+                built.levels.iter().flat_map(|added| &added.run).map(|file| file.rows).sum(),
+                built.levels.iter().map(|added| added.span_bytes).sum(),
             );
             tracing::debug!(tree = name, level, spans, bytes, took = ?began.elapsed(), "built spans");
             Ok(Output::Built(Box::new(built)))
@@ -297,32 +310,50 @@ impl Root for LevelsManifest {
     }
 
     fn publish(&mut self, work: &Work, output: &Output, _: &Settings) {
-        match (work, output) {
-            (Work::Window(window), _) => self.take(window),
-            (Work::Lists { level, files }, _) => {
-                self.levels[*level].waiting.retain(|list| !files.contains(&list.file));
-                self.jobs.discard_files(files.iter().copied());
-            }
+        let built = match (work, output) {
             (Work::Merge { level, merge }, Output::Merged(merged)) => {
                 self.levels[*level].table.publish(merge, merged);
-                self.jobs.discard_files(merged.replaced.iter().copied());
+                return self.jobs.discard_files(merged.replaced.iter().copied());
             }
-            (Work::Merge { .. }, _) => unreachable!("a merge builds no span"),
+            (_, Output::Built(built) | Output::Repaired(built, _)) => built,
+            _ => unreachable!("a job's output is of its work's kind"),
+        };
+        let mut left = Vec::new();
+        match work {
+            Work::Window(window) => {
+                let mut read = window.clone();
+                let partitions = read.iter_mut().zip(&built.unread_slots);
+                partitions.filter(|(_, unread)| !unread.is_empty()).for_each(|(slots, _)| *slots = 0..0);
+                self.take(&read);
+                left.extend(
+                    (!built.unread_slots.is_empty()).then(|| Work::Window(built.unread_slots.clone())),
+                );
+            }
+            &Work::Lists { level, ref files } => {
+                let (unread, read): (Vec<_>, Vec<_>) =
+                    files.iter().partition(|file| built.unread_lists.contains(file));
+                self.levels[level].waiting.retain(|list| !read.contains(&list.file));
+                self.jobs.discard_files(read);
+                left.extend(unread.into_iter().map(|file| Work::Lists { level, files: vec![file] }));
+            }
+            Work::Merge { .. } => unreachable!("a merge builds no span"),
         }
         if let (Work::Lists { level, .. }, Output::Repaired(_, [files, bytes])) = (work, output) {
             let level = &mut self.levels[*level];
             level.span_files = level.span_files.saturating_sub(*files);
             level.span_bytes = level.span_bytes.saturating_sub(*bytes);
         }
-        if let Output::Built(built) | Output::Repaired(built, _) = output {
-            for (level, added) in self.levels.iter_mut().zip(built.iter()) {
-                level.table.add_run(added.run.clone());
-                level.waiting.extend(added.waiting.iter().cloned());
-                level.waiting.sort_by_key(|list| list.file);
-                level.span_files += added.span_files;
-                level.span_bytes += added.span_bytes;
-            }
+        for (number, (level, added)) in self.levels.iter_mut().zip(&built.levels).enumerate() {
+            level.table.add_run(added.run.clone());
+            level.waiting.extend(added.waiting.iter().chain(&added.put_off).cloned());
+            level.waiting.sort_by_key(|list| list.file);
+            level.span_files += added.span_files;
+            level.span_bytes += added.span_bytes;
+            left.extend(
+                added.put_off.iter().map(|list| Work::Lists { level: number, files: vec![list.file] }),
+            );
         }
+        put_off::note(self, work, left);
     }
 
     fn searched_to(&mut self) -> &mut String {
@@ -347,9 +378,17 @@ impl Root for LevelsManifest {
         if self.names(file) {
             return Ok(true);
         }
-        let Some(label) = files.label(name).await? else { return Ok(false) };
-        for level in &self.levels {
-            if level.table.holds(files, name, &label).await? {
+        let label = match files.label(name).await {
+            Ok(None) => return Ok(false),
+            Err(Fault::Damaged(_)) => None,
+            label => label?,
+        };
+        for Level { table, .. } in &self.levels {
+            let is_held = match &label {
+                Some(label) => table.holds(files, name, label).await?,
+                None => table.all_segments(files).await?.iter().any(|segment| segment.name == name),
+            };
+            if is_held {
                 return Ok(true);
             }
         }

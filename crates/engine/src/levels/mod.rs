@@ -17,7 +17,7 @@
 //!
 //! `build` makes the spans of one level from the level below, and the lowest from blocks. `schedule` says
 //! what is due, `builder` claims and runs it on any compact node, and `read` finds rows and spans.
-//! `repair` replaces what `verify` has found damaged.
+//! What damage keeps from being built is `put_off`. `repair` replaces what `verify` has found damaged.
 //!
 //! What always holds:
 //! - A row and its span repeat committed nodes, so any copy is right, and building one twice does no harm.
@@ -28,6 +28,7 @@
 mod build;
 mod builder;
 mod progress;
+mod put_off;
 mod read;
 mod repair;
 mod schedule;

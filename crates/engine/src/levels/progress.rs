@@ -6,19 +6,21 @@ use futures::future::try_join_all;
 use rootline_protocol::{Code, Result};
 use tokio::time::timeout;
 
+use super::put_off;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::levels::LevelsManifest;
 use crate::lsm::View;
 
-/// The slot from which a partition's runs wait for the levels. None waits for a manifest that is damaged.
+/// The slot from which a partition's runs wait for the levels. None waits for a manifest that is damaged,
+/// or for work that is put off.
 ///
 /// Appends depend on the merges that ask, so a manifest that is slow to read is not waited for.
 pub async fn cursor(tree: &Tree, partition: u16) -> u64 {
     let patience = tree.storage.settings.merge_interval / 4;
     match timeout(patience, tree.levels_manifest.recent(&Trace::default())).await {
         Ok(Err(error)) if error.code == Code::Corrupt => u64::MAX,
-        _ => tree.levels_manifest.known().cursor(partition),
+        _ => put_off::as_if_done(&tree.levels_manifest.known()).cursor(partition),
     }
 }
 

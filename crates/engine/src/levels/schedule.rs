@@ -12,6 +12,7 @@ use itertools::Itertools;
 use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
 
+use super::put_off;
 use crate::base::Settings;
 use crate::format::levels::{Level, LevelsManifest, Waiting, Work};
 use crate::format::manifest::Run;
@@ -56,6 +57,7 @@ impl Schedule<'_> {
     }
 
     fn build(&self, manifest: &LevelsManifest) -> Option<Work> {
+        let (takes_windows, manifest) = (!put_off::is_full(manifest), &*put_off::as_if_done(manifest));
         let own = manifest.builds_of(self.member).collect_vec();
         // A job above the lowest level is long and has two parts in work. A share beside it would hold all up.
         let busy_cores: usize = own.iter().map(|&(level, _)| if level == 0 { 1 } else { 2 }).sum();
@@ -70,8 +72,10 @@ impl Schedule<'_> {
         };
         // While a member has a window, the next one grows until it is full. That makes it cheaper.
         let windows = own.iter().filter(|(_, work)| matches!(work, Work::Window(_))).count();
-        let window =
-            || (has_room(&0) && windows < WINDOWS_AT_ONCE).then(|| self.window(manifest, windows == 0))?;
+        let window = || {
+            (takes_windows && has_room(&0) && windows < WINDOWS_AT_ONCE)
+                .then(|| self.window(manifest, windows == 0))?
+        };
         (0..STORED_LEVELS).rev().filter(has_room).find_map(lists).or_else(window)
     }
 
@@ -86,8 +90,9 @@ impl Schedule<'_> {
             .collect()
     }
 
-    /// Whether nobody has anything left to do.
+    /// Whether nobody has anything left to do, but for what is put off.
     pub fn is_done(&self, manifest: &LevelsManifest) -> bool {
+        let manifest = &*put_off::as_if_done(manifest);
         let is_done =
             |level: usize| manifest.levels[level].waiting.is_empty() && self.merge(manifest, level).is_none();
         manifest.jobs.claims.is_empty() && (0..STORED_LEVELS).all(is_done) && !self.has_free_runs(manifest)

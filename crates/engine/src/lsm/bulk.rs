@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -63,6 +65,8 @@ pub struct Visitor<F> {
     pub buffers: Arc<Budget>,
     /// For the block that a visit is decoding.
     pub scratch: Arc<Budget>,
+    /// Set when a block is passed over.
+    pub has_met_damage: Arc<AtomicBool>,
     /// Runs away from the I/O threads, once for the blocks of each request.
     pub visit: F,
 }
@@ -90,7 +94,7 @@ impl Partition {
                 start += part.len();
                 start - part.len()..start
             });
-        let locate = parts.map(|positions| self.locate_sound(&wanted, positions)).collect_vec();
+        let locate = parts.map(|positions| self.locate_sound(&wanted, positions, &visitor)).collect_vec();
         let mut blocks = stream::iter(locate).buffer_unordered(LOOKUPS_IN_FLIGHT).try_concat().await?;
         blocks.sort_unstable_by_key(|(at, held)| (at.file.name, at.entry.first_id, held.start));
         blocks.dedup_by(|(next, more), (at, held)| {
@@ -104,7 +108,8 @@ impl Partition {
             let bytes =
                 section.of(&blocks[0].0.entry).through(section.of(&blocks[blocks.len() - 1].0.entry)).len;
             let _buffer = visitor.buffers.reserve(bytes.into()).await;
-            let Some(frames) = self.unless_damaged(self.read_frames(&wanted, blocks, section).await)? else {
+            let Some(frames) = visitor.unless_damaged(self.read_frames(&wanted, blocks, section).await)?
+            else {
                 return Ok(());
             };
             let (wanted, visitor, jobs) = (wanted.clone(), visitor.clone(), self.known().manifest.jobs.next);
@@ -132,17 +137,18 @@ impl Partition {
     }
 
     /// The sound blocks of one stream that hold the nodes at these positions.
-    async fn locate_sound<N>(
+    async fn locate_sound<N, F>(
         self: &Arc<Self>,
         wanted: &[(NodeId, N)],
         mut positions: Range<usize>,
+        visitor: &Visitor<F>,
     ) -> Result<Vec<Located>> {
         let (trace, mut blocks) = (Trace::default(), Vec::<Located>::new());
         while !positions.is_empty() {
             let mut next = blocks.last().and_then(|(last, _)| self.locate_in(last.file, wanted, &positions));
             if next.is_none() {
                 let first = || self.locate_first(wanted, positions.clone());
-                next = self.unless_damaged(self.despite_compaction(&trace, first).await)?.flatten();
+                next = visitor.unless_damaged(self.despite_compaction(&trace, first).await)?.flatten();
             }
             positions.start = next.as_ref().map_or(positions.start + 1, |(_, held)| held.end);
             blocks.extend(next);
@@ -200,11 +206,14 @@ impl Partition {
         };
         self.despite_compaction(&Trace::default(), read_all).await
     }
+}
 
+impl<F> Visitor<F> {
     fn unless_damaged<T>(&self, read: Result<T>) -> Result<Option<T>> {
         match read {
             Err(error) if error.code == Code::Corrupt => {
                 tracing::warn!(%error, "passing over damaged blocks");
+                self.has_met_damage.store(true, Relaxed);
                 Ok(None)
             }
             read => read.map(Some),

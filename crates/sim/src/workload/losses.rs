@@ -43,9 +43,6 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     world.note(format_args!("== {key} is lost"));
     let (_, bytes) = world.store.bucket.lock().get(&key).expect("it was just listed");
     world.store.bucket.lock().delete(&key);
-    // Builders leave out the nodes that they cannot read, until a repair.
-    *stage.has_damaged_levels.lock() |=
-        matches!(Object::at(&key), Some(Object::Data | Object::Slot | Object::Manifest));
     let put_back = async {
         over.await;
         // Levels that are begun afresh take the old files for orphans.

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use rootline_engine::{Settings, TableSettings};
 use rootline_protocol::{Format, NodeId, PathQuery};
 use rootline_sim::layout::Object;
-use rootline_sim::workload::{assert_no_garbage, fall_silent};
+use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent};
 use rootline_sim::world::{Mishap, Request, World};
 use rootline_sim::{Cluster, Tree};
 
@@ -128,6 +128,49 @@ fn a_dead_builders_files_are_collected_and_its_work_is_done_again() {
         fall_silent(&cluster).await;
         assert!(!exists(&world, &orphan.key));
         assert_no_garbage(&cluster, &[&tree]).await;
+        assert_served_by_levels(&tree, leaf).await;
+    });
+}
+
+#[test]
+fn a_dead_builders_file_is_collected_even_if_it_is_damaged() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 2]).await;
+        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Rows));
+        Pen::start(&tree, 400).await;
+        let orphan = upload.sprung().await;
+        cluster.kill(&orphan.caller);
+        wait(0.1).await;
+        world.store.bucket.lock().damage(orphan.key.as_ref(), |bytes| bytes.fill(7));
+
+        wait_until_presumed_dead().await;
+        fall_silent(&cluster).await;
+        assert!(!exists(&world, &orphan.key));
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_job_that_was_published_keeps_its_spans_when_its_swap_ends_in_garbled_reads() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
+        let leaf = Pen::start(&tree, 400).await.leaf();
+        upload.sprung().await;
+        upload.release();
+        let publish =
+            world.store.trap_next(Mishap::LostReply, |request| request.writes(Object::LevelsManifest));
+        publish.sprung().await;
+        // Just enough to make the manifest seem damaged to that swap.
+        let reads = AtomicUsize::new(0);
+        let garbling = world.store.trap_all(Mishap::CorruptRead, move |request| {
+            request.is_from("compact-0")
+                && request.reads(Object::LevelsManifest)
+                && reads.fetch_add(1, Relaxed) < 10
+        });
+        fall_silent(&cluster).await;
+        assert_eq!(garbling.catches(), 10);
+        assert_intact(&tree).await;
         assert_served_by_levels(&tree, leaf).await;
     });
 }
@@ -623,9 +666,110 @@ fn a_spell_of_garbled_reads_leaves_no_hole_in_the_levels() {
     assert_no_hole_after_garbled_reads(Settings::tiny().damage_patience * 4 / 5);
 }
 
-/// Open: builders never come back to what they have passed over.
 #[test]
-#[should_panic(expected = "rows are missing")]
 fn garbled_reads_that_outlast_a_builders_patience_leave_no_hole_in_the_levels() {
     assert_no_hole_after_garbled_reads(Settings::tiny().damage_patience * 6);
+}
+
+/// Takes an object out of the store, and returns what puts it back.
+fn take_away(world: &Arc<World>, key: String) -> impl FnOnce() {
+    let (world, (_, bytes)) = (world.clone(), world.store.bucket.lock().get(&key).unwrap());
+    world.store.bucket.lock().delete(&key);
+    move || {
+        drop(world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap())
+    }
+}
+
+/// A tree whose one path lies in runs that are merged no more, and for which nothing has been built.
+async fn unbuilt_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
+    let (cluster, tree) =
+        scene_with(world, [1, 1, 1], Settings { full_run_bytes: 1, ..Settings::tiny() }).await;
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+    let mut pen = Pen::open(&tree, "query-0").await;
+    for _ in 0..3 {
+        pen.write_alike(200, None, b"step").await;
+        wait(2.0).await;
+    }
+    wait(5.0).await;
+    cluster.kill("compact-0");
+    stuck.release();
+    (tree, pen)
+}
+
+#[test]
+fn the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back() {
+    stories(0..16, |world| async move {
+        let (tree, pen) = unbuilt_trunk(&world).await;
+        let is_runs = |key: &String| world.inspect(key).contains(" entries (");
+        let files = Vec::from_iter(world.stored(Object::Data).into_iter().filter(is_runs));
+        let put_back = take_away(&world, world.dice.pick(&files));
+        tree.cluster.restart("compact-0").await;
+        wait(10.0).await;
+
+        let mut other = Pen::open(&tree, "query-0").await;
+        other.write_alike(400, None, b"step").await;
+        wait(10.0).await;
+        assert!(reads_of(&cold_path(&tree, other.leaf()).await, Object::Spans) > 0);
+        // What is put off outlives the node that has put it off.
+        tree.cluster.restart("compact-0").await;
+        wait(5.0).await;
+        put_back();
+        fall_silent(&tree.cluster).await;
+        assert_eq!(lag(&tree).await, 0.0);
+        assert_verified(&tree).await;
+        assert_served_by_levels(&tree, pen.leaf()).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_small() {
+    stories(0..2, |world| async move {
+        let (tree, pen) = unbuilt_trunk(&world).await;
+        let old: BTreeSet<_> = world
+            .stored(Object::Data)
+            .into_iter()
+            .filter(|key| world.inspect(key).contains(" entries ("))
+            .collect();
+        let garbling = world.store.trap_all(Mishap::CorruptRead, move |request| {
+            let is_in_a_block = request.range.as_ref().is_some_and(|range| range.start > 0);
+            request.is_from("compact-0")
+                && !request.is_write()
+                && is_in_a_block
+                && old.contains(request.key.as_ref())
+        });
+        tree.cluster.restart("compact-0").await;
+        let mut branch = Pen::open(&tree, "query-0").await;
+        for fork in 0..150 {
+            branch.tip = Some(pen.leaf() - fork);
+            branch.write_alike(150, None, b"step").await;
+            wait(1.0).await;
+        }
+        branch.write_alike(600, None, b"step").await;
+        wait(10.0).await;
+        let manifest = world.inspect(&world.stored(Object::LevelsManifest)[0]);
+        assert!(manifest.matches("holder").count() < 40 && lag(&tree).await > 100.0, "{manifest}");
+        assert!(reads_of(&cold_path(&tree, branch.leaf()).await, Object::Spans) > 0);
+        garbling.release();
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_list_of_nodes_that_is_missing_for_a_while_leaves_no_hole_in_the_levels() {
+    story(|world| async move {
+        let (tree, pen) = unbuilt_trunk(&world).await;
+        let is_read = |request: &Request| request.is_from("compact-0") && request.reads(Object::Rows);
+        let reads = world.store.trap_all(Mishap::SlowRequest, is_read);
+        tree.cluster.restart("compact-0").await;
+        reads.sprung().await;
+        let list =
+            world.stored(Object::Rows).into_iter().find(|key| world.inspect(key).contains("wait for spans"));
+        let put_back = take_away(&world, list.expect("a list waits"));
+        reads.release();
+        wait(10.0).await;
+        put_back();
+        assert_intact(&tree).await;
+        assert_served_by_levels(&tree, pen.leaf()).await;
+    });
 }

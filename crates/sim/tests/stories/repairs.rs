@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rootline_engine::{Settings, TableSettings};
 use rootline_protocol::NodeId;
@@ -224,9 +225,10 @@ fn files_that_were_lost_while_the_levels_above_were_built_serve_again_once_they_
     });
 }
 
-/// A path whose first block could not be read while the levels were built.
+/// A path whose first block could not be read while the levels were built, by builders that give up as 0.4.0's did.
 async fn built_past_damage(world: &Arc<World>, stored_levels: [u32; 4]) -> (Arc<Tree>, NodeId) {
     let settings = Settings { merge_fan_in: 1000, full_run_files: usize::MAX, ..Settings::tiny() };
+    let settings = Settings { damage_patience: Duration::ZERO, ..settings };
     let without_excerpts = Settings { rare_kinds_share: usize::MAX, stored_levels, ..settings };
     let (cluster, tree) = scene_with(world, [1, 1, 1], without_excerpts).await;
     let begin = hold(world, "compact-0", |request| request.writes(Object::LevelsManifest));

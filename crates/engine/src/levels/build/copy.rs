@@ -110,7 +110,7 @@ impl Job {
         };
         let (value, bytes) = self.writer.value_file(work, measured).await?;
         self.tree.storage.metrics.packed_bytes.inc_by(bytes);
-        let added = &mut self.built.lock()[level];
+        let added = &mut self.built.lock().levels[level];
         (added.span_files, added.span_bytes) = (added.span_files + 1, added.span_bytes + bytes);
         Ok(value)
     }

@@ -110,6 +110,8 @@ impl Job {
             if let Some(copies) = forks.copies(at, &copies) {
                 rows.iter_mut().for_each(|row| row.use_copies(&copies));
                 self.keep_rows(0, rows);
+            } else {
+                self.put_off(0, rows.iter().map(|row| row.key.node));
             }
         }
         Ok(())
@@ -122,6 +124,7 @@ impl Job {
         let work = size_of_val(&ids[..]);
         let cut = move || {
             let (mut spans, mut seen, root) = (Vec::new(), FxHashSet::default(), Above::default());
+            let mut hidden = Vec::new();
             let ends = stretches.iter().scan(0, |end, stretch| {
                 *end += stretch.depths().len();
                 Some((*end, stretch))
@@ -132,7 +135,10 @@ impl Job {
             {
                 let (start, depths) = (end - stretch.depths().len(), stretch.depths());
                 let above = stretch.top.map_or(Some(&root), |top| tops.get(&top.id));
-                let Some(above) = above.filter(|_| !ids[start..end].contains(&UNKNOWN)) else { continue };
+                let Some(above) = above.filter(|_| !ids[start..end].contains(&UNKNOWN)) else {
+                    hidden.extend(stretch.ends().copied());
+                    continue;
+                };
                 for row in stretch.cut(&ids[start..end], above, stored) {
                     let index = |depth| start as u32 + depth - depths.start;
                     let ids = index(row.depths().start)..index(row.depths().end);
@@ -143,9 +149,11 @@ impl Job {
                 }
             }
             spans.sort_unstable_by_key(|span| span.ids.start);
-            (Arc::new(ids), spans)
+            (Arc::new(ids), spans, hidden)
         };
-        Ok(self.runtime().compute(work, cut).await)
+        let (ids, spans, hidden) = self.runtime().compute(work, cut).await;
+        self.put_off(0, hidden);
+        Ok((ids, spans))
     }
 
     /// Joins the spans into paths, and cuts those at their forks. A path ends with a span of the highest

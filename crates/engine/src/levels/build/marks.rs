@@ -17,7 +17,7 @@ use crate::levels::usable;
 use crate::skiptree::Link;
 
 /// About the least memory that building takes for each mark.
-const MARK_BYTES: u64 = 2 << 10;
+pub const MARK_BYTES: u64 = 2 << 10;
 const PARTITIONS_IN_FLIGHT: usize = 16;
 
 struct Marks {
@@ -31,6 +31,14 @@ impl Job {
     pub async fn take_window(self, window: &[Range<u64>], members: usize) -> Result<Built> {
         let read = (0..).zip(window).map(|(number, slots)| self.marks(number, slots)).collect_vec();
         let marks: Vec<_> = stream::iter(read).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
+        if marks.iter().any(Option::is_none) {
+            let unread = marks
+                .iter()
+                .zip(window)
+                .map(|(marks, slots)| if marks.is_none() { slots.clone() } else { 0..0 });
+            self.built.lock().unread_slots = unread.collect();
+        }
+        let marks = marks.into_iter().flatten().collect_vec();
         let since_ms = marks.iter().filter_map(|marks| marks.since_ms).min();
         let run_bytes: u64 = marks.iter().map(|marks| marks.run_bytes).sum();
         let anchors = marks.into_iter().flat_map(|marks| marks.anchors).collect_vec();
@@ -48,13 +56,16 @@ impl Job {
             self.build(0, jobs.pop().unwrap_or_default()).await?;
         } else {
             let lists = try_join_all(jobs.into_iter().map(|nodes| self.write_list(nodes))).await?;
-            self.built.lock()[0].waiting.extend(lists.into_iter().map(|list| Waiting { since_ms, ..list }));
+            self.built.lock().levels[0]
+                .waiting
+                .extend(lists.into_iter().map(|list| Waiting { since_ms, ..list }));
         }
         self.finish(since_ms).await
     }
 
     /// A run that a merge has made of these slots and others gives its other marks too, which does no harm.
-    async fn marks(&self, number: u16, slots: &Range<u64>) -> Result<Marks> {
+    /// `None` if one is damaged.
+    async fn marks(&self, number: u16, slots: &Range<u64>) -> Result<Option<Marks>> {
         let (partition, trace) = (self.tree.partition(number), &Trace::default());
         let read = || async {
             let (view, mut next) = (partition.view(trace).await?, slots.start);
@@ -74,8 +85,7 @@ impl Job {
                 run_bytes: runs.iter().map(Run::bytes).sum(),
             })
         };
-        let marks = usable(&self.tree, partition.despite_compaction(trace, read).await.map_err(Fault::from))?;
-        Ok(marks.unwrap_or(Marks { anchors: Vec::new(), since_ms: None, run_bytes: 0 }))
+        Ok(usable(&self.tree, partition.despite_compaction(trace, read).await.map_err(Fault::from))?)
     }
 }
 

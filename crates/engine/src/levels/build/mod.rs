@@ -16,7 +16,10 @@ mod stretches;
 mod upper;
 mod weights;
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
@@ -38,7 +41,7 @@ use crate::lsm::table::Writer;
 use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
-pub use marks::by_period;
+pub use marks::{MARK_BYTES, by_period};
 pub use memory::Memory;
 pub use upper::{MOST_COPIES, parts_of};
 
@@ -47,13 +50,21 @@ const HEAVY_SHARE: u64 = 16;
 /// For sizes that are not known, and to tell what is unusually large.
 const USUAL_NODE_BYTES: u64 = 100;
 
-/// What a job adds to each level.
-pub type Built = [Added; STORED_LEVELS];
+#[derive(Default)]
+pub struct Built {
+    pub levels: [Added; STORED_LEVELS],
+    /// Of its window's slots and of its lists, those that damage has kept it from reading.
+    pub unread_slots: Vec<Range<u64>>,
+    pub unread_lists: Vec<u64>,
+}
 
+/// What a job adds to one level.
 #[derive(Default)]
 pub struct Added {
     pub run: Vec<Segment<SpanKey>>,
     pub waiting: Vec<Waiting>,
+    /// The nodes whose spans damage has kept from being built.
+    pub put_off: Option<Waiting>,
     pub span_files: u64,
     pub span_bytes: u64,
 }
@@ -68,6 +79,8 @@ pub struct Job {
     built: Mutex<Built>,
     /// By level and node, the stored rows that count as missing.
     damaged: FxHashSet<(usize, NodeId)>,
+    has_met_damage: Arc<AtomicBool>,
+    put_off: [Mutex<Vec<Link>>; STORED_LEVELS],
 }
 
 impl Job {
@@ -81,6 +94,8 @@ impl Job {
             rows: Default::default(),
             built: Mutex::default(),
             damaged: FxHashSet::default(),
+            has_met_damage: Arc::default(),
+            put_off: Default::default(),
         }
     }
 
@@ -91,7 +106,9 @@ impl Job {
                 (folder.data(list.file).path(), |read: Fetched| NodeList::decode(&read.bytes));
             let read =
                 tree.storage.store.read(&path, Extent::first(list.bytes), &Trace::default(), decode).await;
-            Result::<_>::Ok(usable(tree, read)?.map_or(Vec::new(), |list| list.0))
+            let nodes = usable(tree, read)?;
+            self.built.lock().unread_lists.extend(nodes.is_none().then_some(list.file));
+            Result::<_>::Ok(nodes.map_or(Vec::new(), |list| list.0))
         };
         self.build(level, try_join_all(lists.iter().map(read).collect_vec()).await?.concat()).await?;
         self.finish(lists.iter().filter_map(|list| list.since_ms).min()).await
@@ -107,6 +124,18 @@ impl Job {
     /// Builds the spans of those `nodes` that have none.
     fn build(&self, level: usize, nodes: Vec<Link>) -> BoxFuture<'_, Result<()>> {
         if level == 0 { self.build_lowest(nodes).boxed() } else { self.build_upper(level, nodes).boxed() }
+    }
+
+    /// Leaves these nodes, whose spans it cannot build, to a later job if damage may be the cause. Says whether it does.
+    fn put_off(&self, level: usize, nodes: impl IntoIterator<Item = Link>) -> bool {
+        // A repair reports what is left. With no patience it is given up, as in 0.4.0, so that tests can repair that.
+        let is_put_off = self.has_met_damage.load(Relaxed)
+            && self.damaged.is_empty()
+            && !self.tree.storage.settings.damage_patience.is_zero();
+        if is_put_off {
+            self.put_off[level].lock().extend(nodes);
+        }
+        is_put_off
     }
 
     /// Fills in the `rows` that are not found yet, for those of their `keys` that are there.
@@ -182,12 +211,18 @@ impl Job {
             let list = async {
                 if !promoted.is_empty() {
                     let list = Waiting { gain, since_ms, ..self.write_list(promoted).await? };
-                    self.built.lock()[level + 1].waiting.push(list);
+                    self.built.lock().levels[level + 1].waiting.push(list);
                 }
                 Ok(())
             };
             let (run, ()) = tokio::try_join!(self.writer.run(rows), list)?;
-            self.built.lock()[level].run = run;
+            self.built.lock().levels[level].run = run;
+
+            let put_off = std::mem::take(&mut *self.put_off[level].lock());
+            if !put_off.is_empty() {
+                let list = self.write_list(put_off.into_iter().sorted_unstable().dedup().collect()).await?;
+                self.built.lock().levels[level].put_off = Some(Waiting { since_ms, ..list });
+            }
         }
         Ok(self.built.into_inner())
     }
@@ -209,7 +244,8 @@ impl Job {
         visit: impl Fn(&[Visit<N>]) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
         let Memory { buffers, scratch, .. } = self.memory.clone();
-        self.tree.visit_blocks(wanted, Visitor { section, buffers, scratch, visit }).await
+        let has_met_damage = self.has_met_damage.clone();
+        self.tree.visit_blocks(wanted, Visitor { section, buffers, scratch, has_met_damage, visit }).await
     }
 
     fn heavy_bytes(&self) -> u64 {

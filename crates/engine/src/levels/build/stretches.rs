@@ -138,6 +138,7 @@ impl Job {
         ends.retain(|end| seen.insert(end.id));
         while !ends.is_empty() {
             let above = self.above(ends.iter().map(|end| end.id).collect()).await?;
+            self.put_off(0, ends.iter().copied().filter(|end| !above.contains_key(&end.id)));
             let known = ends.drain(..).filter_map(|end| Some((end, above.get(&end.id)?))).collect();
             let key = |(end, above): &(Link, &Above)| (stored.key(0, *end, &above.tower), above.is_old);
             let unbuilt = self.unbuilt(0, known, key).await?;

@@ -42,7 +42,13 @@ impl Job {
                 (stored.key(level, end.key.node, &end.links), stored.links(level, &end.links, &[]));
             (SpanRow::hole(key, links), end)
         };
-        let ends = self.find_or_build(level - 1, &keys.collect_vec()).await?.into_iter().map(lift).collect();
+        let keys = keys.collect_vec();
+        let ends = self.find_or_build(level - 1, &keys).await?;
+        if ends.len() < keys.len() {
+            let found: FxHashSet<_> = ends.iter().map(|end| end.key.node).collect();
+            self.put_off(level, keys.iter().map(|key| key.node).filter(|node| !found.contains(node)));
+        }
+        let ends = ends.into_iter().map(lift).collect();
         let mut spans = self.unbuilt(level, ends, |(row, _)| (row.key, false)).await?;
         // The lineages of a hot cell keep to their streams, and not to their depths.
         spans.sort_unstable_by_key(|(row, _)| (row.links.last().map(|top| top.id), row.key.node.id));
@@ -57,12 +63,14 @@ impl Job {
     async fn join(&self, level: usize, spans: Vec<(SpanRow, SpanRow)>, room: u64) -> Result<()> {
         let (mut rows, ends): (Vec<_>, Vec<_>) = spans.into_iter().unzip();
         let below = self.rows_up_to_cells(level - 1, ends).await?;
-        for row in &mut rows {
-            row.use_copies(parts_of(row, &below).into_iter().flatten().flat_map(|part| &part.copies));
+        rows.retain_mut(|row| {
+            let Some(parts) = parts_of(row, &below) else { return !self.put_off(level, [row.key.node]) };
+            row.use_copies(parts.into_iter().flat_map(|part| &part.copies));
             if row.copies.len() > MOST_COPIES {
                 row.copies.clear();
             }
-        }
+            true
+        });
         drop(below);
         // The first and the last are cut short by the span's own ends.
         let is_scattered = |row: &&mut SpanRow| match &row.copies[..] {

@@ -100,7 +100,7 @@ impl Model {
             (work, _) => (work.built_level().unwrap() + 1, 1),
         };
         let mut built = Built::default();
-        if let Some(added) = built.get_mut(level) {
+        if let Some(added) = built.levels.get_mut(level) {
             let mut gain = || if self.dice.random_bool(0.9) { 1 << 20 } else { 1 };
             let list = |number| Waiting {
                 file: data_file(claim.job, number),

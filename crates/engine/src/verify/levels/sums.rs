@@ -174,7 +174,10 @@ pub async fn of_blocks(tree: &Arc<Tree>, spans: Vec<IdRuns>) -> Result<Vec<Sum>>
             Ok(())
         };
         let [buffers, scratch] = [BUFFER_BYTES; 2].map(|bytes| Arc::new(Budget::new(bytes)));
-        tree.visit_blocks(wanted, Visitor { section, buffers, scratch, visit })
+        tree.visit_blocks(
+            wanted,
+            Visitor { section, buffers, scratch, has_met_damage: Arc::default(), visit },
+        )
     };
     add(Section::Head, parent_sums).await?;
     add(Section::Body, payload_sums).await?;
