@@ -177,7 +177,8 @@ impl Partition {
         let mut state = self.state.lock();
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
-            let view = state.view.under(manifest);
+            let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
+            state.view.tail.iter().for_each(|slot| _ = view.extend(slot));
             if view.end() > state.view.end() {
                 self.watch();
             }
