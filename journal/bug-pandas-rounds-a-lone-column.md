@@ -10,7 +10,8 @@ So it did by way of a Polars frame.
 **Fix.** As in [the command line's files](bug-pandas-rounds-times-in-parquet.md), nodes that have both a missing time and one past 2^53 get `decimal128(19, 0)`. Calls take such times back.
 
 **Cost.** A program may meet either type: `as_py` gives a `Decimal`, and `concat_tables` refuses a mix until it is cast. `Tree.export` must name its schema first, so it reads
-every snapshot twice, the first time before it returns. DuckDB's `.df()` now rounds such a time once it is unnested, unless it is cast to `BIGINT`.
+every snapshot twice, the first time before it returns. DuckDB's `.df()` now rounds such a time once it is unnested, unless it is cast to `BIGINT`:
+`test_an_unnested_decimal_time_stays_exact_from_duckdb_to_pandas` is expected to fail.
 
 **Test.** `test_a_lone_column_and_a_file_keep_their_times_in_pandas`.
 

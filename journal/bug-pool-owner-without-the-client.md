@@ -10,7 +10,7 @@
 passes it on if that is a worker too. At the end the finalizer runs `notes.py`, which needs only the standard library.
 
 **Cost.** It leans on the arguments of the standard pools' worker functions. Under a plain `Process` or another library's pool nothing is sent: the worker prints its loss and has
-the status 1, as before. So it is if a pool has stopped reading results before the writer is opened.
+the status 1, as before; `test_a_plain_workers_loss_fails_a_program_that_never_imports_the_client` is expected to fail. There the owner reads nothing from its worker but that status. So it is if a pool has stopped reading results before the writer is opened.
 
 **Test.** `test_a_workers_loss_fails_a_program_that_never_imports_the_client`, for both pools and three start methods.
 

@@ -64,6 +64,8 @@ async fn what_is_ambiguous_is_refused_with_the_option_that_settles_it() {
             event(1, "x"),
         ),
         ("key,parent_key,time,body\nz,,1,x\n".into(), "--kind k", event(1, "x")),
+        (",key,parent_key,kind,body\n-1,z,,k,x\n".into(), "--columns time=", event(-1, "x")),
+        (",key,parent_key\nfirst,a,\n2,z,a\n".into(), "--columns skip=", pair()),
         (csv("a,-1.0\nz,a\n"), "--roots parent=-1", pair()),
         (csv("a,a\nz,a\n"), "--roots self", pair()),
         (csv("y,a\nz,a\n"), "--roots unlisted", pair()),

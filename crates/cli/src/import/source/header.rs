@@ -74,6 +74,8 @@ pub struct Header {
     /// `None` for one that is left out.
     pub columns: Vec<Option<Column>>,
     pub links: Links,
+    /// The columns that are left out unasked. Whoever reads the rows checks that they hold nothing else.
+    pub row_numbers: Vec<usize>,
 }
 
 impl Header {
@@ -89,8 +91,8 @@ impl Header {
     /// For the items of an `events` column.
     pub fn of_event(names: &[&str], options: &Options) -> Result<Header> {
         let columns = keep(names, |column| Column::OF_EVENT.contains(&column), options)?;
-        refuse_unknown(names, &columns, options)?;
-        Ok(Header { columns, links: Links::Keys })
+        let row_numbers = refuse_unknown(names, &columns, options)?;
+        Ok(Header { columns, links: Links::Keys, row_numbers })
     }
 
     /// How many of the names are known, which tells a header from a title.
@@ -109,7 +111,7 @@ impl Header {
                  time and body; say which is which with --columns {missing}=NAME,..."
             );
         }
-        refuse_unknown(names, &columns, options).map_err(|error| {
+        let row_numbers = refuse_unknown(names, &columns, options).map_err(|error| {
             if is_export || has(ParentKey) { error } else { error.context("it has no parent_key column") }
         })?;
         let links = match (is_export, has(Parent)) {
@@ -117,7 +119,7 @@ impl Header {
             (true, true) => Links::Ids,
             (true, false) => Links::Order,
         };
-        Ok(Header { columns, links })
+        Ok(Header { columns, links, row_numbers })
     }
 }
 
@@ -153,17 +155,24 @@ fn keep(names: &[&str], fits: impl Fn(Column) -> bool, options: &Options) -> Res
     Ok(columns)
 }
 
-/// Nodes cannot be taken back, so nothing is left out unasked, except for a data frame's row numbers.
-fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options) -> Result<()> {
-    let is_skipped = |name: &str| {
-        ["", "Unnamed: 0", "__index_level_0__"].contains(&name.trim())
-            || is_asked_to_skip(name, names, options)
-    };
-    let unknown = names.iter().zip(columns).filter(|(name, column)| column.is_none() && !is_skipped(name));
-    let unknown: Vec<_> = unknown.map(|(name, _)| name).collect();
-    let Some(first) = unknown.first() else { return Ok(()) };
-    bail!(
-        "the columns {unknown:?} would be lost; name each in --columns as the key, parent_key, kind, time or body, \
-         or leave it out, as in --columns skip={first:?}"
+/// Nodes cannot be taken back, so nothing is left out unasked, except for a data frame's row numbers. Returns those.
+fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options) -> Result<Vec<usize>> {
+    let (row_numbers, unknown): (Vec<_>, Vec<_>) = (0..names.len())
+        .filter(|&index| columns[index].is_none() && !is_asked_to_skip(names[index], names, options))
+        .partition(|&index| ["", "Unnamed: 0", "__index_level_0__"].contains(&names[index].trim()));
+    ensure!(unknown.is_empty(), would_be_lost(&Vec::from_iter(unknown.iter().map(|&index| names[index]))));
+    Ok(row_numbers)
+}
+
+pub fn check_row_number(name: &str, cell: &[u8]) -> Result<()> {
+    ensure!(cell.trim_ascii().iter().all(u8::is_ascii_digit), would_be_lost(&[name]));
+    Ok(())
+}
+
+pub fn would_be_lost(names: &[&str]) -> String {
+    format!(
+        "the columns {names:?} would be lost; name each in --columns as the key, parent_key, kind, time or body, \
+         or leave it out, as in --columns skip={:?}",
+        names[0]
     )
 }

@@ -11,7 +11,7 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::header::{Column, Header};
+use super::header::{Column, Header, check_row_number};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, skip_while, unreadable};
 use crate::import::former::{self, Reading};
@@ -206,6 +206,12 @@ impl Objects {
         };
         let options = rows.options;
         let values = |header: &Header, fields: &Fields<'_>| {
+            for (Text(name), value) in header.row_numbers.iter().map(|&index| &fields.0[index]) {
+                check_row_number(
+                    name,
+                    cell(Column::Key, as_written(value), options, Reading::Present)?.as_bytes(),
+                )?;
+            }
             let known =
                 header.columns.iter().zip(&fields.0).filter_map(|(column, field)| Some(((*column)?, field)));
             let value = |(column, (Text(name), value)): (Column, &(Text<'_>, &RawValue))| {

@@ -18,7 +18,7 @@ use self::lines::Lines;
 use self::nulls::NullWords;
 use self::padding::Padding;
 use self::quoting::Dialect;
-use super::header::{Column, Header, Links};
+use super::header::{Column, Header, Links, check_row_number};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
 use crate::import::options::Roots;
@@ -126,6 +126,9 @@ impl Table {
             let is_header =
                 Header::known(&names, rows.options) > 1 && Header::of_table(&names, rows.options).is_ok();
             ensure!(!is_header, "this header differs from the first; give all parts the same columns");
+        }
+        for &index in &self.header.row_numbers {
+            check_row_number(&self.names[index], record.get(index).unwrap_or_default())?;
         }
         let (mut cells, links) = (Cells::default(), self.header.links);
         cells.part = self.headers_seen;

@@ -21,7 +21,7 @@ use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use self::text::Texts;
-use super::header::{Column, Header};
+use super::header::{Column, Header, would_be_lost};
 use super::rows::{Cells, Rows};
 use crate::import::Options;
 
@@ -36,6 +36,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer::read(&file)?);
     let (schema, options) = (builder.parquet_schema(), rows.options);
     let header = Header::of_table(&names(builder.schema().fields()), options)?;
+    check_row_numbers(&header, builder.schema().fields())?;
     let mut uuids = Vec::new();
     for (leaf, descriptor) in schema.columns().iter().enumerate() {
         let Some(column) = header.columns[schema.get_column_root_idx(leaf)] else { continue };
@@ -104,6 +105,16 @@ fn sizes(file: &ParquetMetaData, projection: &ProjectionMask) -> (u64, u64) {
     })
 }
 
+fn check_row_numbers(header: &Header, fields: &Fields) -> Result<()> {
+    for field in header.row_numbers.iter().map(|&index| &fields[index]) {
+        ensure!(
+            field.data_type().is_integer() || field.data_type().is_null(),
+            would_be_lost(&[field.name()])
+        );
+    }
+    Ok(())
+}
+
 fn names(fields: &Fields) -> Vec<&str> {
     fields.iter().map(|field| field.name().as_str()).collect()
 }
@@ -133,6 +144,7 @@ impl Events {
         let list: LargeListArray = cast(array, &DataType::LargeList(item.clone()))?.as_list().clone();
         let structs = list.values().as_struct_opt().context("it must be a list of structs")?;
         let header = Header::of_event(&names(structs.fields()), options)?;
+        check_row_numbers(&header, structs.fields())?;
         let known = header.columns.iter().zip(structs.columns());
         let fields = known.filter_map(|(column, array)| Some(Texts::new((*column)?, array, false, options)));
         Ok(Events { fields: fields.collect::<Result<_>>()?, list })
