@@ -10,8 +10,6 @@ connection's task, and hyper first flushes the whole body, which a frozen peer n
 Expected: the query node keeps to its memory. --control kills the ingest node instead.
 """
 
-# Open: While the only ingest node is frozen, a node that forwards large batches to it keeps each attempt, and passes `--memory` without end.
-
 from rig import *
 
 MEMORY = 256

@@ -10,8 +10,6 @@ buffer by then, and flushes that before it closes the connection (server/src/sto
 Expected: at most two uploads at a time, and the batch is saved. --control gives the link 30 MB/s.
 """
 
-# Open: The copies of a slow commit go on sending after they are replaced, so on a slow link a large batch takes minutes or is never saved.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

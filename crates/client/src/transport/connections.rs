@@ -14,15 +14,20 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
+use super::hang_up::Breakable;
+
 pub(super) type Connector = HttpsConnector<HttpConnector>;
-pub(super) type Pool<C = Connector> = Client<C, Full<Bytes>>;
+pub(super) type Pool<C = Connector> = Client<Breakable<C>, Full<Bytes>>;
 
 /// Shorter than servers and load balancers usually keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub(super) fn pool<C: Connect + Clone>(connector: &C) -> Pool<C> {
+pub(super) fn pool<C: Clone>(connector: &C) -> Pool<C>
+where
+    Breakable<C>: Connect,
+{
     let mut builder = Client::builder(TokioExecutor::new());
-    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(connector.clone())
+    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(Breakable(connector.clone()))
 }
 
 pub(super) fn connector(uses_tls: bool, ca_file: Option<&Path>) -> Result<Connector> {
@@ -40,6 +45,8 @@ pub(super) fn connector(uses_tls: bool, ca_file: Option<&Path>) -> Result<Connec
         .with_no_client_auth();
     let mut tcp = HttpConnector::new();
     tcp.set_nodelay(true);
+    // The kernel, too, is to drop what a closed connection has not sent.
+    tcp.set_linger(Some(Duration::ZERO));
     tcp.enforce_http(false);
     Ok(HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(tcp))
 }

@@ -1,6 +1,7 @@
 //! Gets one request answered by some node of the cluster: choosing, waiting and retrying.
 
 mod connections;
+mod hang_up;
 mod node;
 mod proof;
 mod reply;
@@ -18,6 +19,7 @@ use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, query_stri
 use tokio::time::{Instant, sleep, timeout};
 
 use self::connections::Pool;
+use self::hang_up::Unanswered;
 use self::node::Node;
 use self::proof::{Challenge, ProvingConnector, Standing};
 pub(crate) use self::reply::Reply;
@@ -225,10 +227,12 @@ impl Transport {
         }
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);
+        let unanswered = Unanswered::new(&mut sent);
         let response = if node.is_given() { self.pool.request(sent) } else { self.proven_pool.request(sent) };
         let (began, timeout) =
             (Instant::now(), if request.is_query { self.query_timeout } else { self.timeout });
         let response = reply::wait(node, timeout.saturating_add(upload), response).await?;
+        unanswered.answered();
         // Refusals are quick however busy the node is.
         if response.status() == StatusCode::OK {
             node.replied_in(began.elapsed());

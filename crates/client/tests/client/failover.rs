@@ -110,3 +110,23 @@ async fn a_query_is_waited_for_longer_than_an_append() {
     assert!(Options::default().query_timeout > Duration::from_secs(120));
     assert_eq!(Client::with_options(&node.url, hasty).unwrap().list_trees().await, Ok(Vec::new()));
 }
+
+#[tokio::test]
+async fn an_append_that_is_given_up_sends_no_more() {
+    const BYTES: usize = 64 << 20;
+    let frozen = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = patient(&format!("http://{}", frozen.local_addr().unwrap()));
+    let batch = EncodedBatch { ids: BATCH, format: Format::Json, body: vec![0; BYTES].into() };
+    let under_way = async {
+        let socket = frozen.accept().await.unwrap().0;
+        socket.readable().await.unwrap();
+        socket
+    };
+    let mut socket = tokio::select! {
+        _ = client.append_prepared("t", &batch) => panic!("nobody has answered"),
+        socket = under_way => socket,
+    };
+    let mut arrived = Vec::new();
+    let _or_reset = tokio::io::copy(&mut socket, &mut arrived).await;
+    assert!(arrived.len() < BYTES / 2, "{}", arrived.len());
+}

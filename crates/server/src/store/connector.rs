@@ -14,7 +14,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
     HttpService,
 };
-use object_store::{ClientConfigKey, ClientOptions};
+use object_store::{ClientConfigKey, ClientOptions, PutPayload};
 use rootline_engine::{is_copy_of_slow_request, note_next_page};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -29,6 +29,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The reads in flight and the idle connections that each store gets, however many share them.
 const LEAST_CONNECTIONS_EACH: usize = 32;
+/// Hyper takes up to 16 pieces of a body at a time, and sends those even if the request is given up.
+const PIECE_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Connector {
@@ -77,6 +79,8 @@ impl Connector {
             .dns_resolver(Resolver::system())
             .timeout(REQUEST_TIMEOUT)
             .connect_timeout(CONNECT_TIMEOUT)
+            // The kernel is to drop what a closed connection has not sent.
+            .tcp_linger(Duration::ZERO)
             .pool_max_idle_per_host(self.connections)
             .pool_idle_timeout(IDLE_TIMEOUT);
         if is_local {
@@ -109,7 +113,7 @@ impl HttpService for Connector {
         let client = self.client(is_plain, is_local);
         let client = client.map_err(|error| HttpError::new(HttpErrorKind::InvalidRequest, error))?;
         if request.method() != Method::GET {
-            return client.call(request).await;
+            return client.call(in_pieces(request).await?).await;
         }
         let place = self.place_for_read(is_copy_of_slow_request()).await;
         if request.uri().query().is_some_and(pages::continues_a_listing) {
@@ -122,6 +126,17 @@ impl HttpService for Connector {
         };
         Ok(client.call(request).await?.map(|body| HttpResponseBody::new(body.map_frame(hold_until_read))))
     }
+}
+
+/// So that an upload which is given up, or replaced, leaves the link to the others.
+async fn in_pieces(request: HttpRequest) -> Result<HttpRequest, HttpError> {
+    if request.body().content_length() <= PIECE_BYTES {
+        return Ok(request);
+    }
+    let (head, body) = request.into_parts();
+    let body = body.collect().await?.to_bytes();
+    let pieces = body.chunks(PIECE_BYTES).map(|piece| body.slice_ref(piece));
+    Ok(HttpRequest::from_parts(head, PutPayload::from_iter(pieces).into()))
 }
 
 /// This machine, or a metadata service, which a proxy would answer with its own machine's role.
@@ -176,6 +191,28 @@ mod tests {
             _ = join_all((0..100).map(read)) => panic!("most were never answered"),
             _next = answer_late => {}
         }
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_is_given_up_sends_no_more() {
+        const BYTES: usize = 64 << 20;
+        let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let upload = hyper::Request::put(format!("http://{}/", store.local_addr().unwrap()));
+        let upload =
+            upload.header("content-length", BYTES).body(PutPayload::from(vec![0; BYTES]).into()).unwrap();
+        let under_way = async {
+            let socket = store.accept().await.unwrap().0;
+            socket.readable().await.unwrap();
+            socket
+        };
+        let connector = Connector::new(crate::Limits::MOST_STORE_READS, 1);
+        let mut socket = tokio::select! {
+            _ = connector.call(upload) => panic!("nobody has answered"),
+            socket = under_way => socket,
+        };
+        let mut arrived = Vec::new();
+        let _or_reset = tokio::io::copy(&mut socket, &mut arrived).await;
+        assert!(arrived.len() < BYTES / 2, "{}", arrived.len());
     }
 
     #[tokio::test]

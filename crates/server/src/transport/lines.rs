@@ -17,6 +17,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::rustls::ClientConfig;
+use tokio_util::task::AbortOnDropHandle;
 use tower_service::Service;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,6 +36,8 @@ pub struct Lines {
 
 struct Line {
     sender: SendRequest<Full<Bytes>>,
+    /// Left to itself, hyper would keep a body until it has sent it all, although its caller has gone.
+    _connection: AbortOnDropHandle<hyper::Result<()>>,
     _open: Arc<()>,
 }
 
@@ -43,6 +46,8 @@ impl Lines {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
+        // The kernel, too, is to drop what a closed connection has not sent.
+        tcp.set_linger(Some(Duration::ZERO));
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let secure = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1();
         let connector = secure.wrap_connector(tcp);
@@ -104,8 +109,7 @@ impl Lines {
         let socket =
             socket.map_err(|_| anyhow!("connecting timed out"))?.map_err(anyhow::Error::from_boxed)?;
         let (sender, connection) = handshake(socket).await?;
-        tokio::spawn(connection);
-        Ok(Line { sender, _open: open })
+        Ok(Line { sender, _connection: AbortOnDropHandle::new(tokio::spawn(connection)), _open: open })
     }
 }
 
@@ -129,5 +133,28 @@ mod tests {
                 assert_eq!(Arc::strong_count(&lines.open) - 1, 8);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_call_that_is_given_up_frees_its_body_although_the_node_is_frozen() {
+        let frozen = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", frozen.local_addr().unwrap()).parse().unwrap();
+        let (lines, body) =
+            (Lines::new(crate::TlsArgs::default().for_calling().unwrap(), 8), Bytes::from(vec![0; 64 << 20]));
+        let under_way = async {
+            let socket = frozen.accept().await.unwrap().0;
+            socket.readable().await.unwrap();
+            socket
+        };
+        let _unread = tokio::select! {
+            _ = lines.post(url, None, body.clone()) => panic!("nobody has answered"),
+            socket = under_way => socket,
+        };
+        let freed = async {
+            while !body.is_unique() {
+                tokio::task::yield_now().await;
+            }
+        };
+        timeout(Duration::from_secs(10), freed).await.unwrap();
     }
 }
