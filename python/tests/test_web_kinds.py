@@ -144,3 +144,15 @@ def test_a_list_of_nodes_does_not_stay_under_a_count_of_none(
     visit(f"{tree.name}/groups?kinds=crash")
     expect(page.locator(".results")).to_contain_text("just after")
     expect(page.locator(".facts")).to_contain_text("1 node")
+
+
+def test_the_later_ending_in_a_name_counts_unless_it_is_denied(visit: Visit, tree: rootline.Tree) -> None:
+    crashes = ["asserted", "errored", "failing", "opt_pass_crash", "panicking", "pass_failed"]
+    passes = ["assert_ok", "crash_test_ok", "passed_assertion", "passed_without_errors"]
+    with tree.writer() as w:
+        root = w.append(None, [("log", "")])
+        for kind in [*crashes, *passes, "not_ok", "no_errors"]:
+            w.append(root, [(kind, "")])
+    expect(visit(f"{tree.name}/groups").locator(".group .kind")).to_have_text(crashes)
+    share = visit(f"{tree.name}/path/{root}").locator(".outcome-lane .total[title]")
+    expect(share).to_have_attribute("title", re.compile("6 of 10"))

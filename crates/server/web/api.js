@@ -2,7 +2,7 @@
 
 import { sum } from "./dom.js";
 import { filterValues, isFiltered, withDigest } from "./filter.js";
-import { request } from "./request.js";
+import { REPLY_BYTES, request } from "./request.js";
 
 const get = async (...call) => (await request(...call)).body;
 
@@ -56,10 +56,10 @@ function fittingLists(kinds) {
 }
 
 /** `paging` may have `limit`, `cursor` and `since`. Kinds that are too many to send are picked out here. */
-export async function searchEvents(tree, filter, paging, signal) {
+export async function searchEvents(tree, filter, paging, signal, mostBytes) {
   const picked = fittingLists(filter.kinds).length > 1 ? new Set(filter.kinds) : null;
   const query = { ...filterValues(filter), digest: null, ...(picked && { kinds: null }), ...paging };
-  const page = await get(`/${tree}/events`, query, signal);
+  const page = await get(`/${tree}/events`, query, signal, { mostBytes });
   const wanted = (events) => withDigest(events, filter).filter(({ kind }) => picked?.has(kind) ?? true);
   const nodes = page.nodes.map((node) => ({ ...node, events: wanted(node.events) }));
   return { ...page, nodes: nodes.filter((node) => node.events.length > 0) };
@@ -96,7 +96,7 @@ export function commonAncestor(tree, ids, signal) {
 }
 
 /** Part of a path, and the whole path's length. With a filter, only the nodes that match. */
-export async function readPath(tree, leaf, filter, narrowing, signal, mostBytes = Infinity) {
+export async function readPath(tree, leaf, filter, narrowing, signal, mostBytes = REPLY_BYTES) {
   const query = { ...filterValues(filter), nodes: isFiltered(filter) ? "matching" : null, ...narrowing };
   const { body, headers } = await request(`/${tree}/nodes/${leaf}/path`, query, signal, { mostBytes });
   return { nodes: body.nodes, length: Number(headers.get("Rootline-Nodes")) };

@@ -8,6 +8,9 @@ const RETRY_FOR_MS = 4_000;
 const GIVE_UP_MS = 130_000;
 const PROBE_AFTER_MS = 1_000;
 const PROBE_FOR_MS = 3_000;
+/** Chromium's longest string has 537 million characters. */
+export const REPLY_BYTES = 500e6;
+const PAGE_BYTES = 32e6;
 
 export class ApiError extends Error {
   constructor({ code, message, retryable = false, retry_after_ms = 0 }) {
@@ -36,6 +39,29 @@ export async function request(path, query, signal, { json = null, mostBytes = In
         await pause(Math.max(wait, error.retryAfterMs));
       } else {
         throw error;
+      }
+    }
+  }
+}
+
+/** How much to ask for at once, where only the reply tells how large the nodes are. */
+export class PageSize {
+  #most;
+  #size;
+
+  constructor(most) {
+    this.#most = this.#size = most;
+  }
+
+  /** Calls `read(size, mostBytes)`, with less until the reply fits. */
+  async fit(read) {
+    for (let size = this.#size; ; size = Math.ceil(size / 4)) {
+      try {
+        const page = await read(size, size > 1 ? PAGE_BYTES : REPLY_BYTES);
+        this.#size = Math.min(Math.ceil(1.25 * size), this.#most);
+        return page;
+      } catch (error) {
+        if (error.code !== "too_large" || size === 1) throw error;
       }
     }
   }

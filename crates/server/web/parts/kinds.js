@@ -5,9 +5,9 @@ import { splitKinds } from "../filter.js";
 
 const HUES = 7;
 const CRASH_WORDS = [
-  "crash(ed|es)?|panic(ked|s)?|fatal|fail(ed|s|ures?)?|violat\\w+|assert(s|ions?)?|errors?|bugs?",
-  "abort(ed|s)?|exceptions?|oom(kill(ed)?)?|deadlock(ed|s)?|coredump(ed|s)?",
-  "(a|hwa|ka|l|m|t|ub)san|seg(mentation)?faults?|segv|sig(segv|abrt|bus|ill|fpe)",
+  "crash(ed|es|ing)?|panic(ked|s|king)?|fatal|fail(ed|s|ing|ures?)?|violat\\w+|error(ed|s|ing)?|bugs?",
+  "abort(ed|s|ing)?|exceptions?|oom(kill(ed)?)?|deadlock(ed|s|ing)?|coredump(ed|s)?",
+  "(a|hwa|ka|l|m|t|ub)san|seg(mentation)?fault(ed|s|ing)?|segv|sig(segv|abrt|bus|ill|fpe)",
 ];
 const CRASH = new RegExp(`^(${CRASH_WORDS.join("|")})$`);
 /** These are crashes only as the whole name: `send_SIGKILL` and `sanitizer_coverage` are none. */
@@ -16,21 +16,28 @@ const CRASH_NAMES = [
   "((hw|kernel)?address|thread|memory|leak|undefined(behaviou?r)?)?saniti[sz]ers?(reports?)?",
 ];
 const CRASH_NAME = new RegExp(`^(${CRASH_NAMES.join("|")})$`, "i");
+/** A crash unless it is said to pass, before or after. */
+const ASSERTION = /^assert(ed|s|ing|ions?)?$/;
 const PASS = /^(pass(ed|es)?|ok|success|succeeded)$/;
+/** As in `not_ok` and `passed_without_errors`. */
+const DENIED = /(?<![a-z])(no|not|without)[^a-z]+[a-z]+/g;
 
 /**
- * Whole words count, as in `node_crash`, `AssertionError` and `IOError`. So `failover` is no crash.
- * A word may also be written as two, as in `ASan` and `core_dump`.
+ * Where the name last has such a word, or -1. Whole words count, as in `node_crash`, `AssertionError` and `IOError`,
+ * so `failover` is no crash. A word may also be written as two, as in `ASan` and `core_dump`.
  */
-function hasWord(kind, word) {
+function lastPlaceOf(word, kind) {
   const words = kind.replace(/(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})/g, " ").toLowerCase();
-  const parts = words.split(/[^a-z]+/);
-  return parts.some((part, at) => word.test(part) || (at > 0 && word.test(parts[at - 1] + part)));
+  const parts = words.replace(DENIED, "").split(/[^a-z]+/);
+  return parts.findLastIndex((part, at) => word.test(part) || (at > 0 && word.test(parts[at - 1] + part)));
 }
 
-export const soundsLikePass = (kind) => hasWord(kind, PASS);
+/** Of two endings the later counts, as in `opt_pass_crash` and `crash_test_ok`. */
+export const soundsLikePass = (kind) => lastPlaceOf(PASS, kind) > lastPlaceOf(CRASH, kind);
+
 export const soundsLikeCrash = (kind) =>
-  (hasWord(kind, CRASH) && !soundsLikePass(kind)) || CRASH_NAME.test(kind.replace(/[^a-z]/gi, ""));
+  (!soundsLikePass(kind) && [CRASH, ASSERTION].some((word) => lastPlaceOf(word, kind) >= 0)) ||
+  CRASH_NAME.test(kind.replace(/[^a-z]/gi, ""));
 
 /** The kinds that end a run badly and well: those that the address names, or else those that sound so. */
 export function outcomeKinds({ events_by_kind }, params = new URLSearchParams()) {

@@ -3,13 +3,12 @@
 import { readPath } from "../api.js";
 import { form, h, number } from "../dom.js";
 import { popoverButton } from "../parts/popover.js";
+import { PageSize } from "../request.js";
 import { saveButton } from "../save/button.js";
 import { PATH } from "../save/formats.js";
 import { DEEPEST, parseDepth } from "./source.js";
 
 const SAVED_DEPTHS_PER_PAGE = 25_000;
-/** A browser holds a reply as one string, of at most about 500 MB. */
-const SAVED_BYTES_PER_PAGE = 32e6;
 const KEYS = [
   ["j k", "mark the next or previous row"],
   ["n N", "next or previous match of the filter"],
@@ -72,25 +71,14 @@ export class Footer {
   #saveButton() {
     const { tree, leaf, filter, firstDepth, isFiltered, signal } = this.#source;
     async function* pages(saving) {
-      let depths = SAVED_DEPTHS_PER_PAGE;
+      const size = new PageSize(SAVED_DEPTHS_PER_PAGE);
       for (let from_depth = firstDepth, length = Infinity; from_depth < length;) {
-        const range = { from_depth, to_depth: from_depth + depths - 1 };
-        try {
-          const page = await readPath(
-            tree,
-            leaf,
-            filter,
-            range,
-            saving,
-            depths > 1 ? SAVED_BYTES_PER_PAGE : Infinity,
-          );
+        yield await size.fit(async (depths, mostBytes) => {
+          const range = { from_depth, to_depth: from_depth + depths - 1 };
+          const page = await readPath(tree, leaf, filter, range, saving, mostBytes);
           [from_depth, length] = [range.to_depth + 1, page.length];
-          depths = Math.min(Math.ceil(1.25 * depths), SAVED_DEPTHS_PER_PAGE);
-          yield page.nodes;
-        } catch (error) {
-          if (error.code !== "too_large" || depths === 1) throw error;
-          depths = Math.ceil(depths / 4);
-        }
+          return page.nodes;
+        });
       }
     }
     const description = `Every ${isFiltered ? "matching " : ""}node from the ${firstDepth ? "fork" : "root"} to the leaf.`;

@@ -5,6 +5,7 @@ import { count, h, put } from "../dom.js";
 import { changedLink } from "../links.js";
 import { columnHeads } from "../parts/node-row.js";
 import { loadInto, unknownKindNotices } from "../parts/notices.js";
+import { PageSize } from "../request.js";
 import { saveButton } from "../save/button.js";
 import { NODES } from "../save/formats.js";
 import { Arrivals } from "../tree/arrivals.js";
@@ -36,6 +37,7 @@ class Search {
   #warnings = h("div", { class: "notices" });
   #arrivals;
   #ids = new Set();
+  #size = new PageSize(SAVED_PER_PAGE);
   #kept;
   /** The `nodes` of one snapshot that are listed, how many were `skipped`, their `kinds` and the next `cursor`. */
   #found = null;
@@ -75,8 +77,14 @@ class Search {
     });
   }
 
+  #readPage(filter, { limit = Infinity, ...paging }, signal) {
+    return this.#size.fit((size, mostBytes) =>
+      searchEvents(this.tree, filter, { ...paging, limit: Math.min(limit, size) }, signal, mostBytes),
+    );
+  }
+
   #search = async (paging, kinds) => {
-    const page = await searchEvents(this.tree, { ...this.filter, kinds }, paging, this.signal);
+    const page = await this.#readPage({ ...this.filter, kinds }, paging, this.signal);
     this.signal.throwIfAborted();
     this.#warnOf(page.unknown_kinds);
     return page;
@@ -163,9 +171,9 @@ class Search {
   }
 
   async *#allPages(signal) {
-    const { tree, filter } = this;
+    const { filter } = this;
     for (let cursor; cursor !== null;) {
-      const page = await searchEvents(tree, filter, { limit: SAVED_PER_PAGE, cursor }, signal);
+      const page = await this.#readPage(filter, { cursor }, signal);
       cursor = page.cursor;
       yield page.nodes;
     }
