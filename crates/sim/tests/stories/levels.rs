@@ -773,3 +773,23 @@ fn a_list_of_nodes_that_is_missing_for_a_while_leaves_no_hole_in_the_levels() {
         assert_served_by_levels(&tree, pen.leaf()).await;
     });
 }
+
+#[test]
+fn verify_ends_although_the_levels_have_taken_slots_that_a_restore_has_lost() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 2).await;
+        fall_silent(&cluster).await;
+        let mut copy = world.store.bucket.lock().clone();
+        pen.write(2).await;
+        fall_silent(&cluster).await;
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+
+        let key = world.stored(Object::LevelsManifest).remove(0);
+        let (_, later) = world.store.bucket.lock().get(&key).unwrap();
+        copy.damage(&key, |bytes| *bytes = later.to_vec());
+        *world.store.bucket.lock() = copy;
+        let found = cluster.verify("main").await.unwrap();
+        assert_eq!((found.nodes, found.problems, found.level_problems), (2, vec![], vec![]));
+    });
+}

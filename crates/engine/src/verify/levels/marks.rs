@@ -56,10 +56,15 @@ impl Taken {
                 && anchors.len() < ROUND_MARKS
                 && let Some(oldest) = self.cursors.iter_mut().min_by_key(|cursor| cursor.unix_ms)
             {
-                let marks = marks_at(&self.tree, oldest.partition, oldest.slot).await?;
-                (oldest.slot, oldest.unix_ms) = (marks.end, marks.last_ms);
-                bytes += marks.bytes;
-                anchors.extend(marks.anchors);
+                if has_slot(&self.tree, oldest.partition, oldest.slot).await? {
+                    let marks = marks_at(&self.tree, oldest.partition, oldest.slot).await?;
+                    (oldest.slot, oldest.unix_ms) = (marks.end, marks.last_ms);
+                    bytes += marks.bytes;
+                    anchors.extend(marks.anchors);
+                } else {
+                    // A builder has taken slots that a restore had lost.
+                    oldest.end = oldest.slot;
+                }
                 self.cursors.retain(|cursor| cursor.slot < cursor.end);
             }
             let periods = anchors.len().div_ceil(BATCH_MARKS);
@@ -87,12 +92,14 @@ pub async fn visit_untaken(
     Ok(())
 }
 
-/// The slot must be committed.
+async fn has_slot(tree: &Tree, partition: u16, slot: u64) -> Result<bool> {
+    let partition = tree.partition(partition);
+    Ok(slot < partition.known().end() || slot < partition.prove(&Trace::default()).await?.end())
+}
+
+/// The slot must be known to be committed.
 async fn marks_at(tree: &Tree, partition: u16, slot: u64) -> Result<Marks> {
     let (partition, trace) = (tree.partition(partition), &Trace::default());
-    if partition.known().end() <= slot {
-        partition.prove(trace).await?;
-    }
     let absent = || Error::unavailable(format!("{} has no slot {slot}", partition.key.folder()));
     let read = || async {
         let view = partition.view(trace).await?;
