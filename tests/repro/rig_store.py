@@ -15,7 +15,7 @@ def s3_error(status, code, message):
 
 
 class Proxy:
-    """`answer(method, path, headers)` gives (status, body) to reply by itself, or None to pass the request on."""
+    """`answer(method, path, headers)` gives (status, body) and perhaps headers to reply by itself, or None to pass it on."""
 
     def __init__(self, store, answer=lambda *_: None):
         self.answer, proxy = answer, self
@@ -27,7 +27,7 @@ class Proxy:
                 body = self.rfile.read(int(self.headers.get("content-length", 0)))
                 own = proxy.answer(self.command, self.path, self.headers)
                 status, data, headers = (
-                    (*own, {}) if own else call(store, self.command, self.path, body, dict(self.headers))
+                    (*own, {})[:3] if own else call(store, self.command, self.path, body, dict(self.headers))
                 )
                 self.send_response_only(status or 503)
                 for name, value in headers.items():

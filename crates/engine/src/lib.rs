@@ -37,7 +37,7 @@ mod skiptree;
 mod store;
 mod verify;
 
-pub use backup::{Copied, back_up, restore};
+pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};
 pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
     run_contained,

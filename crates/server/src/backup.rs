@@ -5,8 +5,8 @@ use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use reqwest::Url;
-use rootline_engine::Copied;
-use rootline_protocol::{Code, copies_target, copies_tree};
+use rootline_engine::{Copied, Records, back_up_with_records, restore_with_records};
+use rootline_protocol::copies_tree;
 
 use crate::StoreArgs;
 use crate::store::{Bucket, Credentials};
@@ -46,35 +46,31 @@ impl BackupArgs {
     }
 }
 
-/// The records of copies into the tree follow it, so that they cover all its nodes.
 pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
-    for tree in [args.tree.clone()].into_iter().chain(copies_tree(&args.tree)) {
-        match rootline_engine::back_up(environment.clone(), backups.clone(), &tree).await {
-            Ok(copied) => report("backed up", &tree, copied)?,
-            Err(failure) if tree != args.tree && failure.code == Code::UnknownTree => {}
-            Err(failure) => return Err(args.backups().explain(failure).await),
-        }
+    match back_up_with_records(environment, backups, &args.tree).await {
+        Ok((copied, records)) => report_both("backed up", &args.tree, Some(copied), records),
+        Err(failure) => Err(args.backups().explain(failure).await),
     }
-    Ok(())
 }
 
-/// The records of copies come first, so that no copy finds the tree without them. Any that are in the store stay.
 pub async fn run_restore(args: BackupArgs) -> anyhow::Result<()> {
     let backups = args.backups().open().await?;
     args.store.claim().await?;
-    let environment = args.store.environment().await?;
-    for tree in copies_tree(&args.tree).into_iter().chain([args.tree.clone()]) {
-        match rootline_engine::restore(environment.clone(), backups.clone(), &tree).await {
-            Ok(copied) => report("restored", &tree, copied)?,
-            Err(failure) if tree != args.tree && failure.code == Code::UnknownTree => {}
-            Err(failure) if copies_target(&tree).is_some() && failure.code == Code::Conflict => {
-                writeln!(std::io::stdout(), "kept {tree}, which this store has already")?
-            }
-            Err(failure) => return Err(args.store.explain(failure).await),
-        }
+    match restore_with_records(args.store.environment().await?, backups, &args.tree).await {
+        Ok((copied, records)) => report_both("restored", &args.tree, copied, records),
+        Err(failure) => Err(args.store.explain(failure).await),
     }
-    Ok(())
+}
+
+fn report_both(done: &str, tree: &str, copied: Option<Copied>, records: Records) -> anyhow::Result<()> {
+    copied.map_or(Ok(()), |copied| report(done, tree, copied))?;
+    let name = copies_tree(tree).unwrap_or_else(|| tree.to_owned());
+    match records {
+        Records::None => Ok(()),
+        Records::Copied(copied) => report(done, &name, copied),
+        Records::Kept => Ok(writeln!(std::io::stdout(), "kept {name}, which this store has already")?),
+    }
 }
 
 fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes }: Copied) -> anyhow::Result<()> {

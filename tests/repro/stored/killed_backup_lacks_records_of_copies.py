@@ -5,12 +5,10 @@ and restored, with exit code 0. It has the nodes of a copy, and no record of the
 Promises: deploying.md, Backup: "It may die at any point. The last snapshot stays whole", and "It includes the records of copies". cli.md: "The
 records hold after a restore of either tree", and "Each node of the source has one node in the target, however many others look like it".
 Cause: server/src/backup.rs `run_backup` commits two snapshots, the tree's first, and nothing ties one to the other.
-Expected: both look-alike runs are in the tree.
+Expected: whichever snapshot is restored, the third run adds its two nodes, and the three runs are six in the end.
 --drop drops the tree at that moment, and kills nothing. The backup then exits with 0, since it takes the records' `unknown_tree` for a
 tree that has none. --control lets the backup end.
 """
-
-# Open: A backup that dies between a tree and its records of copies restores a tree in which `copy-paths` merges runs that look alike.
 
 from rig_store import *
 
@@ -57,6 +55,14 @@ if "--drop" not in sys.argv:
     do("drop", "to", "--yes", "--url", url)
 do(*words("restore"))
 
-do("copy-paths", "from", "to", first + 5, "--url", url)
-nodes = must(url, "GET", "/v1/trees/to")["nodes"]
-verdict(nodes != 6, f"three runs of two nodes are {nodes} nodes in the restored tree")
+restored = must(url, "GET", "/v1/trees/to")["nodes"]
+assert restored == 4 or (restored == 2 and second.returncode)
+
+counts = []
+for leaf in (first + 5, first + 3):
+    do("copy-paths", "from", "to", leaf, "--url", url)
+    counts.append(must(url, "GET", "/v1/trees/to")["nodes"])
+verdict(
+    counts != [restored + 2, 6],
+    f"the restored tree has {restored} nodes, and {counts} after copies of the third run and of the second",
+)

@@ -11,8 +11,6 @@ Expected: both look-alike runs are in the restored tree, and its backup exits wi
 --control leaves out the killed restore.
 """
 
-# Open: A restore that is run again after the next backup keeps the older records of copies, so `copy-paths` merges runs that look alike and backups fail.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

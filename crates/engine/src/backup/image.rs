@@ -58,10 +58,12 @@ impl PartitionImage {
     }
 
     /// Two histories of a log part at a fence.
-    fn continues(&self, earlier: &PartitionImage) -> bool {
-        self.end() >= earlier.end()
-            && self.fences.range(..earlier.end()).eq(&earlier.fences)
-            && (self.manifest.version > earlier.manifest.version || self.manifest == earlier.manifest)
+    fn has_log_of(&self, earlier: &PartitionImage) -> bool {
+        self.end() >= earlier.end() && self.fences.range(..earlier.end()).eq(&earlier.fences)
+    }
+
+    fn has_later_manifest(&self, earlier: &PartitionImage) -> bool {
+        self.manifest.version > earlier.manifest.version || self.manifest == earlier.manifest
     }
 
     /// The same, in another incarnation's folder.
@@ -122,9 +124,16 @@ impl Image {
 
     /// Whether this is the `earlier` one, or has grown out of it.
     pub fn continues(&self, earlier: &Image) -> bool {
+        self.has_appends_of(earlier)
+            && izip!(&self.partitions, &earlier.partitions)
+                .all(|(part, earlier)| part.has_later_manifest(earlier))
+    }
+
+    /// However each has merged them.
+    pub fn has_appends_of(&self, earlier: &Image) -> bool {
         self.descriptor.salt == earlier.descriptor.salt
             && self.partitions.len() >= earlier.partitions.len()
-            && izip!(&self.partitions, &earlier.partitions).all(|(part, earlier)| part.continues(earlier))
+            && izip!(&self.partitions, &earlier.partitions).all(|(part, earlier)| part.has_log_of(earlier))
     }
 
     /// The committed one, and the version of its record, which is 0 if there is none.

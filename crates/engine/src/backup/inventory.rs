@@ -1,7 +1,5 @@
 //! Compares what a backup's folder holds with what an image needs, a page of the listing at a time.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::Result;
 use rustc_hash::FxHashSet;
@@ -9,20 +7,21 @@ use tokio::sync::Semaphore;
 
 use super::files::{self, COPIES_IN_FLIGHT};
 use super::image::PartitionImage;
+use super::shelf::Shelf;
 use crate::base::fault::Outcome;
 use crate::compact::is_archived;
 use crate::format::names::{FileKey, FileName};
 use crate::format::soundness::if_sound;
 use crate::jobs::collect::is_fence;
-use crate::lsm::{Partition, Storage};
+use crate::lsm::Partition;
 use crate::store::PAGE_OBJECTS;
 
 const CHECKS_IN_FLIGHT: usize = 128;
 
 /// The files that no later image in this folder can need either, so another backup may be at work meanwhile. `None` if a file
 /// that this one needs is missing or damaged. It reads them all, as a restore would.
-pub async fn replaced_files(backup: &Arc<Storage>, image: &PartitionImage) -> Result<Option<Vec<FileKey>>> {
-    match compare(backup, image).await {
+pub async fn replaced_files(shelf: &Shelf, image: &PartitionImage) -> Result<Option<Vec<FileKey>>> {
+    match compare(shelf, image).await {
         Err(fault) if fault.is_damage() => Ok(None),
         replaced => Ok(replaced?),
     }
@@ -35,7 +34,8 @@ enum Verdict {
     Spared,
 }
 
-async fn compare(backup: &Arc<Storage>, image: &PartitionImage) -> Outcome<Option<Vec<FileKey>>> {
+async fn compare(shelf: &Shelf, image: &PartitionImage) -> Outcome<Option<Vec<FileKey>>> {
+    let backup = &shelf.storage;
     let recent = files::recent(backup, std::slice::from_ref(image)).await?;
     let recent: FxHashSet<_> = recent.into_iter().map(|listed| listed.file).collect();
     let (manifest, files) = (&*image.manifest, Partition::new(backup.clone(), image.key).files());
@@ -54,7 +54,7 @@ async fn compare(backup: &Arc<Storage>, image: &PartitionImage) -> Outcome<Optio
         };
         if matches!(verdict, Verdict::Needed) {
             let _place = reads.acquire().await;
-            backup.store.read_whole(file, if_sound).await?;
+            backup.store.examine(&shelf.locate(file.path()), if_sound).await?.content?;
         }
         Outcome::Ok((file, bytes, verdict))
     };

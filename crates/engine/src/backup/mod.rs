@@ -5,6 +5,7 @@
 //! takes that to the backup's `shelf`. `inventory` sees that all is there, and `save` commits the record. `restore`
 //! turns it into a tree again, in an incarnation that it has a `claim` on. The levels are left out. Files are kept
 //! under the tree's salt, which every restored copy shares, or in one of the later `generations` of that folder.
+//! A tree's `records` of copies are a second tree, which goes with it.
 //!
 //! What always holds:
 //! - The tree's store is only read, and nothing in it is pinned. If compaction collects a file before it is
@@ -19,6 +20,7 @@ mod files;
 mod generations;
 mod image;
 mod inventory;
+mod records;
 mod restore;
 mod save;
 mod shelf;
@@ -27,6 +29,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use object_store::prefix::PrefixStore;
+pub use records::{Records, back_up_with_records, restore_with_records};
 pub use restore::restore;
 use rootline_protocol::{Code, Error, Result, Role, validate_tree_name};
 pub use save::back_up;
@@ -60,6 +63,10 @@ fn storages(
     let store = Arc::new(PrefixStore::new(backups, names::backup_folder(tree)));
     let both = [environment, &Environment { store, stripes: 1, ..environment.clone() }];
     Ok(both.map(|environment| Storage::new(environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest)))
+}
+
+fn no_backup(tree: &str) -> Error {
+    Code::UnknownTree.error(format!("there is no finished backup of {tree} there"))
 }
 
 fn outrun() -> Error {

@@ -1,6 +1,7 @@
 //! Turns a backup into a tree. It deletes nothing, and may run beside a live cluster, a backup or another restore.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 
 use futures::future::try_join;
@@ -13,7 +14,7 @@ use super::claim::{
 };
 use super::copier::{Copier, Destination, Origin};
 use super::image::{Image, PartitionImage};
-use super::{Copied, MOST_SNAPSHOTS, files, outrun, storages};
+use super::{Copied, MOST_SNAPSHOTS, files, no_backup, outrun, storages};
 use crate::base::{Environment, Peers, Trace};
 use crate::catalog::{Tree, note_name};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
@@ -27,8 +28,18 @@ use crate::jobs::nudge_from_outside;
 use crate::lsm::{Storage, View};
 
 pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, name: &str) -> Result<Copied> {
-    let [target, backup] = storages(&environment, backups, name)?;
-    let absent = || Code::UnknownTree.error(format!("there is no finished backup of {name} there"));
+    restore_after(&environment, backups, name, || ready(Ok(()))).await
+}
+
+/// Awaits `prepare` once a snapshot's files are in place, and before the tree appears.
+pub async fn restore_after<F: Future<Output = Result<()>>>(
+    environment: &Environment,
+    backups: Arc<dyn ObjectStore>,
+    name: &str,
+    prepare: impl Fn() -> F,
+) -> Result<Copied> {
+    let [target, backup] = storages(environment, backups, name)?;
+    let absent = || no_backup(name);
     let (mut version, mut image) = Image::load(&backup).await?;
     let first = image.as_ref().ok_or_else(absent)?;
     let stored: Descriptor = target.store.load(&names::descriptor(name), &Trace::default()).await?;
@@ -42,7 +53,7 @@ pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, na
     let mut restore =
         Restore { target, backup, vacated, archived_to: BTreeMap::new(), copied: Copied::default() };
     for _ in 0..MOST_SNAPSHOTS {
-        let (tried, outcome) = (version, restore.put_back(name, image.ok_or_else(absent)?).await);
+        let (tried, outcome) = (version, restore.put_back(name, image.ok_or_else(absent)?, &prepare).await);
         match outcome {
             Ok(tree) => return finish(&tree, &*environment.peers).await.map(|()| restore.copied),
             // A later backup deletes the files that it does not need.
@@ -77,7 +88,12 @@ struct Restore {
 }
 
 impl Restore {
-    async fn put_back(&mut self, name: &str, mut image: Image) -> Result<Arc<Tree>> {
+    async fn put_back<F: Future<Output = Result<()>>>(
+        &mut self,
+        name: &str,
+        mut image: Image,
+        prepare: impl Fn() -> F,
+    ) -> Result<Arc<Tree>> {
         for part in image.partitions.iter_mut().filter(|_| !image.lists_fences) {
             part.fences = files::fences(&self.backup, part).await?;
         }
@@ -92,6 +108,7 @@ impl Restore {
         let (files, bytes) = (self.copied.files + files, self.copied.bytes + bytes);
         self.copied = Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes };
         outcome?;
+        prepare().await?;
         self.publish(name, &image, &descriptor).await?;
         Ok(tree)
     }

@@ -27,7 +27,11 @@ use crate::lsm::Storage;
 
 /// The backup then holds every append that was acknowledged before the call.
 pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Copied> {
-    let [source, backup] = storages(&environment, backups, tree)?;
+    stage(&environment, backups, tree).await?.commit().await
+}
+
+pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Staged> {
+    let [source, backup] = storages(environment, backups, tree)?;
     let tree = Catalog::new(source.clone()).open(tree, &Trace::default()).await?;
     backup.store.probe_conditional_writes().await?;
     let (version, previous) = Image::load(&backup).await?;
@@ -73,21 +77,38 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
     }
     let (mut image, replaced) = copied?;
     (image.displaced, image.generation) = (shelf.displaced(), generation);
+    Ok(Staged { tree, shelf, version, image, replaced, copied: copier.copied() })
+}
 
-    let (record, committed) = (image.record(version), image.record(version + 1));
-    let commit = |stored: &mut BackupRecord| {
-        if stored.version == version {
-            stored.clone_from(&record);
-        } else if *stored != committed {
-            return Err(Error::unavailable("another backup of this tree has finished meanwhile"));
-        }
-        Ok(())
-    };
-    backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
-    shelf.settle().await?;
-    backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
-    delete_left_folders(&backup, &image, version + 1).await?;
-    Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copier.copied() })
+/// A snapshot of which the backup has every file.
+pub struct Staged {
+    pub tree: Arc<Tree>,
+    shelf: Arc<Shelf>,
+    /// Of the record that it is to replace.
+    version: u64,
+    image: Image,
+    replaced: Vec<FileKey>,
+    copied: Copied,
+}
+
+impl Staged {
+    pub async fn commit(self) -> Result<Copied> {
+        let Staged { shelf, version, image, replaced, copied, .. } = self;
+        let (backup, record, committed) = (&shelf.storage, image.record(version), image.record(version + 1));
+        let commit = |stored: &mut BackupRecord| {
+            if stored.version == version {
+                stored.clone_from(&record);
+            } else if *stored != committed {
+                return Err(Error::unavailable("another backup of this tree has finished meanwhile"));
+            }
+            Ok(())
+        };
+        backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
+        shelf.settle().await?;
+        backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
+        delete_left_folders(backup, &image, version + 1).await?;
+        Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copied })
+    }
 }
 
 /// The tree must go on from the backup: one that was dropped, or put back to an older copy, does not replace it.
@@ -144,7 +165,7 @@ async fn copy_all(
         {
             keep_lost_fences(shelf, earlier, part, copier.to_tree).await?;
         }
-        let Some(files) = replaced_files(&shelf.storage, &part.under(copier.to_tree)).await? else {
+        let Some(files) = replaced_files(shelf, &part.under(copier.to_tree)).await? else {
             return Ok(None);
         };
         replaced.extend(files);

@@ -1,8 +1,9 @@
 //! Writes to a backup's folder, which other backups may be writing to at the same time.
 //!
 //! They may be of other histories, which have other slots and streams under the same keys. Only the commit decides
-//! between them. So until then a sound object is never replaced: a copy whose key is taken is **displaced** to a key
-//! of its own, which the record names. After the commit no other history can follow, and the copy takes its place.
+//! between them. So until then none is replaced, not even one that reads as damaged, for only the reads may be. A copy
+//! whose key is taken is **displaced** to a key of its own, which the record names. After the commit no other history
+//! can follow, and the copy takes its place.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::files::COPIES_IN_FLIGHT;
 use crate::base::Trace;
+use crate::base::fault::Fault;
 use crate::format::backup::BackupRecord;
 use crate::format::names;
 use crate::format::soundness::if_sound;
@@ -37,6 +39,13 @@ enum Placed {
     KeyIsTaken,
 }
 
+/// What becomes of an object that reads as damaged.
+#[derive(PartialEq)]
+enum Damage {
+    Spare,
+    Replace,
+}
+
 impl Shelf {
     pub fn new(storage: Arc<Storage>, version: u64) -> Arc<Self> {
         Arc::new(Shelf { storage, version, displaced: Mutex::default() })
@@ -46,9 +55,14 @@ impl Shelf {
         self.displaced.lock().clone()
     }
 
+    /// Where this backup's copy is.
+    pub fn locate(&self, path: Path) -> Path {
+        self.displaced.lock().get(path.as_ref()).map_or(path, |aside| aside.as_str().into())
+    }
+
     /// For a slot or a stream's name. Says whether it had to be written.
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Result<bool> {
-        match self.place(path, &bytes).await? {
+        match self.place(path, &bytes, Damage::Spare).await? {
             Placed::KeyIsTaken => {
                 let aside = names::displaced(self.version, xxh3_128(&bytes));
                 self.displaced.lock().insert(path.to_string(), aside.to_string());
@@ -60,7 +74,7 @@ impl Shelf {
 
     /// The same for a data file, whose name no two histories should share.
     pub async fn put_in_place(&self, path: &Path, bytes: Bytes) -> Result<bool> {
-        match self.place(path, &bytes).await? {
+        match self.place(path, &bytes, Damage::Replace).await? {
             Placed::KeyIsTaken => Err(Code::Conflict.error(format!(
                 "the backup there has {path} from another history of this tree; it is left as it is, so back up to \
                  another prefix"
@@ -69,10 +83,13 @@ impl Shelf {
         }
     }
 
-    async fn place(&self, path: &Path, bytes: &Bytes) -> Result<Placed> {
+    async fn place(&self, path: &Path, bytes: &Bytes, damage: Damage) -> Result<Placed> {
         let store = &self.storage.store;
         for clashes in 0..MOST_CLASHES {
             let found = store.examine(path, if_sound).await?;
+            if damage == Damage::Spare && matches!(found.content, Err(Fault::Damaged(_))) {
+                return Ok(Placed::KeyIsTaken);
+            }
             match found.content.as_ref().ok().map(|there| there == bytes) {
                 Some(true) => return Ok(if clashes == 0 { Placed::Already } else { Placed::Now }),
                 Some(false) => return Ok(Placed::KeyIsTaken),

@@ -1,0 +1,114 @@
+//! Takes a tree's records of copies along. They are a tree of their own, with a backup of its own.
+//!
+//! A copy is recorded before it adds a node, and a record of nodes that are not there does no harm. So the records'
+//! snapshot is taken after the tree's, and committed or published before it: wherever a run dies, the tree is covered.
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use rootline_protocol::{Code, Error, Result, copies_target, copies_tree};
+
+use super::claim::free_name;
+use super::image::Image;
+use super::restore::{restore, restore_after};
+use super::save::{back_up, stage};
+use super::{Copied, files, no_backup, storages};
+use crate::base::fault::Fault;
+use crate::base::{Environment, Trace};
+use crate::catalog::lifecycle::{begin_drop, finish_drop};
+use crate::catalog::{Tree, load_descriptor, unknown_tree};
+use crate::format::descriptor::State;
+
+/// What has become of them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Records {
+    None,
+    Copied(Copied),
+    /// The store had all that the backup has.
+    Kept,
+}
+
+pub async fn back_up_with_records(
+    environment: Environment,
+    backups: Arc<dyn ObjectStore>,
+    tree: &str,
+) -> Result<(Copied, Records)> {
+    let (staged, mut records) = (stage(&environment, backups.clone(), tree).await?, Records::None);
+    if let Some(name) = copies_tree(tree) {
+        match back_up(environment, backups, &name).await {
+            Ok(copied) => records = Records::Copied(copied),
+            Err(error) if error.code == Code::UnknownTree => {}
+            Err(error) => return Err(error.at(&name)),
+        }
+        // A drop takes the tree first, so the records were its own, or it has none.
+        if !staged.tree.is_still_live().await? {
+            return Err(unknown_tree(tree));
+        }
+    }
+    Ok((staged.commit().await?, records))
+}
+
+/// Given the records' own name, it restores no tree.
+pub async fn restore_with_records(
+    environment: Environment,
+    backups: Arc<dyn ObjectStore>,
+    tree: &str,
+) -> Result<(Option<Copied>, Records)> {
+    if let Some(target) = copies_target(tree) {
+        let records = restore_records(&environment, &backups, target).await?;
+        return if records == Records::None { Err(no_backup(tree)) } else { Ok((None, records)) };
+    }
+    let records = Mutex::new(Records::None);
+    let put_back = || async {
+        let done = restore_records(&environment, &backups, tree).await?;
+        *records.lock() = done;
+        Ok(())
+    };
+    let copied = restore_after(&environment, backups.clone(), tree, put_back).await?;
+    Ok((Some(copied), records.into_inner()))
+}
+
+async fn restore_records(
+    environment: &Environment,
+    backups: &Arc<dyn ObjectStore>,
+    tree: &str,
+) -> Result<Records> {
+    let Some(name) = &copies_tree(tree) else { return Ok(Records::None) };
+    let [target, backup] = storages(environment, backups.clone(), name)?;
+    let (_, Some(saved)) = Image::load(&backup).await? else { return Ok(Records::None) };
+    let put_back = async || restore(environment.clone(), backups.clone(), name).await.map(Records::Copied);
+    match put_back().await {
+        Err(error) if error.code == Code::Conflict => {}
+        done => return done,
+    }
+    // An earlier restore has published them, or a drop has left them.
+    let mut stored = load_descriptor(&target.store, name, &Trace::default()).await?;
+    if stored.state == State::Live {
+        let found = snapshot(&Tree::new(target.clone(), name, &stored)).await?;
+        if found.has_appends_of(&saved) {
+            return Ok(Records::Kept);
+        } else if !saved.has_appends_of(&found) {
+            return Err(Code::Conflict.error(format!(
+                "this store's {name} is of another history than the backup's; drop it, or restore into another prefix"
+            )));
+        }
+        free_name(&target, tree).await?;
+        stored = begin_drop(&target, name, Some(stored.current.id)).await?;
+    }
+    finish_drop(&target, name, &stored).await?;
+    put_back().await
+}
+
+async fn snapshot(tree: &Tree) -> Result<Image> {
+    let taken = match Image::take(tree).await {
+        Err(Fault::Missing(_)) => None,
+        taken => taken?,
+    };
+    let mut image =
+        taken.ok_or_else(|| Error::unavailable(format!("{} is changing; restore again", tree.name)))?;
+    for part in &mut image.partitions {
+        part.fences = files::fences(&tree.storage, part).await?;
+    }
+    Ok(image)
+}
