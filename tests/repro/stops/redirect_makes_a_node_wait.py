@@ -7,8 +7,6 @@ Expected: both exit with 1.
 --control answers with 301.
 """
 
-# Open: A node waits for ever to start on a store that answers with 302, 307 or 308, and `backup` calls that retryable.
-
 from rig_store import *
 
 

@@ -7,6 +7,8 @@ use rootline_protocol::{Code, Error};
 const CREDENTIALS: &str =
     "the store refuses these credentials, or they may not list, read, write and delete in the bucket";
 const REGION: &str = "the bucket is in another region; set AWS_REGION";
+const REDIRECT: &str =
+    "the store redirects its requests; set AWS_REGION to the bucket's, or --endpoint to where they are sent";
 
 /// Retryable unless waiting cannot help. An absent object is no failure, and must not be passed here.
 pub fn diagnose(error: StoreError) -> Error {
@@ -27,6 +29,7 @@ pub fn diagnose(error: StoreError) -> Error {
         // S3's 301 has no `Location`, and the library reports it without a status.
         _ if says(&["incorrectly configured region", "AuthorizationHeaderMalformed"]) => REGION,
         Some(301) => REGION,
+        Some(302 | 303 | 307 | 308) => REDIRECT,
         Some(401 | 403) => CREDENTIALS,
         // One part of a batch on Azure.
         None if says(&["(code: 403)"]) => CREDENTIALS,
