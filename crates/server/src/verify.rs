@@ -13,7 +13,7 @@ pub struct VerifyArgs {
     /// The tree whose checksums, links, counts and levels to check
     pub tree: String,
 
-    /// Build the damaged parts of the levels again, and set aside what a restore has left past a log's end. Without this, nothing is written
+    /// Write damaged levels and second records again, and set aside what a restore has left past a log's end. Without this, nothing is written
     #[arg(long)]
     pub repair: bool,
 
@@ -31,9 +31,14 @@ pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyA
     let found = rootline_engine::verify(store.environment().await?, &tree, options).await?;
     // A closed pipe must not hide the exit code.
     let printed = std::io::stdout().write_all(report(&tree, &found, levels_only).as_bytes());
-    ensure!(found.problems.is_empty(), "{tree} is damaged; restore the objects named above from a backup");
     let advice =
         if repair { "the repair did not succeed; run it again" } else { "run this again with --repair" };
+    let remedy = match found.mendable.len() {
+        0 => "restore the objects named above from a backup".to_owned(),
+        all if all == found.problems.len() => advice.to_owned(),
+        _ => format!("{advice}, and restore the objects that are still named then from a backup"),
+    };
+    ensure!(found.problems.is_empty(), "{tree} is damaged; {remedy}");
     ensure!(
         found.level_problems.is_empty(),
         "the levels of {tree} are damaged, which slows queries but changes no answer; {advice}"
@@ -42,7 +47,8 @@ pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyA
 }
 
 fn report(tree: &str, found: &Verification, levels_only: bool) -> String {
-    let Verification { nodes, files, problems, spans, level_problems, repairs, waits_for_cluster } = found;
+    let Verification { nodes, files, problems, spans, level_problems, repairs, waits_for_cluster, .. } =
+        found;
     let mut report = String::new();
     report.extend(repairs.iter().map(|repair| format!("repair: {repair}\n")));
     report.extend(level_problems.iter().map(|problem| format!("damaged level: {problem}\n")));

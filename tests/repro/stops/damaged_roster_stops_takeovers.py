@@ -8,8 +8,6 @@ Expected: the dead node's partitions take appends again.
 --control deletes the roster instead.
 """
 
-# Open: A damaged roster is never written again, so no node can start, and none takes over once the coordinator has died.
-
 from rig_store import *
 
 c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

@@ -7,8 +7,6 @@ Expected: the repair mends it, or the backup has it, or the repair says to delet
 --end damages the record of the log's end. --control deletes the object instead.
 """
 
-# Open: A damaged watermark or record of a log's end makes a tree `corrupt`, and `verify` says to restore it from a backup, which has none.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -35,12 +35,14 @@ async fn claim(target: &Storage, name: &str, image: &Image, id: u64) -> Result<b
             *claim = RestoreClaim { version: claim.version.max(1), snapshot: None };
             Ok(())
         };
+        store.mend(&path, &RestoreClaim::ENDED).await?;
         return store.swap(&path, end).await.map(|_| false);
     }
     let claimed = loop {
         let stored = free_name(target, name).await?;
         let is_empty = store.list_page(&folder, &folder, 1).await?.is_empty();
-        let found: RestoreClaim = store.load(&path, &Trace::default()).await?;
+        // A damaged claim counts as ended.
+        let found: RestoreClaim = store.hold(&path).await?.record;
         let is_free = match found.snapshot.as_ref().and_then(Image::decode) {
             Some(earlier) => image.continues(&earlier) && !was_used(target, &stored, &earlier, id).await?,
             None => is_empty,
@@ -95,7 +97,7 @@ pub async fn unfinished(target: &Storage, stored: &Descriptor) -> Result<Option<
         return Ok(None);
     }
     let path = names::restore_claim(stored.current.id);
-    Ok(target.store.load::<RestoreClaim>(&path, &Trace::default()).await?.snapshot)
+    Ok(target.store.hold::<RestoreClaim>(&path).await?.record.snapshot)
 }
 
 /// Fails unless the incarnation may still be published in the place of the `stored` descriptor.

@@ -151,9 +151,15 @@ impl Copier {
         is_wanted: impl Fn(StreamName) -> F,
     ) -> Result<()> {
         let store = &self.from.storage.store;
+        let decode = |bytes: Bytes| Some((StreamName::decode(&bytes)?, bytes));
         let copy = async |(name, location): (String, Path)| {
-            let decode = |bytes: Bytes| Some((StreamName::decode(&bytes)?, bytes));
-            let (stream, bytes) = store.examine(&self.from.locate(location), decode).await?.content?;
+            let (stream, bytes) = match store.examine(&self.from.locate(location), decode).await?.content {
+                Ok(sound) => sound,
+                Err(fault) => {
+                    let second = names::stream_name_copies(from_tree).join(name.as_str());
+                    store.examine(&second, decode).await?.content.map_err(|_| fault)?
+                }
+            };
             if is_wanted(stream).await? {
                 self.to.write(&names::stream_name(to_tree, &name), bytes.clone(), false).await?;
                 if let Destination::Tree(storage) = &self.to {
@@ -162,7 +168,7 @@ impl Copier {
             }
             Ok(())
         };
-        // A name that is lost is taken from its copy.
+        // A name that is lost or damaged is taken from its copy.
         let mut listed = BTreeMap::new();
         for folder in [names::stream_name_copies(from_tree), names::stream_names(from_tree)] {
             let paths = store.list(&folder).await?.into_iter().map(|object| object.location);

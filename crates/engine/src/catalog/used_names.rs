@@ -45,7 +45,14 @@ pub async fn note_name(storage: &Storage, name: &str, expected: u64) -> Result<(
             claim.snapshot = None;
             Ok(())
         };
-        store.swap(&names::restore_claim(id), end_claim).await?;
+        let claim = names::restore_claim(id);
+        match store.swap(&claim, end_claim).await {
+            Err(error) if error.code == Code::Corrupt => {
+                store.mend(&claim, &RestoreClaim::ENDED).await?;
+                store.swap(&claim, end_claim).await?
+            }
+            ended => ended?,
+        };
         let check = || read_descriptor(store.clone()).map_ok(drop);
         if store.offer_record(&used, note, check).await?.is_some() {
             return Ok(());

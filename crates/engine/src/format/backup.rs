@@ -52,6 +52,10 @@ pub struct RestoreClaim {
     pub snapshot: Option<BackupRecord>,
 }
 
+impl RestoreClaim {
+    pub const ENDED: RestoreClaim = RestoreClaim { version: 1, snapshot: None };
+}
+
 impl Record for RestoreClaim {
     const MAGIC: [u8; 4] = *b"RLRC";
     const VERSION: u16 = 5;

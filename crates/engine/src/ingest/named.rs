@@ -2,16 +2,16 @@
 //!
 //! Whoever finds the name free opens a stream, and offers it with a conditional write. One offer wins. The
 //! others' streams stay empty, since nobody learns their ids. Nobody learns the winner's before the name has a copy,
-//! from which it is put back if it is lost.
+//! from which it is put back if it is lost or damaged.
 //!
 //! An offer may land in a store that has gone back to before its stream was opened. It is **void**, and the name free.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::{ready, try_join};
+use futures::future::{join, ready};
 use object_store::path::Path;
-use rootline_protocol::{NodeId, Result, Role};
+use rootline_protocol::{Code, NodeId, Result, Role};
 
 use super::numbering::Numbering;
 use super::{Ingest, Routed};
@@ -46,8 +46,16 @@ impl Ingest {
     pub async fn open_named(self: &Arc<Self>, tree: Arc<Tree>, name: &str) -> Result<Routed<NodeId>> {
         let (store, path, trace) = (&self.storage.store, names::stream_name(tree.id, name), Trace::default());
         let copy = names::stream_name_copies(tree.id).join(name);
-        let (mut named, mut copied) =
-            try_join(store.load::<StreamName>(&path, &trace), store.hold::<StreamName>(&copy)).await?;
+        let (named, copied) =
+            join(store.load::<StreamName>(&path, &trace), store.hold::<StreamName>(&copy)).await;
+        let mut copied = copied?;
+        let mut named = match named {
+            Err(error) if error.code == Code::Corrupt && copied.record.first_id.is_some() => {
+                store.mend(&path, &copied.record).await?;
+                store.load(&path, &trace).await?
+            }
+            named => named?,
+        };
         let mut void = Vec::new();
         for first_id in BTreeSet::from_iter(named.first_id.into_iter().chain(copied.record.first_id)) {
             if !was_opened(&tree, first_id, &trace).await? {

@@ -85,7 +85,7 @@ impl Partition {
         Ok(done)
     }
 
-    fn hole_at(&self, number: u64) -> Error {
+    pub fn hole_at(&self, number: u64) -> Error {
         Code::Corrupt.error(format!(
             "{}. Put it back. To give up the appends from there on, as after a restore, delete {} and run \
              `rootline verify --repair`",

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use object_store::PutMode;
 use object_store::path::Path;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::timeout;
 
 use super::{Class, Request, Store};
@@ -13,9 +13,28 @@ use crate::format::names::{PROBES, ROSTER};
 use crate::format::record::{Beat, Record};
 use crate::format::roster::StoredRoster;
 
+const LONGEST_PROBE: Duration = Duration::from_secs(10);
+
 impl Store {
     pub async fn load_roster(&self) -> Result<StoredRoster> {
-        Ok(self.load_with_mode(Class::Liveness, &ROSTER.into(), &Trace::default()).await?.0)
+        Ok(self.load_roster_with_mode().await?.0)
+    }
+
+    /// One that is damaged counts as lost, so the members write it again. But not while another object reads badly too.
+    async fn load_roster_with_mode(&self) -> Result<(StoredRoster, PutMode)> {
+        let path = Path::from(ROSTER);
+        let load = async || self.load_with_mode(Class::Liveness, &path, &Trace::default()).await;
+        match load().await {
+            Err(error) if error.code == Code::Corrupt => {
+                if self.reads_back_within(LONGEST_PROBE).await != Some(true) {
+                    return Err(error);
+                }
+                let Some(broken) = self.find_broken(&path).await? else { return load().await };
+                tracing::warn!("{path} is damaged, and counts as lost");
+                Ok((StoredRoster::default(), broken.unchanged))
+            }
+            loaded => loaded,
+        }
     }
 
     /// Writes `next` as the version after its own, if that is still the newest. Returns the newest either way.
@@ -26,8 +45,7 @@ impl Store {
     /// Writes `next` as it is, if the store has this `version`. Returns the newest either way.
     pub async fn supersede_roster(&self, version: u64, next: StoredRoster) -> Result<StoredRoster> {
         let path = Path::from(ROSTER);
-        let (found, mode) =
-            self.load_with_mode::<StoredRoster>(Class::Liveness, &path, &Trace::default()).await?;
+        let (found, mode) = self.load_roster_with_mode().await?;
         if found.version != version {
             return Ok(found);
         }
@@ -42,17 +60,23 @@ impl Store {
 
     /// Whether this node can write a small object and read it in `time`.
     pub async fn works_within(&self, time: Duration) -> bool {
+        self.reads_back_within(time).await.is_some()
+    }
+
+    /// If it can, whether it has read what it wrote.
+    async fn reads_back_within(&self, time: Duration) -> Option<bool> {
         let path = Path::from(format!("{PROBES}/{:016x}", self.runtime().random()));
         let check = async {
             let write = || self.clone().put(path.clone(), Beat(0).encode(), PutMode::Create);
             self.write(Class::Liveness, &path, 0, write).await?;
             let read = Request { class: Class::Liveness, bytes: 0, written: None };
-            self.0.traffic.run(read, || self.clone().get(path.clone(), None, Trace::default())).await?;
-            Ok::<_, Error>(())
+            let found =
+                self.0.traffic.run(read, || self.clone().get(path.clone(), None, Trace::default())).await?;
+            Ok::<_, Error>(found.is_some_and(|found| found.bytes == Beat(0).encode()))
         };
-        let works = timeout(time, check).await == Ok(Ok(()));
+        let is_right = timeout(time, check).await.ok().and_then(Result::ok);
         let store = self.clone();
         self.runtime().spawn(async move { store.delete(&[path]).await });
-        works
+        is_right
     }
 }

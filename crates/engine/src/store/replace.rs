@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Class, Fetched, Store};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
+use crate::base::wire::unframe;
+use crate::format::record::Record;
 
 /// What was under a key.
 pub struct Examined<T> {
@@ -49,6 +51,20 @@ impl Store {
             content @ Err(Fault::Missing(_)) => Ok(Examined { content, unchanged: PutMode::Create }),
             content => Ok(Examined { content, unchanged: last_read.into_inner() }),
         }
+    }
+
+    /// A record that fails its checksum. One of a newer format does not.
+    pub async fn find_broken(&self, path: &Path) -> Result<Option<Examined<()>>> {
+        let found = self.examine(path, |bytes| unframe(&bytes).map(drop)).await?;
+        Ok(matches!(found.content, Err(Fault::Damaged(_))).then_some(found))
+    }
+
+    /// Writes `sound` in the place of a record that fails its checksum.
+    pub async fn mend(&self, path: &Path, sound: &impl Record) -> Result<()> {
+        if let Some(broken) = self.find_broken(path).await? {
+            self.replace(path, broken, sound.encode()).await?;
+        }
+        Ok(())
     }
 
     /// False if the object has changed since it was `found`, perhaps by an attempt of this very call.

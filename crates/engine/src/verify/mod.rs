@@ -41,6 +41,8 @@ pub struct Verification {
     pub files: u64,
     /// Damage to primary data, each naming its object.
     pub problems: Vec<String>,
+    /// Those of the problems that a repair mends.
+    pub mendable: Vec<String>,
     /// The spans that were checked. None is, if primary data is damaged.
     pub spans: u64,
     /// Damage to the levels that is still there. It costs queries time, and never an answer.
@@ -74,7 +76,10 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
     };
     let mut found = Verification::default();
     if !options.levels_only {
-        let repairs = if options.repair { repair_logs(&tree).await? } else { Vec::new() };
+        let mut repairs = Vec::new();
+        if options.repair {
+            repairs = [records::repair(&tree).await?, repair_logs(&tree).await?].concat();
+        }
         found = Verification { repairs, ..verify_primary(&tree).await? };
     }
     if found.problems.is_empty() {
@@ -86,7 +91,7 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
         }
     }
     if !options.levels_only {
-        found.problems.extend(verify_records(&tree).await?);
+        verify_records(&tree, &mut found).await?;
         found.problems.sort();
         found.problems.dedup();
     }
@@ -124,10 +129,15 @@ async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
 }
 
 /// No node depends on these, so their damage does not keep the levels from being checked.
-async fn verify_records(tree: &Tree) -> Result<Vec<String>> {
+async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
     let check = async |number| fences::problems(&tree.partition(number)).await;
     let of_fences = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
-    Ok([of_fences.try_concat().await?, records::problems(tree).await?].concat())
+    found.problems.extend(of_fences.try_concat().await?);
+    for flaw in records::flaws(tree).await? {
+        found.mendable.extend(flaw.is_mendable().then(|| flaw.problem.clone()));
+        found.problems.push(flaw.problem);
+    }
+    Ok(())
 }
 
 /// Damage is a finding. Any other error means that the check could not be made.

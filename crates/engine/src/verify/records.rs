@@ -1,41 +1,156 @@
-//! Checks the small objects that no manifest lists: streams' names, their copies, and the record of the tree's name.
+//! Checks the small objects that no manifest lists. Most only repeat what others say, and can be written again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::chain;
-use object_store::ObjectMeta;
 use object_store::path::Path;
 use rootline_protocol::Result;
 
+use super::{PARTITIONS_IN_FLIGHT, as_problem};
+use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::catalog::Tree;
+use crate::catalog::{Tree, note_name};
+use crate::format::backup::RestoreClaim;
+use crate::format::log_end::LogEnd;
+use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::format::record::{Count, Record};
 use crate::format::stream_name::StreamName;
-use crate::store::Store;
+use crate::format::watermark::Watermark;
+use crate::lsm::Partition;
+use crate::store::{Examined, Store};
 
 const READS_IN_FLIGHT: usize = 64;
 
-pub async fn problems(tree: &Tree) -> Result<Vec<String>> {
-    let store = &tree.storage.store;
-    // A name's copy is written after it, so the copies are listed first.
-    let copies = store.list(&names::stream_name_copies(tree.id)).await?;
-    let stored = store.list(&names::stream_names(tree.id)).await?;
-    let known: BTreeSet<_> = stored.iter().filter_map(|name| name.location.filename()).collect();
-    let lost = copies.iter().filter_map(|copy| copy.location.filename()).filter(|name| !known.contains(name));
-    let lost = lost.map(|name| Fault::Missing(names::stream_name(tree.id, name).into()).to_string());
-    let lost = Vec::from_iter(lost);
-
-    let read = async |ObjectMeta { location, .. }| damage::<StreamName>(store, &location).await;
-    let damaged: Vec<_> =
-        stream::iter(chain(stored, copies)).map(read).buffered(READS_IN_FLIGHT).try_collect().await?;
-    let of_name = damage::<Count>(store, &names::used_name(&tree.name)).await?;
-    Ok(chain!(lost, damaged.into_iter().flatten(), of_name).collect())
+pub struct Flaw {
+    pub problem: String,
+    remedy: Option<Remedy>,
 }
 
-async fn damage<T: Record>(store: &Store, path: &Path) -> Result<Option<String>> {
-    let fault = store.examine(path, |bytes: Bytes| T::decode(&bytes)).await?.content.err();
-    Ok(fault.filter(|fault| matches!(fault, Fault::Damaged(_))).map(|fault| fault.to_string()))
+enum Remedy {
+    /// Unless the object has changed since it was found.
+    Write(Path, Examined<Bytes>, Bytes),
+    NoteName,
+}
+
+impl Flaw {
+    pub fn is_mendable(&self) -> bool {
+        self.remedy.is_some()
+    }
+}
+
+pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
+    let store = &tree.storage.store;
+    let check = async |number| of_partition(&tree.partition(number)).await;
+    let of_partitions = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
+    let mut flaws = of_partitions.try_concat().await?;
+    flaws.extend(of_stream_names(tree).await?);
+    let claim = Found::read::<RestoreClaim>(store, names::restore_claim(tree.id)).await?;
+    flaws.extend(claim.if_damaged().and_then(|claim| claim.flaw(Some(RestoreClaim::ENDED.encode()))));
+    let note = Found::read::<Count>(store, names::used_name(&tree.name)).await?;
+    let flaw = note.if_damaged().and_then(|note| note.flaw(None));
+    flaws.extend(flaw.map(|flaw| Flaw { remedy: Some(Remedy::NoteName), ..flaw }));
+    Ok(flaws)
+}
+
+/// Returns what it has done. A log's end cannot be found until its watermark is mended, so it looks again.
+pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
+    let (store, mut done) = (&tree.storage.store, Vec::new());
+    for _ in 0..2 {
+        for Flaw { problem, remedy } in flaws(tree).await? {
+            match remedy {
+                Some(Remedy::Write(path, found, sound)) => {
+                    let is_lost = matches!(found.content, Err(Fault::Missing(_)));
+                    if !is_lost && store.find_broken(&path).await?.is_none() {
+                        continue;
+                    }
+                    store.replace(&path, found, sound).await?;
+                }
+                Some(Remedy::NoteName) => note_name(&tree.storage, &tree.name, tree.id).await?,
+                None => continue,
+            }
+            done.push(format!("{problem}; it has been written again"));
+        }
+        if done.is_empty() {
+            break;
+        }
+    }
+    Ok(done)
+}
+
+struct Found {
+    path: Path,
+    examined: Examined<Bytes>,
+}
+
+impl Found {
+    async fn read<T: Record>(store: &Store, path: Path) -> Result<Found> {
+        let examined = store.examine(&path, |bytes| T::decode(&bytes).map(|_| bytes)).await?;
+        Ok(Found { path, examined })
+    }
+
+    fn if_damaged(self) -> Option<Found> {
+        matches!(self.examined.content, Err(Fault::Damaged(_))).then_some(self)
+    }
+
+    /// `None` if it is there and whole.
+    fn flaw(self, sound: Option<Bytes>) -> Option<Flaw> {
+        let problem = self.examined.content.as_ref().err()?.to_string();
+        Some(Flaw { problem, remedy: sound.map(|sound| Remedy::Write(self.path, self.examined, sound)) })
+    }
+}
+
+/// A name and its copy stand in for each other. Format 4 kept no copies.
+async fn of_stream_names(tree: &Tree) -> Result<Vec<Flaw>> {
+    let (store, copies) = (&tree.storage.store, names::stream_name_copies(tree.id));
+    let mut listed = BTreeSet::new();
+    for folder in [copies.clone(), names::stream_names(tree.id)] {
+        let objects = store.list(&folder).await?;
+        listed.extend(objects.iter().filter_map(|object| object.location.filename().map(String::from)));
+    }
+    let check = async |name: String| {
+        // A name's copy is written after it, so the copy is read first.
+        let copy = Found::read::<StreamName>(store, copies.clone().join(name.as_str())).await?;
+        let named = Found::read::<StreamName>(store, names::stream_name(tree.id, &name)).await?;
+        let sound = named.examined.content.clone().or(copy.examined.content.clone()).ok();
+        let of_copy = copy.if_damaged().and_then(|copy| copy.flaw(sound.clone()));
+        Result::<_>::Ok(Vec::from_iter(named.flaw(sound).into_iter().chain(of_copy)))
+    };
+    stream::iter(listed).map(check).buffered(READS_IN_FLIGHT).try_concat().await
+}
+
+async fn of_partition(partition: &Arc<Partition>) -> Result<Vec<Flaw>> {
+    let (store, key, mut flaws) = (&partition.storage.store, partition.key, Vec::new());
+    if let Some(damaged) = Found::read::<Watermark>(store, key.watermark()).await?.if_damaged() {
+        let sound = watermark(partition).await.map(Some).or_else(|error| as_problem(error).map(|_| None))?;
+        flaws.extend(damaged.flaw(sound.map(|watermark| watermark.encode())));
+    }
+    if let Some(damaged) = Found::read::<LogEnd>(store, key.log_end()).await?.if_damaged() {
+        let sound = log_end(partition).await;
+        flaws.extend(damaged.flaw(sound.as_ref().ok().map(Record::encode)));
+        if let Err(error) = sound {
+            flaws.push(Flaw { problem: as_problem(error)?, remedy: None });
+        }
+    }
+    Ok(flaws)
+}
+
+/// That of a partition whose garbage has all been collected.
+async fn watermark(partition: &Partition) -> Result<Watermark> {
+    let manifest: Manifest =
+        partition.storage.store.load(&partition.key.manifest(), &Trace::default()).await?;
+    Ok(Watermark { version: 1, least: if manifest.floor > 0 { manifest.version } else { 0 }, reached: 0 })
+}
+
+/// Fails at a hole: the damaged record may have said that the slots after it were acknowledged.
+async fn log_end(partition: &Arc<Partition>) -> Result<LogEnd> {
+    let (store, key, trace) = (&partition.storage.store, partition.key, &Trace::default());
+    let last = store.list(&key.log()).await?.into_iter().map(|object| object.location).max();
+    let view = partition.prove_up_to_a_hole(trace).await?;
+    if last.is_some_and(|last| last >= key.slot(view.end()).path()) {
+        return Err(partition.hole_at(view.end()));
+    }
+    Ok(LogEnd { version: 1, end: view.end(), epoch: view.epoch(), ..LogEnd::default() })
 }

@@ -14,13 +14,13 @@ use rootline_sim::{Follower, Tree, persist};
 use crate::backups::*;
 use crate::kit::*;
 
-async fn open_named(tree: &Tree, name: &'static str) -> NodeId {
+pub async fn open_named(tree: &Tree, name: &'static str) -> NodeId {
     let open =
         |node: rootline_engine::Node| async move { Ok(node.open_named_stream("main", name).await?.value) };
     persist(|| tree.cluster.call("query-0", open)).await.unwrap()
 }
 
-async fn drop_tree(tree: &Tree) {
+pub async fn drop_tree(tree: &Tree) {
     tree.cluster.call("ingest-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
 }
 

@@ -85,6 +85,9 @@ fn verify_names_the_fence_or_the_name_that_stops_a_backup() {
             fall_silent(&tree.cluster).await;
             let key = world.stored(object).remove(0);
             flip(&world, &key);
+            if object == Object::StreamName {
+                flip(&world, &world.stored(Object::StreamNameCopy)[0]);
+            }
             assert_eq!(back_up(&tree).await.unwrap_err().code, Code::Corrupt);
             let problems = tree.cluster.verify("main").await.unwrap().problems;
             assert!(problems.iter().any(|problem| problem.contains(&key)), "{key}: {problems:?}");

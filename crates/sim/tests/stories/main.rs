@@ -38,6 +38,7 @@ mod repairs;
 mod requests;
 mod restores;
 mod rival_restores;
+mod second_records;
 mod slow_appends;
 mod strangers;
 mod streaming;
