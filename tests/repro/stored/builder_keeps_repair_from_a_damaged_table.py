@@ -9,7 +9,6 @@ Expected: the repair exits with 0.
 --control repairs before any merge has met the file.
 """
 
-# Open: `verify --repair` fails for five minutes on a damaged file of a level's table, once a builder's merge has met it.
 # By hand: It takes over a minute.
 
 import rig_arrow

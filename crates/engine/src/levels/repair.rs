@@ -45,13 +45,16 @@ impl Repairer {
             let built = Job::new(tree.clone(), writer, memory).rebuild(level, nodes.to_vec());
             async move { Ok(Output::Repaired(Box::new(built.await?), lost)) }
         };
-        self.run(Work::Lists { level, files: Vec::new() }, |_| true, start).await
+        self.run(Work::Lists { level, files: Vec::new() }, |_, _| false, |_| true, start).await
     }
 
-    /// Takes a damaged file or list out of the root's `segment`, unless a merge has claimed that.
+    /// Takes a damaged file or list out of the root's `segment`.
+    ///
+    /// A builder's merge of it is revoked: it fails on the damage for minutes, and is claimed anew each time.
     pub async fn prune(&mut self, level: usize, segment: u64, damaged: u64) -> Result<()> {
         let merge = Merge::Prune { segment, damaged: vec![damaged] };
         let is_claim = |claim: &Claim<Work>| matches!(&claim.work, Work::Merge { merge, .. } if merge.inputs().contains(&segment));
+        let gives_way = |claim: &Claim<Work>, _| is_claim(claim);
         let is_free = |manifest: &LevelsManifest| {
             manifest.levels[level].table.segments().any(|held| held.name == segment)
                 && !manifest.jobs.claims.iter().any(is_claim)
@@ -60,7 +63,7 @@ impl Repairer {
             let (table, merge) = (manifest.levels[level].table.clone(), merge.clone());
             async move { Ok(Output::Merged(table.merge(&merge, &writer).await?)) }
         };
-        self.run(Work::Merge { level, merge: merge.clone() }, is_free, start).await
+        self.run(Work::Merge { level, merge: merge.clone() }, gives_way, is_free, start).await
     }
 
     /// Gives up a damaged list. Its nodes then show as spans that are missing.
@@ -68,7 +71,7 @@ impl Repairer {
         let waits =
             |manifest: &LevelsManifest| manifest.levels[level].waiting.iter().any(|list| list.file == file);
         let start = |_: &LevelsManifest, _| async { Ok(Output::Built(Box::default())) };
-        self.run(Work::Lists { level, files: vec![file] }, waits, start).await
+        self.run(Work::Lists { level, files: vec![file] }, |_, _| false, waits, start).await
     }
 
     /// The builders then begin another, and build everything afresh.
@@ -84,6 +87,7 @@ impl Repairer {
     async fn run<F: Future<Output = Result<Output>> + Send + 'static>(
         &mut self,
         work: Work,
+        gives_way: impl Fn(&Claim<Work>, Duration) -> bool,
         may_claim: impl Fn(&LevelsManifest) -> bool,
         start: impl Fn(&LevelsManifest, Writer) -> F,
     ) -> Result<()> {
@@ -98,7 +102,8 @@ impl Repairer {
                 let has_claimed = manifest.jobs.claims.iter().any(|claim| claim.holder == HOLDER);
                 work.clone().filter(|_| manifest.has_begun() && !has_claimed && may_claim(manifest))
             };
-            if let Some(manifest) = self.worker.update(&known, |_, _| false, next, start).await? {
+            let is_lost = |claim: &Claim<Work>, seen| work.is_some() && gives_way(claim, seen);
+            if let Some(manifest) = self.worker.update(&known, is_lost, next, start).await? {
                 tree.levels_manifest.install(manifest);
             }
             if !self.worker.is_idle() {

@@ -454,3 +454,24 @@ fn busy_builders_let_a_slow_repair_finish() {
         assert!(exists(&world, &first.key), "its first job was revoked");
     });
 }
+
+#[test]
+fn a_merge_that_fails_on_a_damaged_table_gives_way_to_its_repair() {
+    stories(0..2, |world| async move {
+        let settings = Settings { damage_patience: Duration::from_secs(3600), ..Settings::tiny() };
+        let (tree, mut pen) = built_trunk(&world, settings).await;
+        let key = in_use(&tree, pen.leaf(), Object::Rows).await.remove(0);
+        spoil(&world, &key, false);
+        for _ in 0..10 {
+            pen.write(200).await;
+            wait(2.0).await;
+        }
+        let requests = world.store.requests_during(wait(5.0)).await;
+        assert!(requests.iter().any(|request| request.key.as_ref() == key), "no job fails on it");
+        let found = tree.cluster.repair("main").await.unwrap();
+        assert!(found.level_problems.is_empty(), "{found:?}");
+        fall_silent(&tree.cluster).await;
+        assert_served_by_levels(&tree, pen.leaf()).await;
+        assert_intact(&tree).await;
+    });
+}
