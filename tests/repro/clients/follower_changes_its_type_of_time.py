@@ -34,7 +34,7 @@ first = nodes.to_pylist()[0]["events"][0]["time"]
 
 
 def sql(value):
-    return duckdb.sql(f"select {value} from (select unnest(events) e from nodes)").fetchone()[0]
+    return duckdb.sql(f"select {value} from (select unnest(events) e from nodes)").fetchall()[0][0]
 
 
 uses = {
