@@ -9,7 +9,8 @@
 **Fix.** The schema's metadata names a dtype for `events`, and the client registers a conversion under that name which gives plain objects with exact integers.
 No Arrow type changes, and an export's batches are covered, whose schema is fixed before any time is seen.
 
-**Cost.** `import rootline` imports pandas. A lone column and a table's file do not reach the conversion, and needed [another type](bug-pandas-rounds-a-lone-column.md).
+**Cost.** `import rootline` imports pandas. Still rounded: a lone column, `table["events"].to_pandas()`, and a table's file where the client is not imported,
+since neither reaches the conversion.
 
 **Test.** `test_pandas_keeps_every_digit_of_a_nested_time`; the `path()` part of the script `pandas_rounds_times`.
 

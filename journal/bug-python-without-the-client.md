@@ -1,7 +1,7 @@
 # Three faults where none of the client's code runs
 
-**Found by:** earlier testers of the clients, models. This is the first attempt, which gave up. They were fixed later: [the worker's loss](bug-pool-owner-without-the-client.md), and
-[the times](bug-pandas-rounds-a-lone-column.md).
+**Found by:** earlier testers of the clients, models. This is the first attempt. Later ones were made for [the worker's loss](bug-pool-owner-without-the-client.md) and
+[the times](bug-pandas-rounds-a-lone-column.md). What stays open has tests that are expected to fail in `python/tests/test_known_issues.py`.
 
 ## A worker's loss, in a program that never imports the client
 

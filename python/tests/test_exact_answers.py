@@ -6,9 +6,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-import duckdb
 import pandas
-import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -88,43 +86,6 @@ def test_pandas_keeps_every_digit_of_a_nested_time(tree: Tree, tmp_path: Path) -
     pq.write_table(tables[0], file)
     assert [event["time"] for event in pandas.read_parquet(file)["events"][0]] == times
     subprocess.run([sys.executable, "-c", f"import pandas; pandas.read_parquet({str(file)!r})"], check=True)
-
-
-@pytest.mark.parametrize("time", [2**53 + 1, -(2**63) + 1])
-def test_a_lone_column_and_a_file_keep_their_times_in_pandas(tree: Tree, tmp_path: Path, time: int) -> None:
-    with tree.writer() as w:
-        other, root = w.append(None), w.append(None)
-        leaf = w.append(root, [("log", "", time), ("log", "")])
-    diff = tree.diff(leaf, other)
-    tables = [tree.path(leaf), pa.concat_tables([diff.b, diff.a]), tree.paths([leaf]), tree.search("log")]
-    tables += [tree.search_page("log").nodes, tree.children(root), tree.follow("log").poll()]
-    tables += [tree.export().read_all().sort_by("depth")]
-    for number, table in enumerate(tables):
-        for events in (table["events"].to_pandas(), polars.DataFrame(table).to_pandas()["events"]):
-            assert [event["time"] for event in events.iloc[-1]] == [time, None]
-        assert type(table.to_pandas()["events"].iloc[-1][0]["time"]) is int
-        assert duckdb.from_arrow(rootline.events(table)).df()["time"][0] == time
-        pq.write_table(table, tmp_path / f"{number}.parquet")
-    read = (
-        "import pandas, sys; [print(pandas.read_parquet(f).events.iloc[-1][0]['time']) for f in sys.argv[1:]]"
-    )
-    said = subprocess.check_output([sys.executable, "-c", read, *tmp_path.glob("*.parquet")], text=True)
-    assert said.split() == [str(time)] * len(tables)
-
-    given = tables[0]["events"][-1]
-    with tree.writer() as w:
-        copy = w.append(None, given.as_py())
-    assert tree.path(copy)["events"][0] == given
-    for each in (given[0]["time"], given.as_py()[0]["time"]):
-        assert tree.counts(from_time=each, to_time=each).total == 2
-    assert tables[0].cast(rootline.NODE_SCHEMA)["events"][-1].as_py() == given.as_py()
-
-
-@pytest.mark.parametrize("times", [[2**53, -(2**53), None], [2**62 + 1], [None], []])
-def test_times_that_pandas_would_not_round_stay_integers(tree: Tree, times: list[int | None]) -> None:
-    with tree.writer() as w:
-        leaf = w.append(None, [("log", "", time) for time in times])
-    assert (tree.path(leaf).schema, tree.export().schema) == (rootline.NODE_SCHEMA, rootline.FOREST_SCHEMA)
 
 
 @pytest.mark.parametrize("name", ["time", "parent"])

@@ -1,6 +1,10 @@
 """Open bugs, which the README lists. A script that breaks raises another error than the expected one."""
 
-import duckdb
+import subprocess
+import sys
+from pathlib import Path
+
+import pyarrow.parquet as pq
 import pytest
 from proxy import Proxy
 from test_exits import refuse_appends
@@ -9,6 +13,8 @@ from test_notes import has_failed
 from rootline import Client, Tree
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+TIMES = [2**62 + 1, None]
 
 
 def test_a_plain_workers_loss_fails_a_program_that_never_imports_the_client(tree: Tree, proxy: Proxy) -> None:
@@ -26,8 +32,19 @@ def test_a_lone_parent_column_keeps_its_ids_in_pandas(client: Client) -> None:
     assert list(map(int, tree.paths([leaf])["parent"].to_pandas().dropna())) == [leaf - 2, leaf - 1]
 
 
-def test_an_unnested_decimal_time_stays_exact_from_duckdb_to_pandas(tree: Tree) -> None:
+@pytest.fixture
+def leaf(tree: Tree) -> int:
     with tree.writer() as w:
-        leaf = w.append(None, [("log", "", 2**62 + 1), ("log", "")])
-    events = duckdb.from_arrow(tree.path(leaf)).select("unnest(events, recursive := true)")
-    assert int(events.df()["time"][0]) == 2**62 + 1
+        return w.append(None, [("log", "", time) for time in TIMES])
+
+
+def test_a_lone_events_column_keeps_its_times_in_pandas(tree: Tree, leaf: int) -> None:
+    assert int(tree.path(leaf)["events"].to_pandas()[0][0]["time"]) == TIMES[0]
+
+
+def test_a_tables_file_keeps_its_times_in_pandas_without_the_client(
+    tree: Tree, leaf: int, tmp_path: Path
+) -> None:
+    pq.write_table(tree.path(leaf), tmp_path / "path.parquet")
+    read = "import pandas; print(int(pandas.read_parquet('path.parquet')['events'][0][0]['time']))"
+    assert int(subprocess.check_output([sys.executable, "-c", read], cwd=tmp_path)) == TIMES[0]

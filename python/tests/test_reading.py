@@ -7,7 +7,6 @@ from typing import Any
 
 import duckdb
 import polars as pl
-import pyarrow as pa
 import pytest
 from cluster import append_chain
 
@@ -23,8 +22,7 @@ def test_a_path_has_every_node_in_order_with_its_key_and_events(tree: Tree) -> N
         leaf = w.append(empty, [{"kind": "crash", "time": 2**63 - 1}], key="")
 
     path = tree.path(leaf)
-    events = pa.list_(pa.struct({"kind": pa.string(), "time": pa.decimal128(19, 0), "body": pa.binary()}))
-    assert path.schema == rootline.NODE_SCHEMA.set(3, pa.field("events", events))
+    assert path.schema == rootline.NODE_SCHEMA
     assert path.drop_columns("events").to_pydict() == {
         "depth": [0, 1, 2],
         "id": [root, empty, leaf],

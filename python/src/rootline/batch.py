@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from rootline import limits
 from rootline.errors import BadRequest, TooLarge
-from rootline.times import EVENTS, as_integer
+from rootline.tables import EVENTS
 
 #: Text is stored as UTF-8, and a dict as JSON.
 Body = str | bytes | dict[Any, Any]
@@ -87,9 +87,7 @@ def check_node(key: str | None, events: Iterable[EventLike]) -> tuple[EventField
             body = body.encode()
         elif not isinstance(body, bytes):
             body = _as_bytes(body)
-        if time is not None and type(time) is not int:
-            time = as_integer(time)
-        if time is not None and not -(1 << 63) <= time < 1 << 63:
+        if time is not None and not -(1 << 63) <= (time := operator.index(time)) < 1 << 63:
             raise BadRequest(f"the time {time} does not fit in 64 bits")
         size += _EVENT_OVERHEAD + check_kind(kind) + _within("a body", len(body), limits.BODY_BYTES)
         checked += kind, time, body

@@ -10,8 +10,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rootline.tables import NODE_SCHEMA
-from rootline.times import EVENTS
+from rootline.tables import EVENTS, NODE_SCHEMA
 
 MEDIA_TYPE = "application/vnd.rootline.compact-path"
 #: Batches are joined only up to this size, well within what Arrow's 32-bit offsets reach.

@@ -6,7 +6,6 @@ from typing import Any, SupportsIndex, TypedDict
 
 from rootline.batch import check_kind, exact_text
 from rootline.keys import NodeName, resolve
-from rootline.times import as_integer
 
 #: One kind, several joined by commas, or a collection. `None` keeps every event, an empty list none.
 Kinds = str | Iterable[str] | None
@@ -79,8 +78,6 @@ def _joined(kinds: Kinds) -> str | None:
 def _checked(name: str, value: Any) -> Any:
     if name in ("preceded_by", "not_preceded_by"):
         return _joined(value)
-    if name.endswith("_time") and not isinstance(value, str | None):
-        return as_integer(value)
     if name.endswith("contains") and not isinstance(value, str | bytes | bytearray | memoryview | None):
         raise TypeError(f"{name} is one exact text or bytes, not {value!r:.80}")
     if name == "regex" and not isinstance(value, str | None):

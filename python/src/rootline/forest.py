@@ -1,11 +1,10 @@
 """The streamed replies whose rows have parents: a union of paths, and an export."""
 
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
-from functools import partial
 from itertools import chain
-from typing import Any, TypeVar
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -14,10 +13,7 @@ from rootline.errors import BadRequest, IncompleteReply, RetryableError
 from rootline.filters import Parameters
 from rootline.parallel import as_finished
 from rootline.tables import FOREST_SCHEMA, schema_with_since
-from rootline.times import Times
 from rootline.transport import ARROW, Reply, Request, Transport
-
-T = TypeVar("T")
 
 END_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 #: A node streams at most 16 replies of this sort, and others may want some.
@@ -55,16 +51,16 @@ def _flaw(nodes: pa.Table, leaves: list[int], query: Parameters) -> str | None:
 
 
 def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchReader:
-    """Takes the snapshot now, and reads it once for the type of its times. The reader reads it again."""
+    """Takes the snapshot now. The parts are read as the reader is."""
     plan = transport.json("GET", f"{path}/export/plan", under=top)
     request = Request("GET", f"{path}/export", headers={"Accept": ARROW}, streams=True)
     parts_read = [0]
 
-    def read_part(read: Callable[[Reply], T], part: str) -> T:
+    def read_part(part: str) -> Iterator[pa.RecordBatch]:
         while True:
             read_before = parts_read[0]
             try:
-                nodes = transport.call(replace(request, query={"part": part}), read)
+                nodes = transport.call(replace(request, query={"part": part}), _read_part)
             except RetryableError:
                 # It may have been refused only because the export's other parts had the node's places.
                 if parts_read[0] == read_before or not transport.retry_for:
@@ -73,21 +69,17 @@ def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchRe
                 parts_read[0] += 1
                 return nodes
 
-    times = Times.PLAIN
-    for of_part in as_finished(partial(read_part, _read_times), plan["parts"], PARTS_IN_FLIGHT):
-        times |= of_part
-    schema, is_whole = times.fit(schema_with_since(plan["since"])), False
+    is_whole = False
 
     def batches() -> Iterator[pa.RecordBatch]:
         nonlocal is_whole
         count, tops = 0, 0
-        parts = as_finished(partial(read_part, _read_part), plan["parts"], PARTS_IN_FLIGHT)
-        for nodes in chain.from_iterable(parts):
+        for nodes in chain.from_iterable(as_finished(read_part, plan["parts"], PARTS_IN_FLIGHT)):
             if top is not None:
                 nodes = _as_root(nodes, top)
                 tops += nodes["parent"].null_count
             count += nodes.num_rows
-            yield nodes if nodes.schema == schema else nodes.cast(schema)
+            yield nodes
         if (count != plan["nodes"]) if top is None else (tops != 1):
             raise IncompleteReply(f"the export's {count:,} nodes do not fit its plan")
         is_whole = True
@@ -98,20 +90,13 @@ def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchRe
             raise BadRequest("this export has failed or was interrupted; call Tree.export again")
 
     nodes: Iterator[Any] = chain(batches(), iter(end, None))
-    return pa.RecordBatchReader.from_batches(schema, nodes)
+    return pa.RecordBatchReader.from_batches(schema_with_since(plan["since"]), nodes)
 
 
 def _as_root(nodes: pa.RecordBatch, top: int) -> pa.RecordBatch:
     is_top = pc.equal(nodes["id"], pa.scalar(top, pa.uint64()))
     parents: Any = pc.if_else(is_top, pa.scalar(None, pa.uint64()), nodes["parent"])
     return nodes.set_column(FOREST_SCHEMA.get_field_index("parent"), "parent", parents)
-
-
-def _read_times(reply: Reply) -> Times:
-    times = Times.PLAIN
-    for nodes in _decode(b"".join(reply.chunks()), reply.url):
-        times |= Times.of(nodes)
-    return times
 
 
 def _read_part(reply: Reply) -> Iterator[pa.RecordBatch]:

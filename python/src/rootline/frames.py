@@ -11,8 +11,6 @@ from typing import Any
 
 import pyarrow as pa
 
-from rootline.times import DECIMAL_EVENTS, EVENTS
-
 #: A dtype of NumPy's that nobody uses. pyarrow passes over those, and fails on an unknown name, so a file
 #: with this metadata also opens where the client is not imported.
 _EXACT = "V7400"
@@ -50,8 +48,6 @@ with suppress(ImportError):
         def __from_arrow__(self, column: "pa.Array[Any] | pa.ChunkedArray[Any]") -> Any:
             if column.type in _NULLABLE:
                 return _NULLABLE[column.type].__from_arrow__(column)
-            if column.type == DECIMAL_EVENTS:
-                column = column.cast(EVENTS)
             values = pa.table([column], ["values"]).to_pandas(integer_object_nulls=True)["values"]
             if isinstance(values.dtype, ExtensionDtype):
                 return values.array

@@ -8,7 +8,7 @@ from typing import Self
 
 import pyarrow as pa
 
-from rootline import limits, tables, times
+from rootline import limits, tables
 from rootline.errors import IncompleteReply, TooLarge
 from rootline.filters import Parameters, exact_number
 from rootline.reports import SearchPage
@@ -26,10 +26,6 @@ class Pages:
     since: str | None = None
 
     def page(self, limit: int, cursor: str | None) -> SearchPage:
-        page = self._fetch(limit, cursor)
-        return replace(page, nodes=times.exact(page.nodes))
-
-    def _fetch(self, limit: int, cursor: str | None) -> SearchPage:
         query = {**self.parameters, "limit": limit, "cursor": cursor, "since": self.since}
         return self.transport.call(Request("GET", self.path, query), self._read)
 
@@ -39,7 +35,7 @@ class Pages:
         parts, found, cursor = [], 0, None
         while True:
             wanted = limits.SEARCH_PAGE_NODES if most is None else min(most - found, limits.SEARCH_PAGE_NODES)
-            page = self._fetch(wanted, cursor)
+            page = self.page(wanted, cursor)
             parts.append(page.nodes)
             found, cursor = found + page.nodes.num_rows, page.cursor
             if found == most and limit is ...:
@@ -47,7 +43,7 @@ class Pages:
                     f"over {refused_past:,} nodes match: narrow the search, or pass a limit (None for all)"
                 )
             if cursor is None or found == most:
-                return replace(page, nodes=times.exact(pa.concat_tables(parts)))
+                return replace(page, nodes=pa.concat_tables(parts))
 
     def _read(self, reply: Reply) -> SearchPage:
         page = reply.json()

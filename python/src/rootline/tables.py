@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 from rootline.errors import BadRequest
 from rootline.frames import for_pandas
 from rootline.reports import PathSummary
-from rootline.times import EVENTS
 
+EVENTS = pa.list_(pa.struct({"kind": pa.string(), "time": pa.int64(), "body": pa.binary()}))
 #: One row for each node, in paths and diffs.
 NODE_SCHEMA = pa.schema({"depth": pa.uint32(), "id": pa.uint64(), "key": pa.string(), "events": EVENTS})
 

@@ -10,7 +10,7 @@ from typing import Literal, SupportsIndex, Unpack
 
 import pyarrow as pa
 
-from rootline import forest, limits, streams, tables, times
+from rootline import forest, limits, streams, tables
 from rootline.batch import check_id, exact_text
 from rootline.decoding import Decoder
 from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
@@ -110,7 +110,7 @@ class Tree:
             PathQuery(resolve(leaf, self.node), events, matching_only, from_depth, to_depth, last, keys)
         )
         self._warn(self._unknown_among(names, table))
-        return times.exact(table)
+        return table
 
     def paths(
         self,
@@ -132,7 +132,7 @@ class Tree:
         query = {**of_filter(names, where), **narrowing(matching_only, from_depth, to_depth, last, keys)}
         table = forest.union(self._transport, self._path, self._ids_or_keys(leaves), query)
         self._warn(self._unknown_among(names, table))
-        return times.exact(table)
+        return table
 
     def search(
         self,
@@ -299,9 +299,8 @@ class Tree:
         queries = [PathQuery(leaf, events, matching_only, start, None, None, keys) for leaf in leaves]
         fetched = dict(as_finished(lambda side: (side, self._fetch(queries[side])), (0, 1), at_once=2))
         sides = fetched[0], fetched[1]
-        both = pa.concat_tables(sides)
-        self._warn(self._unknown_among(names, both))
-        return Diff(ancestor, *(times.exact(side, times.Times.of(both)) for side in sides))
+        self._warn(self._unknown_among(names, pa.concat_tables(sides)))
+        return Diff(ancestor, *sides)
 
     def unknown_kinds(self, kinds: str | Iterable[str]) -> dict[str, list[str]]:
         """Those of `kinds` that the tree has never seen, each with the nearest ones that it has."""

@@ -1,15 +1,13 @@
 """Events have `time.time_ns()` as their time, and a verdict has none. A program follows the tree, and reads it in the usual ways.
 
-Each of them is exact with the client of 0.5.0. Now one follower's tables have two schemas, so most raise, and DuckDB silently rounds.
-python.md admits the type and `.df()`, but not that a follower changes it, nor the rounding inside SQL.
+Each of them is exact with the client of 0.5.0. With decimal times one follower's tables had two schemas, so most raised, and DuckDB
+silently rounded.
 
 Promise: python.md ("pandas, Polars and DuckDB take either table as it is"; tables with parents have `FOREST_SCHEMA`).
-Cause: python/src/rootline/times.py, `exact`, chooses the type from each table's values; pages.py does so for each page.
+Cause: the client chose the type of `time` from each table's values, and so for each page.
 Expected: what 0.5.0 gave.
 --control: the verdict has a time too.
 """
-
-# Open: With times in nanoseconds and an event without one, a follower's tables cannot be joined, and DuckDB rounds the times.
 
 import duckdb
 import pandas
