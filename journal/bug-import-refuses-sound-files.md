@@ -1,13 +1,13 @@
-# `import` refuses sound files
+# `import` refuses files that 0.4.0 read rightly
 
-**Found by:** the tester of the clients, a model, and trials of public reports.
+**Found by:** the tester of the clients' fixes, a model.
 
-**How it showed.** It refused our own JSON export of a node with 6 MiB of zeros, a map with integer keys, a list of UUID parents, and Parquet whose footer counts 0 rows.
+**How it showed.** It refused an unnamed index with `0.0`, `-1` or `NA`, and `skip=score` for a column `Score (%)`.
 
-**Cause.** A JSON object had the limit of a CSV row. Arrow's encoder takes only text keys, and writes a UUID without hyphens. Its reader believes the footer's total.
+**Cause.** [An index](bug-import-drops-an-index.md) had to be digits, and [a skipped name](bug-skip-takes-a-namesake.md) had to agree in its marks both ways.
 
-**Fix.** An object may be as large as any escaped node, if the memory is there. Maps have an encoder of our own, a listed UUID is spelled as a key is, and rows are counted from the row groups.
+**Fix.** An index may hold any whole number or missing value, in every format. A column may have marks that the item lacks.
 
-**Cost.** None.
+**Cost.** Parquet's index is read, in a pass of its own.
 
-**Test.** `an_object_may_be_a_whole_node_with_every_byte_escaped` and `nested_bodies_keep_what_json_has_no_word_for`; the scripts `json_export_cannot_be_imported`, `parquet_nested_types_refused` and `parquet_footer_without_count`.
+**Tests.** `what_has_one_meaning_needs_no_option` and `what_is_ambiguous_is_refused_with_the_option_that_settles_it`.

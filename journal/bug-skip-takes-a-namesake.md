@@ -6,7 +6,7 @@
 
 **Cause.** Names are compared by their letters and digits alone, and one item applied to every column that matched so.
 
-**Fix.** An item that spells the name exactly comes first. `skip` reaches another spelling only if no column has its own, and the two agree on having a mark at each end. Otherwise the column is refused as unnamed.
+**Fix.** An item that spells the name exactly comes first. `skip` reaches another spelling only if no column has its own, and the column has a mark at each end where the item has one. Otherwise the column is refused as unnamed.
 
 **Cost.** Such a file needs `skip=_time,time=time`.
 

@@ -9,7 +9,6 @@ Expected: the file is refused, or nothing is added.
 --control: the further column is called `seen`.
 """
 
-# Open: A file that 0.4.0 or 0.5.0 imported with `--columns skip=_time,time=time` is saved again.
 # Needs: PREVIOUS_ROOTLINE
 
 from rig import *

@@ -32,7 +32,7 @@ pub struct Nodes {
     pub largest: usize,
     /// Their numbers follow their keys, as in an edge list in which each has a row.
     pub are_ranked: bool,
-    /// The former reading gives other nodes.
+    /// An earlier reading gives other nodes.
     pub were_misread: bool,
     /// From name to payload.
     payloads: Records,
@@ -141,7 +141,7 @@ impl Nodes {
             }
             let former = former::whole_float(written);
             let whole = match reading {
-                Reading::Present => {
+                Reading::Present | Reading::V0_5 => {
                     whole_float(written).with_context(|| format!("{} {place}", self.place))?
                 }
                 Reading::Former => former,
@@ -313,11 +313,11 @@ impl Nodes {
     }
 }
 
-/// The rows in the order of the names that 0.4.0 read.
-pub fn by_former_names(rows: &Records) -> Result<Records> {
+/// The rows in the order of the names that an earlier release read.
+pub fn by_former_names(rows: &Records, reading: Reading) -> Result<Records> {
     let (mut rows, mut sorted) = (rows.read()?, Sorter::new());
     while let Some((key, encoded)) = rows.take()? {
-        let row = postcard::from_bytes::<Row<'_>>(encoded)?.in_reading(Reading::Former);
+        let row = postcard::from_bytes::<Row<'_>>(encoded)?.in_reading(reading);
         sorted.push(&numbered(row.name, unnumbered(key).1), encoded)?;
     }
     sorted.finish()

@@ -6,8 +6,15 @@ use arrow_cast::parse::parse_decimal;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reading {
-    Present,
+    /// That of 0.4.0.
     Former,
+    /// As at present, except that it cut a list's first parent, and let `skip` take a namesake. So did 0.4.0.
+    V0_5,
+    Present,
+}
+
+impl Reading {
+    pub const EARLIER: [Reading; 2] = [Reading::Former, Reading::V0_5];
 }
 
 /// It left `1e5` as written, and rounded to 18 places. What it refused as inexact is refused now too.

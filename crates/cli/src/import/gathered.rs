@@ -29,7 +29,7 @@ pub struct Gathered {
     repeated: Option<usize>,
     has_other_parents: bool,
     reading: Reading,
-    /// The former reading gives other events.
+    /// An earlier reading gives other events.
     pub was_misread: bool,
 }
 
@@ -102,7 +102,7 @@ impl Gathered {
     }
 
     pub fn payload(&mut self) -> Result<Payloads> {
-        if self.reading == Reading::Present {
+        if self.reading != Reading::Former {
             self.check_repeat_is_whole()?;
             self.check_lies_together()?;
             self.drop_repeats_of_other_parents()?;

@@ -21,6 +21,8 @@ const BATCH_NODES: usize = 16_384;
 const BATCH_BYTES: usize = 2 << 20;
 /// Ordering takes five numbers for each node.
 const MEMORY_PER_NODE: u64 = 20;
+const MISREAD: &str = "the tree has these nodes as Rootline 0.4.0 misread them, or 0.5.0: with NaN or a column left out, a cell \
+    trimmed, --null passed over, events doubled or a key respelled. Saved nodes cannot be mended, so import it into another tree";
 
 /// The file's nodes by position: the same for the same forest, whatever the format and the order of its nodes.
 pub struct Plan {
@@ -85,18 +87,26 @@ impl Plan {
                 nodes.place(parents, positions, |_, _| Ok(()))
             };
             check_memory(nodes.count, MEMORY_PER_NODE + 8)?;
-            match arrange(&by_former_names(&rows)?, Reading::Former) {
-                Ok(former) => {
-                    let former = digest(&former.0, &former.1, &former.2)?;
-                    ensure!(
-                        !has_begun(former)? || former == digest(&nodes, &parents, &positions)?,
-                        "the tree has these nodes as Rootline 0.4.0 misread them: with NaN left out, a cell trimmed, \
-                         --null passed over, events doubled or a key respelled. Saved nodes cannot be mended, so import it into another tree"
-                    );
+            let present = digest(&nodes, &parents, &positions)?;
+            for reading in Reading::EARLIER {
+                let (nodes, parents, positions) = match arrange(&by_former_names(&rows, reading)?, reading) {
+                    Ok(former) => former,
+                    Err(error) if error.chain().any(|cause| cause.is::<std::io::Error>()) => {
+                        return Err(error);
+                    }
+                    // As that release read them, the rows are no forest, so it refused the file.
+                    Err(_) => continue,
+                };
+                let former = digest(&nodes, &parents, &positions)?;
+                if former == present {
+                    continue;
                 }
-                Err(error) if error.chain().any(|cause| cause.is::<std::io::Error>()) => return Err(error),
-                // As 0.4.0 read them, the rows are no forest, so it refused the file.
-                Err(_) => {}
+                ensure!(!has_begun(former)?, MISREAD);
+                if reading == Reading::V0_5 && !nodes.are_ranked {
+                    drop(positions);
+                    let (parents, positions) = ranking::positions(&nodes, parents)?;
+                    ensure!(!has_begun(digest(&nodes, &parents, &positions)?)?, MISREAD);
+                }
             }
         }
         drop(rows);
@@ -215,16 +225,48 @@ impl Batches<'_> {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
+    use crate::import::options::Roots;
 
-    fn plan_with(text: &str, has_begun: bool) -> Plan {
+    fn try_plan(text: &str, options: &Options, has_begun: impl Fn(u128) -> Result<bool>) -> Result<Plan> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
-        Plan::new(file.path(), &Options::default(), Memory::of_machine(), &Progress::new(), |_| Ok(has_begun))
-            .unwrap()
+        Plan::new(file.path(), options, Memory::of_machine(), &Progress::new(), has_begun)
+    }
+
+    fn plan_with(text: &str, has_begun: bool) -> Plan {
+        try_plan(text, &Options::default(), |_| Ok(has_begun)).unwrap()
     }
 
     pub fn plan_of(text: &str) -> Plan {
         plan_with(text, false)
+    }
+
+    /// Each digest is the name of the stream that 0.5.0 opened for the file.
+    #[test]
+    fn a_file_that_0_5_0_misread_is_refused_where_it_was_imported() {
+        let namesakes = Options {
+            columns: ["skip=_time", "time=time"].map(|naming| naming.parse().unwrap()).into(),
+            ..Options::default()
+        };
+        let unlisted = Options { roots: Some(Roots::Unlisted), first_parent: true, ..Options::default() };
+        let cases = [
+            ("key,parent_key,kind,_time,time\na,,log,1,2\n", &namesakes, 0x0d5a5979883f676c77c3dbc7c175edac),
+            (
+                r#"{"key":"a","events":[{"kind":"k","_time":1,"time":2,"body":NaN}]}"#,
+                &namesakes,
+                0xa01a0350831948f0e05ade864940d189,
+            ),
+            (
+                r#"{"key":"a","parent_key":["seed 1"],"kind":"k","body":NaN}"#,
+                &unlisted,
+                0x4107409653106032074b0fc09bc8cc45,
+            ),
+        ];
+        for (text, options, saved) in cases {
+            assert!(try_plan(text, options, |_| Ok(false)).is_ok());
+            let refusal = try_plan(text, options, |digest| Ok(digest == saved)).err();
+            assert_eq!(refusal.map(|error| error.to_string()).as_deref(), Some(MISREAD), "{text}");
+        }
     }
 
     /// Stores hold streams that are named after it, so another digest would import a file a second time.

@@ -17,6 +17,7 @@ async fn what_has_one_meaning_needs_no_option() {
         csv("", "7.0", "3e+05"),
         csv("", "7.000000e+00", "3.0E5"),
         format!(",{CSV}0,7,,up,300000,a\n1,8,7,,,\n"),
+        format!(",{CSV}-1,7,,up,300000,a\n0.0,8,7,,,\n"),
         r#"{"key": 7, "parent_key": NaN, "kind": "up", "time": 3e+5, "body": "a"}
            {"key": 8.0, "parent_key": 7.0, "kind": NaN, "time": NaN, "body": NaN}"#
             .into(),
@@ -64,7 +65,12 @@ async fn what_is_ambiguous_is_refused_with_the_option_that_settles_it() {
             event(1, "x"),
         ),
         ("key,parent_key,time,body\nz,,1,x\n".into(), "--kind k", event(1, "x")),
-        (",key,parent_key,kind,body\n-1,z,,k,x\n".into(), "--columns time=", event(-1, "x")),
+        (
+            ",key,parent_key,kind,body\n1.5,z,,k,x\n".into(),
+            "--columns time= --time-unit ms",
+            event(1500, "x"),
+        ),
+        ("key,parent_key,Score (%)\na,,1\nz,a,2\n".into(), "--columns skip=score", pair()),
         (",key,parent_key\nfirst,a,\n2,z,a\n".into(), "--columns skip=", pair()),
         (csv("a,-1.0\nz,a\n"), "--roots parent=-1", pair()),
         (csv("a,a\nz,a\n"), "--roots self", pair()),
@@ -75,6 +81,7 @@ async fn what_is_ambiguous_is_refused_with_the_option_that_settles_it() {
         (csv("z,,k,1970-01-01T00:01:00Z,x\n"), "--time-unit s", event(60, "x")),
         (csv("z,,k,1.25,x\n"), "--time-unit ms", event(1250, "x")),
         (csv("a,,NA,NA,NA\nz,a\n"), "--null NA", pair()),
+        (format!(",{CSV}NA,a,,NA,NA,NA\n1,z,a,,,\n"), "--null NA", pair()),
         (csv("z,NULL,k,1,NULL\n"), "--null ", event(1, "NULL")),
         (csv(r#"z,,k,1,"a \"b\" \\ c""#), "--quoting spark", event(1, r#"a "b" \ c"#)),
         (tsv("z,,k,1,\"a\" b"), "--quoting none", event(1, "\"a\" b")),
@@ -144,7 +151,10 @@ async fn what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_no
         program.ok(&command).await;
     }
 
+    world.write("file", "key,parent_key,kind,_time\na,,k,1\n");
+    program.fails(&["import", "one", "file", "--columns", "time=time,skip=_time"], 1, &["fits two"]).await;
     world.write("file", further("_time"));
+    program.ok(&["import", "both", "file", "--columns", "time=time,skip=_time"]).await;
     program.ok(&["import", "both", "file", "--columns", "skip=_time,time=time"]).await;
     assert_eq!(program.content("both", "a").await, json!([["a", [["k", 1, ""]]]]));
 }

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use anyhow::{Result, bail, ensure};
 
 use crate::import::Options;
+use crate::import::spelling::is_null_word;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
@@ -76,6 +77,8 @@ pub struct Header {
     pub links: Links,
     /// The columns that are left out unasked. Whoever reads the rows checks that they hold nothing else.
     pub row_numbers: Vec<usize>,
+    /// Up to 0.5.0 these were left out, since a `skip` of a name like theirs comes first in `--columns`.
+    pub once_skipped: Vec<Column>,
 }
 
 impl Header {
@@ -92,7 +95,7 @@ impl Header {
     pub fn of_event(names: &[&str], options: &Options) -> Result<Header> {
         let columns = keep(names, |column| Column::OF_EVENT.contains(&column), options)?;
         let row_numbers = refuse_unknown(names, &columns, options)?;
-        Ok(Header { columns, links: Links::Keys, row_numbers })
+        Ok(Header { columns, links: Links::Keys, row_numbers, once_skipped: once_skipped(names, options)? })
     }
 
     /// How many of the names are known, which tells a header from a title.
@@ -119,7 +122,7 @@ impl Header {
             (true, true) => Links::Ids,
             (true, false) => Links::Order,
         };
-        Ok(Header { columns, links, row_numbers })
+        Ok(Header { columns, links, row_numbers, once_skipped: once_skipped(names, options)? })
     }
 }
 
@@ -129,12 +132,32 @@ fn naming_of<'a>(name: &str, options: &'a Options) -> Option<&'a Naming> {
     alike().find(|naming| naming.1.trim() == name.trim()).or_else(|| alike().next())
 }
 
+/// Up to 0.5.0 a column went by the first item whose name is like its own.
+fn once_skipped(names: &[&str], options: &Options) -> Result<Vec<Column>> {
+    let mut skipped = Vec::new();
+    for name in names {
+        match options.columns.iter().find(|naming| is_same(&naming.1, name)) {
+            Some(Naming(None, _)) => skipped.extend(meaning(name, options)),
+            // Beside a namesake, those releases refused it.
+            Some(Naming(first, other)) => ensure!(
+                *first == meaning(name, options)
+                    || names.iter().filter(|other| is_same(other, name)).count() > 1,
+                "the column {name:?} fits two items of --columns; put its own before that of {other:?}"
+            ),
+            None => {}
+        }
+    }
+    Ok(skipped)
+}
+
 /// `skip=_time` does not ask to leave out `time`. Nor does `skip=Time`, if there is also a column of that very name.
 fn is_asked_to_skip(name: &str, names: &[&str], options: &Options) -> bool {
     let Some(Naming(None, asked)) = naming_of(name, options) else { return false };
     let (name, asked) = (name.trim(), asked.trim());
-    let marks = |name: &str| [name.starts_with(char::is_alphanumeric), name.ends_with(char::is_alphanumeric)];
-    name == asked || (marks(name) == marks(asked) && !names.iter().any(|other| other.trim() == asked))
+    let marks =
+        |name: &str| [!name.starts_with(char::is_alphanumeric), !name.ends_with(char::is_alphanumeric)];
+    let has_its_marks = marks(name).into_iter().zip(marks(asked)).all(|(own, asked)| own || !asked);
+    name == asked || (has_its_marks && !names.iter().any(|other| other.trim() == asked))
 }
 
 fn meaning(name: &str, options: &Options) -> Option<Column> {
@@ -164,8 +187,13 @@ fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options)
     Ok(row_numbers)
 }
 
-pub fn check_row_number(name: &str, cell: &[u8]) -> Result<()> {
-    ensure!(cell.trim_ascii().iter().all(u8::is_ascii_digit), would_be_lost(&[name]));
+pub fn check_row_number(name: &str, cell: &str, options: &Options) -> Result<()> {
+    let text = cell.trim();
+    let is_missing = text.is_empty() || is_null_word(text) || options.null.as_deref() == Some(cell);
+    ensure!(
+        is_missing || text.parse().is_ok_and(|number: f64| number.fract() == 0.0),
+        would_be_lost(&[name])
+    );
     Ok(())
 }
 

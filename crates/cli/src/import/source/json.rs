@@ -209,7 +209,8 @@ impl Objects {
             for (Text(name), value) in header.row_numbers.iter().map(|&index| &fields.0[index]) {
                 check_row_number(
                     name,
-                    cell(Column::Key, as_written(value), options, Reading::Present)?.as_bytes(),
+                    &cell(Column::Body, as_written(value), options, Reading::Present)?,
+                    options,
                 )?;
             }
             let known =
@@ -239,7 +240,7 @@ impl Objects {
 
         let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
         let own = values(&header, &fields)?;
-        let mut node = with(Cells::default(), &own);
+        let mut node = with(Cells::default().under(&header), &own);
         node.has_key = fields.get(&header, Column::Key).is_some_and(|key| key.get().starts_with('"'));
         node.has_parent_list =
             fields.get(&header, Column::ParentKey).is_some_and(|parent| parent.get().starts_with('['));
@@ -257,7 +258,7 @@ impl Objects {
         for event in &events {
             let of_event =
                 self.event.of(event, |names| Header::of_event(names, options)).context("events")?;
-            rows.emit(&with(node, &values(&of_event, event)?), header.links, place)?;
+            rows.emit(&with(node.under(&of_event), &values(&of_event, event)?), header.links, place)?;
         }
         Ok(())
     }
@@ -292,7 +293,7 @@ pub fn cell<'a>(column: Column, json: &'a str, options: &Options, reading: Readi
         }
         [b'[' | b'{', ..] => bail!("it must be a string or a number"),
         _ => match reading {
-            Reading::Present => whole_number(json)?,
+            Reading::Present | Reading::V0_5 => whole_number(json)?,
             Reading::Former => former::whole_float(json),
         }
         .map_or(json.into(), |whole| whole.to_string().into()),

@@ -6,7 +6,7 @@ use base64::prelude::BASE64_STANDARD;
 use rootline_protocol::{Event, limits};
 use serde::{Deserialize, Serialize};
 
-use super::header::{Column, Links};
+use super::header::{Column, Header, Links};
 use crate::import::former::Reading;
 use crate::import::{Memory, Options, spelling};
 
@@ -22,6 +22,8 @@ pub struct Cells<'a> {
     pub part: u64,
     /// Where 0.4.0 may have read something else.
     former: [Option<&'a [u8]>; Column::ALL.len()],
+    /// See [`Header::once_skipped`].
+    once_skipped: [bool; Column::ALL.len()],
 }
 
 impl<'a> Cells<'a> {
@@ -33,13 +35,25 @@ impl<'a> Cells<'a> {
         self.former[column as usize] = Some(cell);
     }
 
+    /// For a row's header, and then for that of an item of its events.
+    pub fn under(mut self, header: &Header) -> Self {
+        let were_events_skipped = self.once_skipped[Column::Events as usize];
+        for column in header.columns.iter().flatten() {
+            self.once_skipped[*column as usize] |=
+                were_events_skipped || header.once_skipped.contains(column);
+        }
+        self
+    }
+
     /// Only if they differ.
-    fn former(&self) -> Option<Cells<'a>> {
-        let differs = |(former, cell): (&Option<&[u8]>, &&[u8])| former.is_some_and(|former| former != *cell);
-        self.former.iter().zip(&self.cells).any(differs).then(|| {
-            let cells = std::array::from_fn(|column| self.former[column].unwrap_or(self.cells[column]));
-            Cells { cells, ..*self }
-        })
+    fn former(&self, reading: Reading) -> Option<Cells<'a>> {
+        let cells = std::array::from_fn(|column| match self.former[column] {
+            _ if self.once_skipped[column] => b"",
+            Some(former) if reading == Reading::Former => former,
+            _ => self.cells[column],
+        });
+        let has_key = self.has_key && !self.once_skipped[Column::Key as usize];
+        (cells != self.cells).then_some(Cells { cells, has_key, ..*self })
     }
 
     fn is_blank(&self) -> bool {
@@ -81,10 +95,10 @@ pub struct Row<'a> {
     #[serde(with = "serde_bytes")]
     body: &'a [u8],
     #[serde(borrow)]
-    former: Option<Former<'a>>,
+    former: [Option<Former<'a>>; Reading::EARLIER.len()],
 }
 
-/// A row as 0.4.0 read it, where that differs.
+/// A row as an earlier release read it, where that differs.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Former<'a> {
     name: &'a str,
@@ -120,12 +134,12 @@ impl<'a> Row<'a> {
     }
 
     pub fn was_misread(&self) -> bool {
-        self.former.is_some()
+        self.former.iter().any(Option::is_some)
     }
 
     pub fn in_reading(self, reading: Reading) -> Row<'a> {
-        match (reading, self.former) {
-            (Reading::Former, Some(Former { name, parent, key, kind, time, body })) => {
+        match self.former.get(reading as usize) {
+            Some(&Some(Former { name, parent, key, kind, time, body })) => {
                 Row { name, parent, key, kind, time, body: body.map_or(self.body, |body| body), ..self }
             }
             _ => self,
@@ -178,22 +192,24 @@ impl<'a> Rows<'a> {
         Rows { options, memory, sink, path: PathEnd::default() }
     }
 
-    /// Checks the row and passes it on, unless it is blank in both readings.
+    /// Checks the row and passes it on, unless it is blank in every reading.
     pub fn emit(&mut self, cells: &Cells<'_>, links: Links, place: u64) -> Result<()> {
         let mut above = "";
         if links == Links::Order && !cells.is_blank() {
             let text = |column| cells.text(column, limits::KEY_BYTES);
             above = self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?;
         }
-        let (mut decoded, mut former_decoded) = (Vec::new(), Vec::new());
+        let (mut decoded, mut former_decoded) = (Vec::new(), Reading::EARLIER.map(|_| Vec::new()));
         let mut row = Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? };
-        // If this fails, 0.4.0 refused the file.
-        if let Some(former) = cells.former()
-            && let Ok(Row { name, parent, key, kind, time, body, .. }) =
-                Row::of(&former, links, above, self.options, &mut former_decoded)
-        {
-            let body = (body != row.body).then(|| body.into());
-            row.former = Some(Former { name, parent, key, kind, time, body });
+        for (reading, decoded) in Reading::EARLIER.into_iter().zip(&mut former_decoded) {
+            // If this fails, that release refused the file.
+            if let Some(former) = cells.former(reading)
+                && let Ok(Row { name, parent, key, kind, time, body, .. }) =
+                    Row::of(&former, links, above, self.options, decoded)
+            {
+                let body = (body != row.body).then(|| body.into());
+                row.former[reading as usize] = Some(Former { name, parent, key, kind, time, body });
+            }
         }
         if row.is_blank() && !row.was_misread() { Ok(()) } else { (self.sink)(row) }
     }
@@ -256,7 +272,7 @@ impl<'a> Row<'a> {
             kind,
             time,
             body,
-            former: None,
+            former: Default::default(),
         })
     }
 }

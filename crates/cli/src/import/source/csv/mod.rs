@@ -128,9 +128,9 @@ impl Table {
             ensure!(!is_header, "this header differs from the first; give all parts the same columns");
         }
         for &index in &self.header.row_numbers {
-            check_row_number(&self.names[index], record.get(index).unwrap_or_default())?;
+            check_row_number(&self.names[index], utf8(record.get(index).unwrap_or_default())?, rows.options)?;
         }
-        let (mut cells, links) = (Cells::default(), self.header.links);
+        let (mut cells, links) = (Cells::default().under(&self.header), self.header.links);
         cells.part = self.headers_seen;
         for (column, cell) in self.header.columns.iter().zip(&*record) {
             let Some(column) = *column else { continue };

@@ -21,7 +21,7 @@ use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use self::text::Texts;
-use super::header::{Column, Header, would_be_lost};
+use super::header::{Column, Header, check_row_number, would_be_lost};
 use super::rows::{Cells, Rows};
 use crate::import::Options;
 
@@ -33,10 +33,20 @@ const BYTES_AT_ONCE: u64 = 4 << 20;
 const PAGE_VALUES: u64 = 1024;
 
 pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<()> {
-    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer::read(&file)?);
+    let footer = footer::read(&file)?;
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
     let (schema, options) = (builder.parquet_schema(), rows.options);
     let header = Header::of_table(&names(builder.schema().fields()), options)?;
-    check_row_numbers(&header, builder.schema().fields())?;
+    for &index in &header.row_numbers {
+        let alone = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
+        for batch in alone.with_projection(ProjectionMask::roots(schema, [index])).build().context(DAMAGED)? {
+            check_row_numbers(
+                builder.schema().field(index).name(),
+                batch.context(DAMAGED)?.column(0),
+                options,
+            )?;
+        }
+    }
     let mut uuids = Vec::new();
     for (leaf, descriptor) in schema.columns().iter().enumerate() {
         let Some(column) = header.columns[schema.get_column_root_idx(leaf)] else { continue };
@@ -68,10 +78,11 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         for index in 0..batch.num_rows() {
             row += 1;
             let mut emit = || {
-                let mut node = with(Cells::default(), &own, index)?;
+                let mut node = with(Cells::default().under(&header), &own, index)?;
                 node.has_parent_list = has_parent_list;
                 node.part = if events.is_some() { row } else { 0 };
-                let Some(Events { list, fields }) = events.as_ref().filter(|events| events.has_any(index))
+                let Some(Events { list, header: of_event, fields }) =
+                    events.as_ref().filter(|events| events.has_any(index))
                 else {
                     return rows.emit(&node, header.links, row);
                 };
@@ -81,7 +92,9 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
                 );
                 let mut events =
                     list.value_offsets()[index] as usize..list.value_offsets()[index + 1] as usize;
-                events.try_for_each(|event| rows.emit(&with(node, fields, event)?, header.links, row))
+                events.try_for_each(|event| {
+                    rows.emit(&with(node.under(of_event), fields, event)?, header.links, row)
+                })
             };
             emit().with_context(|| format!("row {row}"))?;
         }
@@ -105,14 +118,10 @@ fn sizes(file: &ParquetMetaData, projection: &ProjectionMask) -> (u64, u64) {
     })
 }
 
-fn check_row_numbers(header: &Header, fields: &Fields) -> Result<()> {
-    for field in header.row_numbers.iter().map(|&index| &fields[index]) {
-        ensure!(
-            field.data_type().is_integer() || field.data_type().is_null(),
-            would_be_lost(&[field.name()])
-        );
-    }
-    Ok(())
+fn check_row_numbers(name: &str, array: &ArrayRef, options: &Options) -> Result<()> {
+    ensure!(array.data_type().is_numeric() || array.data_type().is_null(), would_be_lost(&[name]));
+    let cells = cast(array, &DataType::Utf8)?;
+    cells.as_string::<i32>().iter().flatten().try_for_each(|cell| check_row_number(name, cell, options))
 }
 
 fn names(fields: &Fields) -> Vec<&str> {
@@ -133,6 +142,7 @@ fn with<'a>(mut cells: Cells<'a>, columns: &'a [Texts], index: usize) -> Result<
 /// A column of lists of events.
 struct Events {
     list: LargeListArray,
+    header: Header,
     fields: Vec<Texts>,
 }
 
@@ -144,10 +154,12 @@ impl Events {
         let list: LargeListArray = cast(array, &DataType::LargeList(item.clone()))?.as_list().clone();
         let structs = list.values().as_struct_opt().context("it must be a list of structs")?;
         let header = Header::of_event(&names(structs.fields()), options)?;
-        check_row_numbers(&header, structs.fields())?;
+        for &index in &header.row_numbers {
+            check_row_numbers(structs.fields()[index].name(), structs.column(index), options)?;
+        }
         let known = header.columns.iter().zip(structs.columns());
         let fields = known.filter_map(|(column, array)| Some(Texts::new((*column)?, array, false, options)));
-        Ok(Events { fields: fields.collect::<Result<_>>()?, list })
+        Ok(Events { fields: fields.collect::<Result<_>>()?, list, header })
     }
 
     fn has_any(&self, row: usize) -> bool {
