@@ -21,7 +21,7 @@ use crate::nodes::{NumberArgs, with_ids};
 use crate::output::parquet::ParquetFile;
 use crate::output::samples::Samples;
 use crate::output::times::Times;
-use crate::output::{Draft, NodeFormat, Shape, count, export, note, seconds};
+use crate::output::{Draft, NodeFormat, Shape, count, export, note, refuse_compressed, seconds};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,11 +77,7 @@ impl Args {
     }
 
     fn format(&self) -> Result<NodeFormat> {
-        let is_compressed = self.output.extension().is_some_and(|end| end == "gz" || end == "zst");
-        ensure!(
-            !is_compressed,
-            "exports are not compressed as a whole: write Parquet, or pipe `-o -` to a compressor"
-        );
+        refuse_compressed(&self.output)?;
         let format = self.format.or(NodeFormat::of_name(&self.output)).unwrap_or(NodeFormat::Parquet);
         ensure!(format != NodeFormat::Text, "text cannot be imported; export as parquet, csv, jsonl or json");
         let is_shown = self.is_piped() && io::IsTerminal::is_terminal(&io::stdout());

@@ -70,7 +70,16 @@ impl OutputArgs {
     }
 }
 
+pub fn refuse_compressed(path: &Path) -> Result<()> {
+    ensure!(
+        path.extension().is_none_or(|end| end != "gz" && end != "zst"),
+        "files are not compressed as a whole: write Parquet, or pipe `-o -` to a compressor"
+    );
+    Ok(())
+}
+
 fn replace(path: &Path, content: impl FnOnce(&mut (dyn Write + Send)) -> Result<()>) -> Result<()> {
+    refuse_compressed(path)?;
     // The content is in memory, so the rest is brief. Letting it finish leaves no draft behind. A pipe has no draft.
     let _held_back = path.metadata().ok().is_none_or(|old| old.is_file()).then(interruption).transpose()?;
     let mut draft = Draft::create(path)?;

@@ -15,7 +15,7 @@ use std::io::{self, Write};
 use anyhow::Result;
 use serde::Serialize;
 
-pub use destination::OutputArgs;
+pub use destination::{OutputArgs, refuse_compressed};
 pub use draft::Draft;
 pub use escape::{Escaped, from_spreadsheet_text};
 pub use export::{NodeFormat, Shape, write_json_nodes};

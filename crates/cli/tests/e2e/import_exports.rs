@@ -115,6 +115,7 @@ async fn an_exported_tree_imports_unchanged() {
     world.write("old", "kept");
     program.fails(&["export", "absent", "-o", "old"], 1, &["absent"]).await;
     program.fails(&["export", "t", "-o", "tree.csv.gz"], 1, &["compressor"]).await;
+    program.fails(&["search", "t", "-o", "tree.csv.gz"], 1, &["compressor"]).await;
     assert_eq!(std::fs::read(world.dir.path().join("old")).unwrap(), b"kept");
 }
 
