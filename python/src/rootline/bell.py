@@ -1,10 +1,10 @@
 """Waiting without a lock, which an interrupt could leave held and a signal handler could wait behind."""
 
 import math
+import queue
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from queue import Empty, SimpleQueue
 
 #: A waiter looks this often unasked, since a caller can be interrupted between a change and its ring.
 LOOK_PERIOD_S = 0.5
@@ -14,7 +14,7 @@ class Bell:
     """Is rung after each change that someone may wait for."""
 
     def __init__(self) -> None:
-        self._waiters: set[SimpleQueue[None]] = set()
+        self._waiters: set[queue.SimpleQueue[None]] = set()
 
     def ring(self) -> None:
         for waiter in self._waiters.copy():
@@ -24,14 +24,14 @@ class Bell:
     def wait_for(self, is_met: Callable[[], object], timeout: float = math.inf) -> bool:
         deadline = time.monotonic() + timeout
         while True:
-            waiter: SimpleQueue[None] = SimpleQueue()
+            waiter: queue.SimpleQueue[None] = queue.SimpleQueue()  # By that name, which gevent may replace.
             self._waiters.add(waiter)
             try:
                 if is_met():
                     return True
                 if (left := deadline - time.monotonic()) <= 0:
                     return False
-                with suppress(Empty):
+                with suppress(queue.Empty):
                     waiter.get(timeout=min(left, LOOK_PERIOD_S))
             finally:
                 self._waiters.discard(waiter)
