@@ -6,9 +6,9 @@
 
 **Cause.** It waited for the senders, which are daemon threads and never run again by then.
 
-**Fix.** The caller sends the batch itself. `sys.modules` is empty by then, so the libraries that were loaded at the exit hook are put back meanwhile.
+**Fix.** The caller sends the batch itself. `sys.modules` is empty by then, so the libraries that were loaded at the exit hook are put back.
 
-**Cost.** With a writer open at exit, those modules live a little longer. Such a batch is not halved for a proxy that finds it too large.
+**Cost.** Those modules live a little longer. Such a batch is not halved for a proxy that finds it too large.
 
 **Tests.** `test_a_node_that_is_appended_while_python_shuts_down_is_saved_or_fails_the_program`; the script `append_at_teardown_stalls_and_is_lost`.
 

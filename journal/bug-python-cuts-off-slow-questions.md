@@ -6,9 +6,9 @@
 
 **Cause.** A node that computes was taken for a silent one.
 
-**Fix.** After one silence, a question gets 130 s at a node that answers `/healthz`.
+**Fix.** Once silences have used up `retry_for`, and [not before](bug-question-waits-behind-a-balancer.md), a question gets 130 s at a node that answers `/healthz`.
 
-**Cost.** The first 10 s are wasted, and `retry_for` must allow a second attempt. A live node that never answers holds a call for 130 s, past `retry_for`.
+**Cost.** The first 30 s are wasted, and `retry_for` must allow a second attempt. A live node that never answers holds a call for 130 s, past `retry_for`.
 
 **Tests.** `test_a_question_that_has_timed_out_gets_all_its_time_at_a_live_node`; the script `slow_question_never_answers_in_python`.
 

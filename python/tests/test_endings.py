@@ -66,6 +66,24 @@ class Run:
         self.w.durable(self.w.append(self.node, [("pass", "")], key="last")).result()
 run = Run()
 """,
+    "parent by key": """
+with tree.writer() as first:
+    first.append(None, key="first")
+class Run:
+    w = tree.writer()
+    def __del__(self):
+        self.w.append("first", [("pass", "")])
+run = Run()
+""",
+    "first call of all": """
+class Run:
+    def __del__(self):
+        with tree.writer() as w:
+            w.append(None, key="first")
+        with tree.writer() as w:
+            w.durable(w.append("first", [("pass", {"at": 1})])).result()
+run = Run()
+""",
     "generator": """
 def steps():
     with tree.writer() as w:

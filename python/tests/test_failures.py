@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pyarrow as pa
@@ -130,22 +131,39 @@ def test_no_attempt_follows_a_pause_that_outlasts_retry_for(proxy: Proxy, pause:
     assert len(calls) == 1
 
 
-@pytest.mark.parametrize("is_alive", [True, False])
+@pytest.mark.parametrize(
+    ("silences", "is_alive", "expected"),
+    [(1, True, [10, 20]), (2, True, [10, 20, 130]), (2, False, [10, 20]), (9, True, [10, 20, 130])],
+)
 def test_a_question_that_has_timed_out_gets_all_its_time_at_a_live_node(
-    tree: Tree, proxy: Proxy, monkeypatch: pytest.MonkeyPatch, is_alive: bool
+    proxy: Proxy, monkeypatch: pytest.MonkeyPatch, silences: int, is_alive: bool, expected: list[int]
 ) -> None:
     def send(self: Transport, url: str, pool: Any, request: Request, silence_s: float, read: Any) -> Any:
         allowances.append(silence_s)
-        if len(allowances) == 1:
+        if len(allowances) <= silences:
             raise rootline.Unavailable("no whole reply") from TimeoutError()
         return real_send(self, url, pool, request, silence_s, read)
 
-    allowances, real_send = list[float](), Transport._send
+    def is_answered() -> bool:
+        try:
+            Client(proxy.url).trees()
+        except rootline.Unavailable:
+            return False
+        return True
+
+    def rule(call: Call) -> Answer | None:
+        if call.target == "/healthz":
+            probes.append(len(allowances))
+        return call.forward() if is_alive or call.target != "/healthz" else None
+
+    allowances, real_send, probes = list[float](), Transport._send, list[int]()
+    clock = SimpleNamespace(monotonic=lambda: sum(allowances), sleep=time.sleep)
+    monkeypatch.setattr("rootline.transport.time", clock)
     monkeypatch.setattr(Transport, "_send", send)
     monkeypatch.setattr("rootline.transport.CHALLENGE_TIMEOUT_S", 60)
-    proxy.rule = lambda call: call.forward() if is_alive or call.target != "/healthz" else None
-    assert Client(proxy.url).tree(tree.name).counts().total == 0
-    assert allowances[:2] == [10, 130 if is_alive else 20]
+    proxy.rule = rule
+    assert (is_answered(), allowances) == (len(expected) > silences, expected)
+    assert probes == ([] if silences == 1 else [2]), "an earlier probe would take a sound node's turn"
 
 
 def test_a_fork_waits_for_a_handshake_and_a_handshake_for_a_fork(monkeypatch: pytest.MonkeyPatch) -> None:

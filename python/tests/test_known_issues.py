@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from proxy import Proxy
 from test_exits import refuse_appends
-from test_notes import has_failed
+from test_notes import WITHOUT_CTYPES, has_failed
 
 from rootline import Client, Tree
 
@@ -17,9 +17,18 @@ pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kno
 TIMES = [2**62 + 1, None]
 
 
-def test_a_plain_workers_loss_fails_a_program_that_never_imports_the_client(tree: Tree, proxy: Proxy) -> None:
+@pytest.mark.parametrize(
+    "text", ["multiprocessing.get_context('fork').Process(target=work).start()", "work_in_a_pool()"]
+)
+def test_a_plain_workers_loss_fails_a_program_that_never_imports_the_client(
+    tree: Tree, proxy: Proxy, text: str
+) -> None:
     refuse_appends(proxy, 409, "conflict")
-    assert has_failed("multiprocessing.get_context('fork').Process(target=work).start()", proxy.url, tree)
+    assert has_failed(text, proxy.url, tree)
+
+
+def test_an_exit_that_was_looked_up_earlier_saves_or_fails_without_ctypes(tree: Tree, proxy: Proxy) -> None:
+    assert has_failed(WITHOUT_CTYPES + "os._exit(work() or 0)", proxy.url, tree) or tree.describe().nodes == 1
 
 
 def test_a_lone_parent_column_keeps_its_ids_in_pandas(client: Client) -> None:

@@ -63,6 +63,14 @@ def test_an_exit_that_was_looked_up_before_the_import_saves(tree: Tree, proxy: P
     assert has_failed(text, proxy.url, tree)
 
 
+WITHOUT_CTYPES = "sys.modules['_ctypes'] = None; "
+
+
+def test_an_exit_that_was_imported_earlier_saves_in_a_python_without_ctypes(tree: Tree, proxy: Proxy) -> None:
+    assert not has_failed(WITHOUT_CTYPES + "from os import _exit; work(), _exit(0)", proxy.url, tree)
+    assert tree.describe().nodes == 1
+
+
 def test_the_functions_that_end_a_process_are_otherwise_as_they_were(tree: Tree, proxy: Proxy) -> None:
     text = """
     import gc, inspect, pickle, weakref
@@ -86,9 +94,8 @@ def test_the_functions_that_end_a_process_are_otherwise_as_they_were(tree: Tree,
 
 
 POOLS = {
-    "pool": "with context.Pool(1, maxtasksperchild=1) as pool: assert pool.map(eval, [task] * 2) == [7, 7]",
-    "initializer": "with context.Pool(1, eval, [task]) as pool: assert pool.apply(int) == 0",
     "executor": "with Executor(1, context) as pool: assert list(pool.map(eval, [task] * 2)) == [7, 7]",
+    "initializer": "with Executor(1, context, eval, [task]) as pool: assert pool.submit(int).result() == 0",
     "nested": "with Executor(1, context) as pool: pool.submit(exec, pool_of_task, {}).result()",
 }
 
@@ -103,9 +110,10 @@ def test_a_workers_loss_fails_a_program_that_never_imports_the_client(
         refuse_appends(proxy, 409, "conflict")
     work = START + "work(); setattr(sys, f'writer_{id(w)}', w)"
     task = f"exec({work!r}, {{}}) or 7"
-    pool_of_task = f"import multiprocessing as m\nwith m.Pool(1) as pool: pool.apply(eval, [{task!r}])"
+    start = "from concurrent.futures import ProcessPoolExecutor as Executor"
+    pool_of_task = f"{start}\nwith Executor(1) as pool: pool.submit(eval, {task!r}).result()"
     text = f"""
-    from concurrent.futures import ProcessPoolExecutor as Executor
+    {start}
     context, task, pool_of_task = multiprocessing.get_context({method!r}), {task!r}, {pool_of_task!r}
     {POOLS[pool]}
     assert "rootline" not in sys.modules
@@ -139,9 +147,7 @@ def test_a_workers_loss_fails_its_own_program_among_two_with_one_authkey(tree: T
     assert has_failed(text, proxy.url, tree)
 
 
-@pytest.mark.parametrize(
-    "text", ["import rootline; work_in_a_pool()", "work_in_a_pool(); import rootline", "work_in_a_pool()"]
-)
+@pytest.mark.parametrize("text", ["import rootline; work_in_a_pool()", "work_in_a_pool(); import rootline"])
 def test_a_workers_loss_fails_a_program_whose_temporary_folder_takes_no_file(
     tree: Tree, proxy: Proxy, text: str
 ) -> None:

@@ -24,7 +24,6 @@ from typing import Any
 
 from rootline import lookout, notes, workers
 from rootline.errors import BadRequest
-from rootline.redirect import redirect
 
 CALLBACK_THREAD = "rootline-callbacks"
 #: Grows whenever a callback on such a thread returns, or appends while the process ends.
@@ -39,7 +38,7 @@ _reporting = threading.RLock()
 _endings: dict[object, float] = {}
 _SIGTERM = object()
 _is_saving_over = False
-#: What sending needs, kept from the last exit hook on if a writer is still open.
+#: What a destructor's calls need, kept from the exit hook on.
 _libraries: dict[str, ModuleType] = {}
 
 
@@ -119,15 +118,10 @@ def fail_if_saving_is_over() -> None:
         _fail_if_lost()
 
 
-@contextmanager
-def libraries_put_back() -> Iterator[None]:
+def put_libraries_back() -> None:
     """Python empties `sys.modules` before the last destructors, but libraries import inside functions."""
-    sys.modules.update(_libraries)
-    try:
-        yield
-    finally:
-        for name in _libraries:
-            sys.modules.pop(name, None)
+    if sys.is_finalizing():
+        sys.modules.update(_libraries)
 
 
 @contextmanager
@@ -178,9 +172,8 @@ def _save_for_good(ending: object) -> bool:
 
 def _at_exit() -> None:
     _save_for_good(object())
-    if _savers:
-        needed = {*sys.stdlib_module_names, "numpy", "pandas", "pyarrow", "urllib3"}
-        _libraries.update(each for each in sys.modules.copy().items() if each[0].partition(".")[0] in needed)
+    needed = {*sys.stdlib_module_names, "numpy", "pandas", "pyarrow", "urllib3"}
+    _libraries.update(each for each in sys.modules.copy().items() if each[0].partition(".")[0] in needed)
     _report_workers()
     try:
         if _losses:
@@ -214,11 +207,23 @@ def _save_before(name: str) -> Callable[..., Any]:
     can_take_fd = end in os.supports_fd
     os.supports_fd.discard(end)
     built_in = getattr(sys.modules[os.name], name)  # Another library may have wrapped `end` around it.
-    if not (original := redirect(built_in, _saving_first)):
-        setattr(os, name, _saving_first(end))
+    original = None
+    with suppress(ImportError):  # A Python may be built without `ctypes`.
+        from rootline.redirect import redirect
+
+        original = redirect(built_in, _saving_first)
+    if not original:
+        _replace_in_modules(end, _saving_first(end))
     if can_take_fd:
         os.supports_fd.add(getattr(os, name))
     return original or end
+
+
+def _replace_in_modules(old: object, new: object) -> None:
+    for module in sys.modules.copy().values():
+        if issubclass(type(module), ModuleType):
+            names = object.__getattribute__(module, "__dict__")  # `vars` would load a lazy module.
+            names.update({name: new for name, value in names.copy().items() if value is old})
 
 
 def _before_queues_close() -> None:

@@ -1,8 +1,10 @@
-"""Has a pool's owner look for its workers' `notes` at its end, even if it never imports the client.
+"""Has a `ProcessPoolExecutor`'s owner look for its workers' `notes`, even if it never imports the client.
 
 The only way there is the queue of results, so a worker sends something whose unpickling runs `post`. That
 happens on a thread of the pool, so this file imports nothing that the pool has not: a worker that is forked
 meanwhile would inherit the import's lock.
+
+A `Pool` gets nothing. It stops reading that queue before its workers end, and hangs if the queue fills.
 """
 
 import multiprocessing
@@ -46,8 +48,6 @@ def _send_to_owner(notes_file: str) -> None:
     process = vars(multiprocessing.current_process())
     work = process.get("_target")
     match getattr(work, "__module__", None), getattr(work, "__name__", None), process.get("_args"):
-        case "multiprocessing.pool", "worker", (_, results, *_):
-            results.put((None, None, posting))  # The pool drops a result that is of no task.
         case "concurrent.futures.process", "_process_worker", (_, results, *_):
             # An executor would take this worker for idle, so it goes with the next true result.
             def put(result: object) -> None:

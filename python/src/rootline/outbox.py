@@ -62,6 +62,8 @@ class Outbox:
         return max(self._stream.transport.retry_for, 1)
 
     def start(self) -> None:
+        if sys.is_finalizing():  # No thread starts any more, and `add` sends each node itself.
+            return
         for thread in (self.callbacks.thread, self._keeper, self.completions.thread, *self._senders.threads):
             thread.start()
         self._senders.notes.are_needed = not exits.watch(self._save_at_exit)
@@ -324,8 +326,8 @@ class Outbox:
             if has_ended:
                 raise self._tell_failure() or BadRequest("the writer is closed")
             if sys.is_finalizing():
-                with exits.libraries_put_back():
-                    senders.send_without_threads(timeout)
+                exits.put_libraries_back()
+                senders.send_without_threads(timeout)
             senders.hurry(end)
             if not self.wait_for(has_changed, timeout):
                 setback = senders.last_setback or Unavailable("no reply yet")

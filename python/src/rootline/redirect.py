@@ -55,14 +55,13 @@ def redirect(function: Any, wrap: Callable[[Function], Function]) -> Function | 
         return None
     for kept in (definition, owner):  # For good, since `function` is about to point to them.
         ctypes.pythonapi["Py_IncRef"](py_object(kept))
-    # One step, in which no other thread runs.
+    # One step. Without the global lock, only a call that begins in these nanoseconds could see a part of it.
     pointers[:] = [*changed[:_MODULE], *pointers[_MODULE:_VECTORCALL], changed[_VECTORCALL]]
     return original
 
 
 def _pointers(function: object) -> Any:
-    is_plain = sys.implementation.name == "cpython" and getattr(sys, "_is_gil_enabled", lambda: True)()
-    if not is_plain or type(function) is not BuiltinFunctionType:
+    if sys.implementation.name != "cpython" or type(function) is not BuiltinFunctionType:
         return None
     header, kind = object.__basicsize__, BuiltinFunctionType
     pointers = _Pointers.from_address(id(function) + header)

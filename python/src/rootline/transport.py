@@ -1,5 +1,6 @@
 """HTTP to a cluster: which node to ask, how long to wait, and when to ask again."""
 
+import encodings.idna  # noqa: F401  # Sockets load it at first use, which a destructor at shutdown cannot.
 import json
 import operator
 import os
@@ -13,7 +14,7 @@ from urllib.parse import quote, urlencode, urlsplit
 
 import urllib3
 
-from rootline import errors, forks
+from rootline import errors, exits, forks
 from rootline.connections import READ_BUFFER_BYTES, Proof, new_pool
 from rootline.hints import Hints
 
@@ -139,14 +140,13 @@ class Transport:
         A retryable error is raised after `retry_for` seconds, or, given `try_again`, once that says no.
         The errors that are retried are added to `setbacks`.
         """
+        exits.put_libraries_back()
         deadline = time.monotonic() + self.retry_for
         pause, silence = FIRST_PAUSE_S, request.silence_s
         while True:
             url, pool = self._choose(route)
-            # Not at first, since the silence may be that of a dead connection, or of this node alone.
-            may_be_slow = request.is_question and silence > request.silence_s and _is_alive(url, pool)
             try:
-                return self._send(url, pool, request, QUESTION_S if may_be_slow else silence, read)
+                return self._send(url, pool, request, silence, read)
             except errors.RetryableError as error:
                 # Another node would only forward an append to the same busy owner.
                 is_at_owner = isinstance(error, errors.Overloaded) and url == route
@@ -154,11 +154,16 @@ class Transport:
                     self._failed_at[url] = time.monotonic()
                 if isinstance(error, errors.Unavailable):
                     self._connections().hints.forget(url)
-                if isinstance(error.__cause__, urllib3.exceptions.TimeoutError | TimeoutError):
+                has_timed_out = isinstance(error.__cause__, urllib3.exceptions.TimeoutError | TimeoutError)
+                may_be_slow = has_timed_out and request.silence_s < silence < LONGEST_SILENCE_S
+                if has_timed_out:
                     silence = min(2 * silence, LONGEST_SILENCE_S)
                 asked = min(error.retry_after, LONGEST_ASKED_PAUSE_S)
                 wait = max(asked, pause) * random.uniform(1, 1.5)
                 if not (try_again(error) if try_again else time.monotonic() + wait < deadline):
+                    # Only as the last resort: behind a balancer, the node that is alive may be another one.
+                    if request.is_question and may_be_slow and _is_alive(url, pool):
+                        return self._send(url, pool, request, QUESTION_S, read)
                     raise
                 if setbacks is not None:
                     setbacks.append(error)

@@ -9,8 +9,6 @@ Expected: the node is saved, or the status is 1.
 --control: the parent is given by its id, to a writer that is open.
 """
 
-# Open: A destructor at shutdown that names its parent by key, or opens a writer, saves nothing, and the status is 0.
-
 import rootline
 from rig import *
 

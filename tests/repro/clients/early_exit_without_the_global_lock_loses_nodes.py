@@ -1,6 +1,6 @@
 """A program does `from os import _exit` before `import rootline`, appends, and calls it. Its Python is free-threaded.
 
-It ends with 0 and says nothing, and the node is lost. The client of 0.5.0 saved it. python.md now admits the gap.
+It ends with 0 and says nothing, and the node is lost. The client of 0.5.0 saved it.
 
 Promise: P8 as of 0.5.0 (python.md: the wrappers are "also in modules' names, closures and default arguments").
 Cause: python/src/rootline/exits.py, `_save_before`, only sets the name in `os` where `redirect` declines; `_wrap_everywhere` is gone.
@@ -8,7 +8,6 @@ Expected: the node is saved, or the status is 1.
 --control: the client is imported first.
 """
 
-# Open: On a free-threaded Python, an `_exit` that was imported before the client loses unsaved nodes with status 0.
 # By hand: it needs a free-threaded Python with pyarrow and urllib3 in FREE_THREADED_PYTHON.
 
 import rootline

@@ -10,8 +10,6 @@ Expected: the program ends with 0.
 --control: the first process imports the client.
 """
 
-# Open: `Pool.join` hangs if over 16 workers open a writer after the last task, and the first process never imports the client.
-
 from rig import *
 
 PROGRAM = """

@@ -9,8 +9,6 @@ Expected: the answer within `retry_for`.
 --control: the client is given both nodes' own addresses.
 """
 
-# Open: Behind a balancer, a Python question waits 140 s for one frozen node of two, and then fails.
-
 import http.server
 import itertools
 
