@@ -8,6 +8,6 @@
 
 **Fix.** The first of a list is never cut. A cell of text that would give an unlisted root a cut key is refused, unless all its parts are numbers or hashes, as in the parents of a commit.
 
-**Cost.** Such a root needs a row. A cell whose first part has a row still counts as several parents.
+**Cost.** Such a root needs a row. A cell whose first part has a row still counts as several parents: the script `unlisted_root_that_begins_with_a_key_is_cut` is marked as open.
 
 **Tests.** `what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_not`; the script `first_parent_splits_an_unlisted_root`.

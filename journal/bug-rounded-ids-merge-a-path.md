@@ -8,6 +8,6 @@
 
 **Fix.** Ids get the check of keys, and an id may have only one depth in a path. A file is also refused if two ids have 18 digits or more and no id has any but zeros after the 15th.
 
-**Cost.** A sound export of two nodes meets that rule less than once in 100,000 times. Roots that were all rounded to one id, written in full, still merge.
+**Cost.** A sound export of two nodes meets that rule less than once in 100,000 times. Roots that were all rounded to one id, written in full, still merge: the script `roots_rounded_to_one_id_merge` is marked as open.
 
 **Tests.** `what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_not`; the script `rounded_ids_merge_a_path`.
