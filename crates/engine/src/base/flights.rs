@@ -2,12 +2,14 @@
 
 use std::hash::Hash;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use rootline_protocol::{Error, Result};
 use rustc_hash::FxHashMap;
+use tokio::time::sleep;
 
 use super::{Trace, containment};
 use crate::base::fault::Outcome;
@@ -70,27 +72,48 @@ fn raise(begun: &mut u64, ticket: u64) {
 /// Shares the reads of something that changes.
 pub struct Refresher<V> {
     begun: Arc<Mutex<u64>>,
-    turn: Arc<tokio::sync::Mutex<()>>,
+    /// The second is only for a read that has waited so long for the first.
+    turns: Arc<[tokio::sync::Mutex<()>; 2]>,
+    patience: Option<Duration>,
     flights: Flights<Option<u64>, V>,
 }
 
 impl<V> Default for Refresher<V> {
     fn default() -> Self {
-        Refresher { begun: Arc::default(), turn: Arc::default(), flights: Flights::default() }
+        Refresher {
+            begun: Arc::default(),
+            turns: Arc::default(),
+            patience: None,
+            flights: Flights::default(),
+        }
     }
 }
 
 impl<V: Clone + Send + Sync + 'static> Refresher<V> {
-    /// The result of a read that began after this call. One such read runs at a time, and one waits.
+    /// One whose next read runs beside the last, once it has waited this long.
+    pub fn with_patience(patience: Duration) -> Self {
+        Refresher { patience: Some(patience), ..Refresher::default() }
+    }
+
+    /// The result of a read that began after this call. One such read runs at a time, or two with patience, and one waits.
     pub async fn fresh<F>(&self, runtime: &Runtime, trace: &Trace, read: impl FnOnce(Trace) -> F) -> Result<V>
     where
         F: Future<Output = Outcome<V>> + Send + 'static,
     {
         let ticket = *self.begun.lock() + 1;
         let flight = |trace| {
-            let (begun, turn, read) = (self.begun.clone(), self.turn.clone(), read(trace));
+            let (begun, turns, patience, read) =
+                (self.begun.clone(), self.turns.clone(), self.patience, read(trace));
             async move {
-                let _turn = turn.lock().await;
+                let beside = async {
+                    sleep(patience?).await;
+                    Some(turns[1].lock().await)
+                };
+                let _turn = tokio::select! {
+                    biased;
+                    turn = turns[0].lock() => turn,
+                    Some(turn) = beside => turn,
+                };
                 raise(&mut begun.lock(), ticket);
                 read.await
             }

@@ -2,8 +2,7 @@
 //!
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
 //! parents, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`, and records its
-//! `end`. A `slow` append
-//! outlives its request. `numbering` opens streams, and `growth` adds partitions.
+//! `end`. A `slow` command outlives its request. `numbering` opens streams, and `growth` adds partitions.
 
 mod build;
 mod end;
@@ -33,6 +32,7 @@ use parents::Parents;
 use parking_lot::Mutex;
 use room::Room;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
+use slow::SlowOpenings;
 use tokio::time::timeout;
 
 use crate::base::{Budget, Flights, Trace};
@@ -54,6 +54,9 @@ pub struct Routed<T> {
     pub tree: u64,
 }
 
+/// A stream's first id, after the owner that has committed its opening.
+type Opened = (Arc<Owner>, NodeId);
+
 pub struct Ingest {
     storage: Arc<Storage>,
     membership: Arc<Membership>,
@@ -62,6 +65,7 @@ pub struct Ingest {
     pub room: Arc<Room>,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
+    slow_openings: SlowOpenings<Opened>,
     next_partition: AtomicU16,
 }
 
@@ -77,6 +81,7 @@ impl Ingest {
             parents: Parents::new(membership.clone(), storage.settings.memory_bytes),
             owners: Mutex::default(),
             takeovers: Flights::default(),
+            slow_openings: SlowOpenings::new(),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),
             storage,
             membership,
@@ -107,17 +112,34 @@ impl Ingest {
         }
         self.membership.note_work(tree.key(partition), route::work(&command));
         let run = async {
-            let owner = self.owner(tree, partition).await?;
-            let outcome = match command {
-                Command::Open { .. } => owner.open_stream(self.membership.digest()).boxed().await,
+            match command {
+                Command::Open { .. } => self.open_here(tree, partition).boxed().await,
                 Command::Append(batch) => {
-                    owner.append(&batch, &self.parents, &self.room).await.map(|()| batch.end_id())
+                    let owner = self.owner(tree, partition).await?;
+                    owner.prove(owner.append(&batch, &self.parents, &self.room).await).await
                 }
-                Command::Seal { first_id } => owner.seal(first_id).boxed().await,
-            };
-            owner.prove(outcome).await
+                Command::Seal { first_id } => {
+                    let owner = self.owner(tree, partition).await?;
+                    owner.prove(owner.seal(first_id, &self.parents).boxed().await).await
+                }
+            }
         };
         in_time(run).await
+    }
+
+    /// The stream may be in another of this node's partitions, if the caller of a slow opening has left it there.
+    async fn open_here(self: &Arc<Self>, tree: Arc<Tree>, partition: u16) -> Result<NodeId> {
+        let is_stored = async |(owner, _): Opened| owner.is_still_stored().await;
+        if let Some((_, first_id)) = self.slow_openings.take_abandoned(tree.id, is_stored).await? {
+            return Ok(first_id);
+        }
+        let (ingest, id) = (self.clone(), tree.id);
+        let open = async move {
+            let owner = ingest.owner(tree, partition).await?;
+            let first_id = owner.prove(owner.open_stream(ingest.membership.digest()).await).await?;
+            Ok((owner, first_id))
+        };
+        Ok(self.slow_openings.run(&self.storage.runtime, id, open.boxed()).await?.1)
     }
 
     /// Answers [`crate::cluster::Request::Tail`], if this node has been the owner.
@@ -132,6 +154,7 @@ impl Ingest {
 
     /// Lets go of partitions that have moved, failed or fallen silent, and of silent streams.
     pub fn forget_idle(&self) {
+        self.slow_openings.forget_old();
         self.owners
             .lock()
             .retain(|key, owner| owner.forget_idle_streams() && self.keeps(&owner.tree, key.number));

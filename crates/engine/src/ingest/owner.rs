@@ -2,7 +2,7 @@
 //!
 //! An owner may have been replaced without knowing it, and what it has queued may never be committed. So no
 //! answer leaves before a commit of its own, which comes after all that was queued and which a replaced owner
-//! cannot make. [`Owner::prove`] sees to that for every refusal. Only the resend of a batch that it has
+//! cannot make. [`Owner::prove`] sees to that for every refusal. Only the retry of a slow command that it has
 //! committed needs none.
 
 use std::ops::Range;
@@ -20,9 +20,9 @@ use super::build::{build, work_bytes};
 use super::growth::Growth;
 use super::log::{Entry, Log};
 use super::numbering::Numbering;
-use super::parents::{Parents, confirm_partitions, outside_parents};
+use super::parents::{Parents, outside_parents};
 use super::room::Room;
-use super::slow::SlowAppends;
+use super::slow::{Change, SlowChanges};
 use super::stream::{Stream, Turn, Waited};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
@@ -44,7 +44,7 @@ pub struct Owner {
     log: Arc<Log>,
     numbering: Numbering,
     growth: Arc<Growth>,
-    slow_appends: SlowAppends,
+    slow_changes: SlowChanges,
     /// By [`id::stream_start`]. Only streams in use: the others' progress is read from the partition's files.
     streams: Mutex<FxHashMap<NodeId, (Arc<Stream>, Instant)>>,
     last_used: Mutex<Instant>,
@@ -81,7 +81,7 @@ impl Owner {
             log,
             numbering,
             growth,
-            slow_appends: SlowAppends::default(),
+            slow_changes: SlowChanges::default(),
             streams: Mutex::default(),
             last_used: Mutex::new(Instant::now()),
         })
@@ -104,7 +104,7 @@ impl Owner {
         let kept_for = idle_after / if is_crowded { 120 } else { 4 };
         streams.retain(|_, (stream, used)| used.elapsed() < kept_for || !is_settled(stream));
         drop(streams);
-        self.slow_appends.forget_old();
+        self.slow_changes.forget_old();
         self.log.recent.forget_old();
         // Each takeover leaves a fence behind for good, so an owner outlasts long pauses in its work.
         !self.log.has_failed() && self.last_used.lock().elapsed() < 10 * idle_after
@@ -120,7 +120,13 @@ impl Owner {
     }
 
     /// Returns the id after the stream's last saved node.
-    pub async fn seal(&self, first_id: NodeId) -> Result<NodeId> {
+    pub async fn seal(self: &Arc<Self>, first_id: NodeId, parents: &Arc<Parents>) -> Result<NodeId> {
+        let owner = self.clone();
+        let attempt = async move { owner.try_seal(first_id).await };
+        self.go_on_with(Change::Seal(first_id), parents, attempt.boxed()).await
+    }
+
+    async fn try_seal(&self, first_id: NodeId) -> Result<NodeId> {
         if self.first_id_of(first_id).await? != first_id {
             return Err(Code::BadRequest.error(format!("{first_id} is not the first id of a stream")));
         }
@@ -133,20 +139,31 @@ impl Owner {
         stream.finish(turn, commit, Arc::default()).await
     }
 
+    /// Returns the id after the batch.
     pub async fn append(
         self: &Arc<Self>,
         batch: &Arc<Batch>,
         parents: &Arc<Parents>,
         room: &Arc<Room>,
-    ) -> Result<()> {
-        if let Some(outcome) = self.slow_appends.earlier_outcome(batch).await
+    ) -> Result<NodeId> {
+        let (owner, sent, lookups, room) = (self.clone(), batch.clone(), parents.clone(), room.clone());
+        let attempt = async move { owner.try_append(&sent, &lookups, &room).await.map(|()| sent.end_id()) };
+        self.go_on_with(Change::Append(batch), parents, attempt.boxed()).await
+    }
+
+    /// Takes the outcome of a slow attempt at the same `change`, or else makes this `attempt`.
+    async fn go_on_with(
+        &self,
+        change: Change<'_>,
+        parents: &Arc<Parents>,
+        attempt: BoxFuture<'static, Result<NodeId>>,
+    ) -> Result<NodeId> {
+        if let Some(outcome) = self.slow_changes.earlier_outcome(change).await
             && self.still_holds(&outcome, parents).boxed().await?
         {
             return outcome;
         }
-        let (owner, sent, parents, room) = (self.clone(), batch.clone(), parents.clone(), room.clone());
-        let attempt = async move { owner.try_append(&sent, &parents, &room).await };
-        self.slow_appends.run(&self.tree.storage.runtime, batch, attempt.boxed()).await
+        self.slow_changes.run(&self.tree.storage.runtime, change, attempt).await
     }
 
     /// Passes a command's outcome on. A refusal becomes `unavailable` unless this owner can still commit.
@@ -163,9 +180,9 @@ impl Owner {
     }
 
     /// Whether an earlier attempt's outcome is also this one's.
-    async fn still_holds(&self, outcome: &Result<()>, parents: &Arc<Parents>) -> Result<bool> {
+    async fn still_holds(&self, outcome: &Result<NodeId>, parents: &Arc<Parents>) -> Result<bool> {
         match outcome {
-            Ok(()) => self.is_still_stored().await,
+            Ok(_) => self.is_still_stored().await,
             Err(Error { code: Code::Conflict | Code::TooLarge, .. }) => Ok(true),
             &Err(Error { code: Code::UnknownParent, parent: Some(parent), .. }) => {
                 // One of the batch's own stream may be only queued.
@@ -177,7 +194,7 @@ impl Owner {
     }
 
     /// Whether no drop and no restore has undone this owner's commits. That takes one round, and a commit three.
-    async fn is_still_stored(&self) -> Result<bool> {
+    pub async fn is_still_stored(&self) -> Result<bool> {
         let trace = &Trace::default();
         let witnessed = self.tree.storage.witness.confirm(Duration::ZERO, trace);
         Ok(try_join3(self.tree.is_still_live(), self.partition.confirm_view(trace), witnessed).await?.0)
@@ -192,12 +209,8 @@ impl Owner {
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (own, committed) = outside_parents(batch, stream.committed());
-        let mut ancestries = parents.look_up(&self.tree, committed, &[]).await?;
-        // The commit confirms this one.
-        ancestries.unconfirmed.remove(&self.partition.key.number);
-        if !ancestries.unconfirmed.is_empty() {
-            Box::pin(confirm_partitions(&self.tree, std::mem::take(&mut ancestries.unconfirmed))).await?;
-        }
+        let mut ancestries =
+            parents.look_up_and_confirm(&self.tree, committed, self.partition.key.number).await?;
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);

@@ -4,6 +4,7 @@
 //! then the store. Only the store can say that a parent is unknown.
 //!
 //! A cache may have outlived a restore. So whoever takes a parent from one then looks for its log's end in the store.
+//! That comes before the batch is written, since readers would take a child of a lost parent even if it was refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -37,10 +38,12 @@ use crate::skiptree::{Ancestry, Levels, PackedBlock};
 const OWNER_PATIENCE: Duration = Duration::from_millis(700);
 /// When a partition moves, its blocks stay in the cache of the node that committed them.
 const OWNERS_ASKED: usize = 2;
-/// A node's calls to all owners together are about this far apart, since a call costs as much as several batches
-/// however little it asks. The first call to an owner does not wait, and no later one for longer than the second figure.
+/// An answer waits for a look at each partition that its call names. So these many have a line of calls each.
+const LINES: u16 = 8;
+/// Between two calls on a line, since a call costs as much as several batches however little it asks. All lines together
+/// make about two calls in the first figure.
 const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(30);
-/// To one owner. It answers a call on one thread, which is too little when every parent is another writer's.
+/// On one line. An owner answers a call on one thread, which is too little when every parent is another writer's.
 const CALLS_IN_FLIGHT: usize = 16;
 /// Of one batch.
 const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
@@ -50,8 +53,8 @@ const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 /// Enough for most packed ancestries.
 const USUAL_BYTES: usize = 160;
 
-/// An owner's address, and a tree's id and salt.
-type Asked = (Member, u64, u64);
+/// An owner's address, a tree's id and salt, and one of the [`LINES`].
+type Asked = (Member, u64, u64, u16);
 
 /// Packed, one after another, so that a parent costs no allocation.
 #[derive(Default)]
@@ -59,8 +62,6 @@ pub struct Ancestries {
     places: FxHashMap<NodeId, Range<usize>>,
     packed: Vec<u8>,
     thin: Vec<NodeId>,
-    /// The partitions of those that no other node has given, and so confirmed.
-    pub unconfirmed: BTreeSet<u16>,
 }
 
 impl Ancestries {
@@ -140,7 +141,7 @@ impl<'a> AtHand<'a> {
 
 pub struct Parents {
     membership: Arc<Membership>,
-    /// By owner and tree. A key is present while a task sends its questions.
+    /// A key is present while a task sends its questions.
     waiting: Mutex<BTreeMap<Asked, Vec<Question>>>,
     /// Of all batches together, since a lookup holds far more memory than the node that asks for it.
     store_lookups: Arc<Semaphore>,
@@ -168,7 +169,7 @@ pub fn block_of(blocks: &[PackedBlock], id: NodeId) -> Option<&PackedBlock> {
 }
 
 /// Succeeds if the store has all that this node had learned of these partitions.
-pub async fn confirm_partitions(tree: &Tree, numbers: impl IntoIterator<Item = u16>) -> Result<()> {
+async fn confirm_partitions(tree: &Tree, numbers: impl IntoIterator<Item = u16>) -> Result<()> {
     let confirm = async |number| tree.partition(number).confirm_view(&Trace::default()).await;
     try_join_all(numbers.into_iter().map(confirm).collect_vec()).await.map(drop)
 }
@@ -183,6 +184,19 @@ pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Bytes> 
     let answers = ancestries_at_hand(tree, ids);
     confirm_partitions(tree, partitions_of(tree, ids)).await?;
     Ok(answers)
+}
+
+/// Takes those out of `ids` that are cached or in `pending` blocks, and returns them after their ancestries.
+fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> (Ancestries, Vec<NodeId>) {
+    ids.sort_unstable();
+    ids.dedup();
+    let (storage, mut found) = (&tree.storage, Ancestries::default());
+    found.places.reserve(ids.len());
+    found.packed.reserve(USUAL_BYTES * ids.len());
+    let mut at_hand = AtHand::new(storage, tree.id, tree.levels(), pending);
+    let taken = ids.extract_if(.., |&mut id| found.add(id, |out| at_hand.pack(id, out))).collect_vec();
+    storage.metrics.parents_cached.inc_by(taken.len() as u64);
+    (found, taken)
 }
 
 fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> Bytes {
@@ -204,8 +218,6 @@ impl Parents {
     }
 
     /// The whole ancestries of those `ids` that are committed or in `pending` blocks. The others are proven absent.
-    ///
-    /// Only one that came from the store can be thin, and takes a second lookup.
     pub async fn look_up(
         self: &Arc<Self>,
         tree: &Arc<Tree>,
@@ -213,6 +225,41 @@ impl Parents {
         pending: &[PackedBlock],
     ) -> Result<Ancestries> {
         let mut found = self.look_up_as_held(tree, ids, pending).await?;
+        self.complete(tree, &mut found).await?;
+        Ok(found)
+    }
+
+    /// The same for committed ones, whose logs the store has shown since the call began. The batch's `own` is left
+    /// to its commit.
+    pub async fn look_up_and_confirm(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        mut ids: Vec<NodeId>,
+        own: u16,
+    ) -> Result<Ancestries> {
+        let confirm = |ids: &[NodeId]| {
+            confirm_partitions(tree, partitions_of(tree, ids).into_iter().filter(|&number| number != own))
+        };
+        let (mut found, cached) = take_at_hand(tree, &mut ids, &[]);
+        if ids.is_empty() && found.thin.is_empty() {
+            return confirm(&cached).await.map(|()| found);
+        }
+        let (confirmed, from_store) = Box::pin(join(confirm(&cached), async {
+            let from_store = self.fetch(tree, ids, &mut found).await?;
+            let has_thin = !found.thin.is_empty();
+            self.complete(tree, &mut found).await?;
+            Result::<_>::Ok((has_thin || !from_store.is_empty()).then_some(from_store))
+        }))
+        .await;
+        // The store's reads may have taken long, so that look is made again.
+        if let Some(from_store) = confirmed.and(from_store)? {
+            confirm(&[cached, from_store].concat()).await?;
+        }
+        Ok(found)
+    }
+
+    /// Only an ancestry that came from the store can be thin, and takes a second lookup.
+    async fn complete(self: &Arc<Self>, tree: &Arc<Tree>, found: &mut Ancestries) -> Result<()> {
         if !found.thin.is_empty() {
             let (thin, levels) = (std::mem::take(&mut found.thin), tree.levels());
             let base_of = |ancestry: &Ancestry, id| ancestry.base().ok_or_else(|| broken_links(id));
@@ -225,7 +272,7 @@ impl Parents {
                 found.add(id, |out| ancestry.pack(out));
             }
         }
-        Ok(found)
+        Ok(())
     }
 
     async fn look_up_as_held(
@@ -234,36 +281,31 @@ impl Parents {
         mut ids: Vec<NodeId>,
         pending: &[PackedBlock],
     ) -> Result<Ancestries> {
-        ids.sort_unstable();
-        ids.dedup();
-        let (storage, wanted, mut found) = (&tree.storage, ids.len(), Ancestries::default());
-        found.places.reserve(wanted);
-        found.packed.reserve(USUAL_BYTES * wanted);
-        {
-            let mut at_hand = AtHand::new(storage, tree.id, tree.levels(), pending);
-            let cached =
-                ids.extract_if(.., |&mut id| found.add(id, |out| at_hand.pack(id, out))).collect_vec();
-            found.unconfirmed = partitions_of(tree, &cached);
-        }
-        let missing = ids.len();
-        storage.metrics.parents_cached.inc_by((wanted - missing) as u64);
-        if ids.is_empty() {
-            return Ok(found);
-        }
+        let (mut found, _) = take_at_hand(tree, &mut ids, pending);
+        self.fetch(tree, ids, &mut found).await?;
+        Ok(found)
+    }
 
+    /// Returns the `ids` that no other node has given, and so confirmed.
+    async fn fetch(
+        self: &Arc<Self>,
+        tree: &Tree,
+        mut ids: Vec<NodeId>,
+        found: &mut Ancestries,
+    ) -> Result<Vec<NodeId>> {
+        let (metrics, missing) = (&tree.storage.metrics, ids.len());
         for nth in 0..OWNERS_ASKED {
-            if ids.is_empty() || !Box::pin(self.ask_owners(tree, nth, &ids, &mut found)).await {
+            if ids.is_empty() || !Box::pin(self.ask_owners(tree, nth, &ids, found)).await {
                 break;
             }
             ids.retain(|id| !found.places.contains_key(id));
         }
-        storage.metrics.parents_from_owners.inc_by((missing - ids.len()) as u64);
-        storage.metrics.parents_from_store.inc_by(ids.len() as u64);
+        metrics.parents_from_owners.inc_by((missing - ids.len()) as u64);
+        metrics.parents_from_store.inc_by(ids.len() as u64);
         if !ids.is_empty() {
-            Box::pin(self.read_from_store(tree, ids.clone(), &mut found)).await?;
-            found.unconfirmed.extend(partitions_of(tree, &ids));
+            Box::pin(self.read_from_store(tree, ids.clone(), found)).await?;
         }
-        Ok(found)
+        Ok(ids)
     }
 
     async fn read_from_store(&self, tree: &Tree, ids: Vec<NodeId>, found: &mut Ancestries) -> Result<()> {
@@ -291,7 +333,8 @@ impl Parents {
         ids: &[NodeId],
         found: &mut Ancestries,
     ) -> bool {
-        let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<&Member, Vec<NodeId>>::new());
+        let (rosters, mut by_owner) =
+            (self.membership.rosters(), BTreeMap::<(&Member, u16), Vec<NodeId>>::new());
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
             let Some(partition) = tree.known_partition_of(ids[0]) else { continue };
             let owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
@@ -299,11 +342,13 @@ impl Parents {
                 .filter(|owner| owner.id != self.membership.me.id && rosters[0].serves(owner.id))
                 .dedup();
             if let Some(owner) = others.nth(nth) {
-                by_owner.entry(owner).or_default().extend(ids);
+                by_owner.entry((owner, partition % LINES)).or_default().extend(ids);
             }
         }
-        let answers =
-            by_owner.iter().map(|(owner, ids)| self.enqueue(tree, owner, ids.clone())).collect_vec();
+        let answers = by_owner
+            .iter()
+            .map(|(&(owner, line), ids)| self.enqueue(tree, owner, line, ids.clone()))
+            .collect_vec();
         for (ids, answer) in by_owner.values().zip(answers) {
             let answer = answer.await.unwrap_or_default();
             let mut fields = Reader(&answer);
@@ -312,8 +357,14 @@ impl Parents {
         !by_owner.is_empty()
     }
 
-    fn enqueue(self: &Arc<Self>, tree: &Tree, owner: &Member, ids: Vec<NodeId>) -> oneshot::Receiver<Bytes> {
-        let (key, (answer, answered)) = ((owner.to_owned(), tree.id, tree.salt), oneshot::channel());
+    fn enqueue(
+        self: &Arc<Self>,
+        tree: &Tree,
+        owner: &Member,
+        line: u16,
+        ids: Vec<NodeId>,
+    ) -> oneshot::Receiver<Bytes> {
+        let (key, (answer, answered)) = ((owner.to_owned(), tree.id, tree.salt, line), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
             tree.storage.runtime.spawn(self.clone().send_waiting(key.clone(), tree.storage.runtime.clone()));
@@ -331,8 +382,8 @@ impl Parents {
             if !questions.is_empty() {
                 runtime.spawn(self.clone().call(key.clone(), questions).map(|()| place));
             }
-            let owners = self.waiting.lock().len() as u32;
-            sleep(CALL_INTERVAL.end.min(owners * CALL_INTERVAL.start)).await;
+            let lines = self.waiting.lock().len() as u32;
+            sleep((lines * CALL_INTERVAL.start / 2).clamp(CALL_INTERVAL.start, CALL_INTERVAL.end)).await;
         }
     }
 

@@ -28,12 +28,20 @@ use crate::store::WITNESSED_AFTER;
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
 pub(super) const TRUSTED_FOR: Duration = Duration::from_secs(1);
+/// Appends wait for confirmations, so one does not wait for all of the one before.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(15);
 
-#[derive(Default)]
 pub(super) struct Continuity {
     last_slot_checked: Mutex<Option<Instant>>,
     is_watched: AtomicBool,
     confirmations: Refresher<()>,
+}
+
+impl Default for Continuity {
+    fn default() -> Self {
+        let confirmations = Refresher::with_patience(CONFIRMATION_PATIENCE);
+        Continuity { last_slot_checked: Mutex::default(), is_watched: false.into(), confirmations }
+    }
 }
 
 impl Partition {

@@ -576,6 +576,43 @@ fn of_two_nodes_that_lose_each_other_the_one_with_clients_goes_on() {
     });
 }
 
+/// The longest wait for an acknowledgement after the `victims` are killed together.
+async fn wait_after_killing(world: &Arc<World>, nodes: [usize; 3], victims: &[&str]) -> f64 {
+    let mut writers = Writers::start(world, nodes).await;
+    victims.iter().for_each(|victim| writers.cluster.kill(victim));
+    let seen = writers.write_for(8.0).await;
+    assert!(seen.wait < 6.0 && seen.moves == 1, "{seen:?}");
+    seen.wait
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "appends resume within 3 s")]
+fn the_other_of_two_nodes_takes_over_within_3_s() {
+    stories(0..8, |world| async move {
+        let wait = wait_after_killing(&world, [2, 0, 0], &["ingest-0"]).await;
+        assert!(wait < 3.0, "appends resume within 3 s, not {wait}");
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "appends resume within 3 s")]
+fn half_of_the_nodes_take_over_within_3_s_from_a_coordinator_that_dies_with_an_owner() {
+    stories(0..8, |world| async move {
+        let wait = wait_after_killing(&world, [3, 1, 0], &["ingest-0", "ingest-1"]).await;
+        assert!(wait < 3.0, "appends resume within 3 s, not {wait}");
+    });
+}
+
+#[test]
+fn most_of_the_nodes_take_over_within_3_s_from_a_coordinator_that_dies_with_an_owner() {
+    stories(0..8, |world| async move {
+        let wait = wait_after_killing(&world, [3, 1, 1], &["ingest-0", "ingest-1"]).await;
+        assert!(wait < 3.0, "appends resume within 3 s, not {wait}");
+    });
+}
+
 #[test]
 fn the_last_node_alive_takes_all_the_work() {
     story(|world| async move {

@@ -2,6 +2,7 @@
 //!
 //! `RUST_LOG=debug cargo test -p rootline-sim --test stories NAME -- --nocapture` prints a story's trace.
 
+mod acknowledgements;
 mod across;
 mod admission;
 mod archive;

@@ -13,7 +13,7 @@ use rootline_sim::{Cluster, Tree};
 use crate::kit::*;
 
 /// Numbers a child of each of these.
-fn fork(tree: &Tree, stream: NodeId, parents: impl Iterator<Item = NodeId>) -> Range<NodeId> {
+pub fn fork(tree: &Tree, stream: NodeId, parents: impl Iterator<Item = NodeId>) -> Range<NodeId> {
     let mut model = tree.model.lock();
     let start = model.next_id(stream);
     parents.for_each(|parent| _ = model.add(stream, Some(parent), inputs::payload(tree.dice())));

@@ -4,14 +4,18 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use rootline_engine::Settings;
 use rootline_protocol::{Code, NodeId, Result};
 use rootline_sim::Tree;
+use rootline_sim::layout::Object;
 use rootline_sim::workload::{fall_silent, inputs};
-use rootline_sim::world::World;
+use rootline_sim::world::{SlowKeys, World};
 use tokio::time::timeout;
 
 use crate::kit::*;
+use crate::restores::Backup;
 
 /// A chain in blocks of two nodes, which no node has in memory or can keep there.
 async fn uncached_chain(world: &Arc<World>, nodes: usize) -> (Arc<Tree>, Range<NodeId>) {
@@ -127,6 +131,69 @@ fn each_append_or_its_resend_is_acknowledged_on_a_store_that_takes_nearly_its_de
             }
         });
     }
+}
+
+/// With a client's 30 s for each try. Only the first partition has an owner at the start.
+#[test]
+fn streams_are_opened_and_sealed_on_a_store_that_takes_nearly_its_deadline() {
+    for (partitions, delay_ms) in [(1, 5500), (1, 6500), (8, 5500)] {
+        stories(0..2, |world| async move {
+            let (_, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+            let pen = Pen::start(&tree, 1).await;
+            tree.grow_to(partitions).await;
+            let delay = Duration::from_millis(delay_ms);
+            world.store.faults.lock().slow_keys = Some(SlowKeys { one_in: 1, salt: 0, delay });
+            wait(10.0).await;
+            let in_few_tries = async |attempt: &dyn Fn() -> BoxFuture<'static, Result<NodeId>>| {
+                for _ in 0..4 {
+                    if let Ok(Ok(id)) = timeout(Duration::from_secs(30), attempt()).await {
+                        return id;
+                    }
+                }
+                panic!("no try gets any further than the last");
+            };
+            let seal = || {
+                let tree = tree.clone();
+                async move { tree.seal("ingest-0", pen.stream).await }.boxed()
+            };
+            assert_eq!(in_few_tries(&seal).await, pen.stream + 1);
+            let open = || {
+                let tree = tree.clone();
+                async move { tree.open_stream("ingest-0").await }.boxed()
+            };
+            let (first, second) = tokio::join!(biased; in_few_tries(&open), in_few_tries(&open));
+            assert_ne!(first, second);
+        });
+    }
+}
+
+/// Leaves an opening that takes 4 s, and returns once that has ended.
+async fn abandon_opening(tree: &Tree) {
+    let write = hold(tree.world(), "ingest-0", |request| request.writes(Object::Slot));
+    assert!(timeout(Duration::from_secs(4), tree.open_stream("ingest-0")).await.is_err());
+    write.release();
+    wait(1.0).await;
+}
+
+#[test]
+fn an_abandoned_opening_goes_to_one_caller_and_to_none_after_a_restore() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        Pen::start(&tree, 1).await;
+        abandon_opening(&tree).await;
+        let commits = world.commits().len();
+        let (mut one, mut other) =
+            tokio::join!(biased; Pen::open(&tree, "ingest-0"), Pen::open(&tree, "ingest-0"));
+        assert!(one.stream < other.stream && world.commits().len() == commits + 1);
+        one.write(1).await;
+        other.write(1).await;
+
+        let backup = Backup::of(&tree);
+        abandon_opening(&tree).await;
+        backup.restore_unwitnessed(&tree);
+        tree.open_stream("ingest-0").await.expect_err("the store has lost the stream");
+        assert!(cluster.has_stopped("ingest-0"));
+    });
 }
 
 #[test]

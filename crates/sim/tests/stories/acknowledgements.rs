@@ -1,0 +1,132 @@
+//! What an acknowledgement waits for. The clock is simulated, so the times are exact.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{Batch, NodeId, Payloads};
+use rootline_sim::layout::Object;
+use rootline_sim::world::{SlowKeys, World};
+use rootline_sim::{Cluster, Tree, persist};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::kit::*;
+use crate::parents::fork;
+
+const PARTITIONS: usize = 8;
+const BATCH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Writers that each have a batch due every 250 ms, on a store with S3's latencies. Its parents are the batches of the
+/// next so many `others`, from `before` turns earlier. Returns the mean time from sending one to its acknowledgement.
+async fn ring(world: &Arc<World>, others: usize, before: usize) -> Duration {
+    const WRITERS: usize = 400;
+    const TURNS: usize = 80;
+    world.store.faults.lock().latency_ms = 0;
+    world.store.faults.lock().is_like_s3 = true;
+    let cluster = &Cluster::start(world, Settings::for_memory(4 << 30), [2, 1, 1]).await;
+    wait(2.0).await;
+    let create = |node: Node| async move { node.create_tree("ring", Some(PARTITIONS as u16)).await };
+    cluster.call("ingest-0", create).await.unwrap();
+    let open = || cluster.call("ingest-0", |node| async move { node.open_stream("ring").await });
+    let mut streams = join_all((0..WRITERS).map(async |_| persist(open).await.unwrap())).await;
+    streams.sort_by_cached_key(|_| world.dice.roll(0..u64::MAX));
+    let (streams, saved) = (&streams, &Vec::from_iter((0..WRITERS).map(|_| watch::Sender::new(0))));
+
+    let began = Instant::now();
+    let send = async |(writer, turn): (usize, usize)| {
+        let due = began + BATCH_INTERVAL.mul_f64(turn as f64 + writer as f64 / WRITERS as f64);
+        sleep_until(due).await;
+        let mut parents = vec![None; others.max(1)];
+        for (nth, parent) in parents.iter_mut().enumerate().filter(|_| turn >= before && others > 0) {
+            let other = (writer + 1 + nth) % WRITERS;
+            saved[other].subscribe().wait_for(|&turns| turns > turn - before).await.unwrap();
+            *parent = Some(streams[other].value + ((turn - before) * others) as NodeId);
+        }
+        let mut payloads = Payloads::default();
+        parents.iter().for_each(|_| payloads.push(None, []));
+        let first_id = streams[writer].value + (turn * parents.len()) as NodeId;
+        let (batch, sent) = (Batch { first_id, parents, payloads }, Instant::now());
+        let append = |node: Node| async move { node.append("ring", batch).await };
+        cluster.call(&streams[writer].owner, append).await.unwrap();
+        saved[writer].send_modify(|turns| *turns = (turn + 1).max(*turns));
+        sent.elapsed()
+    };
+    let batches = (0..TURNS).flat_map(|turn| (0..WRITERS).map(move |writer| (writer, turn)));
+    let times = join_all(batches.map(send)).await.split_off(WRITERS * TURNS / 2);
+    times.iter().sum::<Duration>() / times.len() as u32
+}
+
+/// Where each batch waits for the last one of another writer, a mean of 250 ms is too slow, and real nodes add some 30.
+#[test]
+fn parents_in_other_partitions_add_little_to_an_acknowledgement() {
+    for (others, before, most_ms) in [(0, 1, 190), (1, 1, 220), (8, 2, 250)] {
+        stories(0..1, |world| async move {
+            let mean = ring(&world, others, before).await;
+            println!("with {others} parents: {mean:?}");
+            assert!(mean.as_millis() < most_ms, "{mean:?} with {others} parents");
+        });
+    }
+}
+
+/// A pen in each of four partitions, which has written. The first two have one owner, and the last two the other.
+async fn two_owners(world: &Arc<World>) -> (Arc<Tree>, Vec<Pen>) {
+    let cluster = Cluster::start(world, Settings::for_memory(256 << 20), [2, 1, 0]).await;
+    wait(2.0).await;
+    let (tree, mut pens) = (Tree::create(&cluster, "main", 4).await, Vec::new());
+    for partition in 0..4 {
+        pens.push(pen_in(&tree, partition).await);
+        pens[partition as usize].write(1).await;
+    }
+    pens.sort_by_key(|pen| pen.owner.clone());
+    assert_ne!(pens[1].owner, pens[2].owner);
+    (tree, pens)
+}
+
+/// How long `pen`'s owner takes to acknowledge a child of each of the `parents`' leaves.
+async fn time_of_fork(tree: &Tree, pen: &Pen, parents: &[&Pen]) -> Duration {
+    let (ids, began) = (fork(tree, pen.stream, parents.iter().map(|parent| parent.leaf())), Instant::now());
+    tree.append(&pen.owner, ids).await.unwrap();
+    began.elapsed()
+}
+
+#[test]
+fn all_of_a_batchs_parents_are_confirmed_in_one_round() {
+    const ROUND: Duration = Duration::from_millis(200);
+    story(|world| async move {
+        let (tree, pens) = two_owners(&world).await;
+        world.store.faults.lock().latency_ms = 0;
+        world.store.faults.lock().slow_keys = Some(SlowKeys { one_in: 1, salt: 0, delay: ROUND });
+        // Now and then another request delays a round.
+        let least_rounds = async |parents: &[&Pen]| {
+            let mut least = Duration::MAX;
+            for _ in 0..5 {
+                wait(1.0).await;
+                least = least.min(time_of_fork(&tree, &pens[0], parents).await);
+            }
+            least.div_duration_f64(ROUND).round()
+        };
+        // A quiet log: a look, the slot, a look, and the record of the end.
+        assert_eq!(least_rounds(&[&pens[0]]).await, 4.0);
+        assert_eq!(least_rounds(&Vec::from_iter(&pens)).await, 5.0);
+    });
+}
+
+#[test]
+fn a_slow_look_at_one_partition_holds_up_no_parent_in_another() {
+    story(|world| async move {
+        let (tree, pens) = two_owners(&world).await;
+        let slow =
+            world.store.requests_during(async { _ = time_of_fork(&tree, &pens[2], &[&pens[2]]).await });
+        let slot = slow.await.into_iter().find(|request| request.writes(Object::Slot)).unwrap().key;
+        let looks = hold(&world, &pens[2].owner, move |request| request.key == slot);
+        let prompt = async {
+            let took = time_of_fork(&tree, &pens[1], &[&pens[3]]).await;
+            assert!(looks.catches() > 0 && took < Duration::from_millis(200), "{took:?}");
+            looks.release();
+        };
+        let parents = [&pens[2]];
+        tokio::join!(biased; time_of_fork(&tree, &pens[0], &parents), prompt);
+    });
+}
