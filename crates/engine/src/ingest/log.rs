@@ -193,18 +193,21 @@ impl Log {
 
     /// Queues an entry behind all earlier ones. If one of those fails, so does this.
     pub fn push(self: &Arc<Self>, entry: Entry) -> Commit {
-        self.push_unmade(0, 0, || entry)
+        self.push_unmade(0, 0, Duration::ZERO, || entry)
     }
 
-    /// The same for one of about `bytes` that takes `work` to make, as [`Runtime::compute`] counts it.
+    /// The same for one of about `bytes` that takes `work` to make, as [`Runtime::compute`] counts it,
+    /// and has `waited` so long for its parents.
     pub fn push_unmade(
         self: &Arc<Self>,
         bytes: usize,
         work: usize,
+        waited: Duration,
         make: impl FnOnce() -> Entry + Send + 'static,
     ) -> Commit {
         let (storage, make) = (&self.partition.storage, Box::new(make));
         let mut state = self.state.lock();
+        state.pace.note_entry(waited);
         let is_first = state.waiting.back().is_none_or(|group| group.bytes >= storage.settings.slot_bytes);
         if is_first {
             let (succeeded, outcome) = oneshot::channel();

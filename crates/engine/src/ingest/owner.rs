@@ -209,8 +209,10 @@ impl Owner {
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (own, committed) = outside_parents(batch, stream.committed());
+        let began = Instant::now();
         let mut ancestries =
             parents.look_up_and_confirm(&self.tree, committed, self.partition.key.number).await?;
+        let waited = began.elapsed();
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);
@@ -254,7 +256,7 @@ impl Owner {
         let (salt, new) = (self.tree.salt, batch.clone());
         let short_key_rows = storage.settings.short_key_rows;
         let encode = move || Entry { memory: Some(memory), ..draft.encode(salt, short_key_rows, &new) };
-        let commit = self.log.push_unmade(bytes, size, encode);
+        let commit = self.log.push_unmade(bytes, size, waited, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
     }

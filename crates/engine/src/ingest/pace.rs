@@ -2,6 +2,7 @@
 //!
 //! A slot costs the same however little it holds, so a busy log waits for the commit interval between two. That
 //! gains nothing where each writer waits for its last batch, so a log whose waits gather nothing stops waiting.
+//! The time that batches have waited for their parents counts towards the interval, for up to half of it.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ pub struct Pace {
     interval: Duration,
     last_began: Instant,
     typical_write: Duration,
+    /// Of the last entries, for their parents.
+    typical_wait: Duration,
     fruitless_waits: u32,
     slots_without_wait: u32,
 }
@@ -26,7 +29,14 @@ impl Pace {
     pub fn new(interval: Duration) -> Self {
         let fruitless_waits = *FRUITLESS_WAITS.start();
         let (last_began, slots_without_wait) = (Instant::now(), slots_without_wait(fruitless_waits));
-        Pace { interval, last_began, typical_write: FAST_WRITE, fruitless_waits, slots_without_wait }
+        Pace {
+            interval,
+            last_began,
+            typical_write: FAST_WRITE,
+            typical_wait: Duration::ZERO,
+            fruitless_waits,
+            slots_without_wait,
+        }
     }
 
     /// When any slot may begin.
@@ -37,13 +47,18 @@ impl Pace {
     /// When a slot that is not full may begin.
     pub fn due(&self) -> Instant {
         let waits = self.slots_without_wait == 0 && self.typical_write > FAST_WRITE;
-        self.last_began + if waits { self.interval } else { Duration::ZERO }
+        self.last_began + if waits { self.interval() } else { Duration::ZERO }
+    }
+
+    /// Notes an entry that has `waited` so long for its parents.
+    pub fn note_entry(&mut self, waited: Duration) {
+        self.typical_wait = (63 * self.typical_wait + waited.min(self.interval)) / 64;
     }
 
     /// Notes a wait that lasted until it was due, and when an entry last joined others in its slot.
     pub fn note_wait(&mut self, last_joined: Option<Instant>) {
         // What comes earlier may be the answer to the last slot's acknowledgements.
-        let has_gathered = last_joined.is_some_and(|at| at > self.last_began + self.interval / 2);
+        let has_gathered = last_joined.is_some_and(|at| at > self.last_began + self.interval() / 2);
         self.fruitless_waits =
             if has_gathered { 0 } else { (self.fruitless_waits + 1).min(*FRUITLESS_WAITS.end()) };
         // The slot that has waited counts too.
@@ -55,6 +70,10 @@ impl Pace {
         self.last_began = began;
         self.typical_write = (7 * self.typical_write + began.elapsed().min(4 * FAST_WRITE)) / 8;
         self.slots_without_wait = self.slots_without_wait.saturating_sub(1);
+    }
+
+    fn interval(&self) -> Duration {
+        self.interval - self.typical_wait.min(self.interval / 2)
     }
 }
 
