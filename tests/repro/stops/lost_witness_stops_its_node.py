@@ -6,8 +6,6 @@ Cause: store/witness.rs cannot tell the loss of this one object from a store tha
 Expected: the nodes go on. --control deletes nothing.
 """
 
-# Open: A node whose witness is deleted stops until it is restarted.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -10,7 +10,6 @@ Expected: both succeed, at once or when they are tried again.
 --control has requests of 2.5 s."""
 
 # By hand: it times something, and takes over a minute.
-# Open: While each request to the store takes 5.5 s, no stream can be opened or sealed within a client's 30 s.
 
 from rig import *
 

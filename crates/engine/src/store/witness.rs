@@ -3,11 +3,14 @@
 //! All that a node caches is right only while the store keeps every write. So each node has an object of its
 //! own, whose count it raises while it is in use. A store with a lower count has lost writes, however much
 //! other nodes have written since, and the node stops. Of several stores any may go back alone, so each has one.
+//!
+//! A witness or the roster may also be deleted alone. Then the other shows that the store has not gone back, and it is
+//! written again. But a store that is being emptied loses both, one after the other, so a node that has seen both go stops.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +27,7 @@ use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
 use crate::format::names::{self, WITNESSES};
 use crate::format::record::{Count, Record};
+use crate::format::roster::StoredRoster;
 
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
 const INTERVAL: Duration = Duration::from_secs(4);
@@ -49,6 +53,10 @@ pub struct Witness {
     used: Mutex<Instant>,
     in_use: Notify,
     reads: Refresher<()>,
+    /// The version and the coordinator of the newest roster that this node knows.
+    roster: Mutex<Option<(u64, Option<u64>)>>,
+    was_deleted: AtomicBool,
+    was_roster_deleted: AtomicBool,
 }
 
 fn paths_of(id: u64, stripes: usize) -> Vec<Path> {
@@ -67,6 +75,9 @@ impl Witness {
             used: Instant::now().into(),
             in_use: Notify::new(),
             reads: Refresher::default(),
+            roster: Mutex::default(),
+            was_deleted: false.into(),
+            was_roster_deleted: false.into(),
         })
     }
 
@@ -103,6 +114,16 @@ impl Witness {
             return Ok(());
         }
         self.check(&self.paths[names::stripe_of(object, self.paths.len())], written, Trace::default()).await
+    }
+
+    pub fn note_roster(&self, roster: &StoredRoster) {
+        *self.roster.lock() = Some((roster.version, roster.coordinator));
+    }
+
+    /// Stops the node if its witness has been deleted too.
+    pub fn note_deleted_roster(&self) -> Result<()> {
+        self.was_roster_deleted.store(true, SeqCst);
+        if self.was_deleted.load(SeqCst) { Err(self.store.has_lost(&self.paths[0])) } else { Ok(()) }
     }
 
     /// Whether each of this node's stores has the witness `id`.
@@ -162,8 +183,7 @@ impl Witness {
             stored.count += u64::from(stored.count == written);
             Ok(())
         };
-        let raise_one =
-            |path| async move { self.judge(path, written + 1, self.store.swap(path, raise).await) };
+        let raise_one = |path| self.find(path, written + 1, move || self.store.swap(path, raise));
         try_join_all(self.paths.iter().map(raise_one)).await?;
         self.note_found(began);
         self.written.store(written + 1, SeqCst);
@@ -171,7 +191,52 @@ impl Witness {
     }
 
     async fn check(&self, path: &Path, least: u64, trace: Trace) -> Result<()> {
-        self.judge(path, least, self.store.load(path, &trace).await)
+        self.find(path, least, || self.store.load(path, &trace)).await
+    }
+
+    /// Succeeds if `request` finds a count of at `least` this, if need be after the witness is written again.
+    async fn find<F>(&self, path: &Path, least: u64, request: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<Count>>,
+    {
+        let mut stored = request().await;
+        if stored.as_ref().is_ok_and(|stored| stored.count == 0) && self.paths.len() == 1 {
+            Box::pin(self.write_again(path)).await?;
+            stored = request().await;
+        }
+        self.judge(path, least, stored)
+    }
+
+    async fn write_again(&self, path: &Path) -> Result<()> {
+        self.was_deleted.store(true, SeqCst);
+        let put_back = |stored: &mut Count| {
+            if stored.count == 0 {
+                stored.count = self.written.load(SeqCst);
+            }
+            Ok(())
+        };
+        self.store.swap_if(path, put_back, |_, _| self.confirm_by_roster(path)).await?;
+        // A restore may have overtaken the write.
+        self.confirm_by_roster(path).await?;
+        tracing::warn!("something has deleted {path}; it is written again");
+        Ok(())
+    }
+
+    /// Succeeds if the store has the roster that this node knows, or a later one of the same coordinator, with a seat for
+    /// this node. No copy from before the witness has that.
+    fn confirm_by_roster(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
+        let (store, path, id) = (self.store.clone(), path.clone(), self.id);
+        let known = self.roster.lock().filter(|_| !self.was_roster_deleted.load(SeqCst));
+        async move {
+            let stored = store.load_roster().await?;
+            let continues =
+                |(version, coordinator)| stored.version >= version && stored.coordinator == coordinator;
+            if known.is_some_and(continues) && stored.seat(id).is_some() {
+                Ok(())
+            } else {
+                Err(store.has_lost(&path))
+            }
+        }
     }
 
     fn note_found(&self, began: Instant) {

@@ -304,6 +304,57 @@ fn a_lost_roster_is_written_again_and_stops_nobody() {
     }
 }
 
+fn delete_all(world: &World, object: Object) {
+    world.stored(object).iter().for_each(|key| _ = world.store.bucket.lock().delete(key));
+}
+
+#[test]
+fn lost_witnesses_are_written_again_and_stop_nobody() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        for _ in 0..2 {
+            delete_all(&world, Object::Witness);
+            writers.assert_calm(10.0).await;
+            assert!(world.stored(Object::Witness).len() >= 4);
+        }
+        assert_eq!(serving(&writers.cluster, "query-0").await.len(), 5);
+        assert_intact(&writers.tree).await;
+    });
+}
+
+/// As in a store that is emptied slowly, where each could be written again before the other goes.
+#[test]
+fn nodes_that_have_seen_both_their_witness_and_the_roster_go_stop() {
+    for [first, second] in [[Object::Witness, Object::Roster], [Object::Roster, Object::Witness]] {
+        for gap in [0.0, 0.3, 2.0, 10.0] {
+            story(|world| async move {
+                let Writers { cluster, tree, .. } = Writers::start(&world, [2, 1, 0]).await;
+                cluster.excuses_stops.store(true, Ordering::Relaxed);
+                let names = cluster.named(|_| true);
+                let use_for = async |seconds: f64| {
+                    let end = Instant::now() + Duration::from_secs_f64(seconds);
+                    while Instant::now() < end {
+                        let _either_way = timeout(
+                            Duration::from_millis(300),
+                            join_all(names.iter().map(|name| tree.describe(name))),
+                        )
+                        .await;
+                        wait(0.1).await;
+                    }
+                };
+                delete_all(&world, first);
+                use_for(gap).await;
+                delete_all(&world, second);
+                use_for(7.0).await;
+                assert!(
+                    names.iter().all(|name| cluster.has_stopped(name)),
+                    "{first:?}, and {second:?} after {gap} s"
+                );
+            });
+        }
+    }
+}
+
 #[test]
 fn a_node_that_founds_a_lost_roster_anew_stops_nobody_and_joins_the_others() {
     story(|world| async move {
@@ -576,9 +627,12 @@ fn of_two_nodes_that_lose_each_other_the_one_with_clients_goes_on() {
     });
 }
 
-/// The longest wait for an acknowledgement after the `victims` are killed together.
+/// The longest wait for an acknowledgement after the `victims` are killed together. The coordinator has had a client too.
 async fn wait_after_killing(world: &Arc<World>, nodes: [usize; 3], victims: &[&str]) -> f64 {
     let mut writers = Writers::start(world, nodes).await;
+    let via = std::mem::replace(&mut writers.pens[0].via, "ingest-0".into());
+    writers.write_for(3.0).await;
+    writers.pens[0].via = via;
     victims.iter().for_each(|victim| writers.cluster.kill(victim));
     let seen = writers.write_for(8.0).await;
     assert!(seen.wait < 6.0 && seen.moves == 1, "{seen:?}");

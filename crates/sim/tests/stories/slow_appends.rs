@@ -133,10 +133,11 @@ fn each_append_or_its_resend_is_acknowledged_on_a_store_that_takes_nearly_its_de
     }
 }
 
-/// With a client's 30 s for each try. Only the first partition has an owner at the start.
+/// With a client's 30 s for each try. Only the first partition has an owner at the start, and the first takeover and
+/// commit of another take 20 rounds.
 #[test]
 fn streams_are_opened_and_sealed_on_a_store_that_takes_nearly_its_deadline() {
-    for (partitions, delay_ms) in [(1, 5500), (1, 6500), (8, 5500)] {
+    for (partitions, delay_ms, tries) in [(1, 5500, 2), (1, 6500, 3), (8, 5500, 5)] {
         stories(0..2, |world| async move {
             let (_, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
             let pen = Pen::start(&tree, 1).await;
@@ -145,7 +146,7 @@ fn streams_are_opened_and_sealed_on_a_store_that_takes_nearly_its_deadline() {
             world.store.faults.lock().slow_keys = Some(SlowKeys { one_in: 1, salt: 0, delay });
             wait(10.0).await;
             let in_few_tries = async |attempt: &dyn Fn() -> BoxFuture<'static, Result<NodeId>>| {
-                for _ in 0..4 {
+                for _ in 0..tries {
                     if let Ok(Ok(id)) = timeout(Duration::from_secs(30), attempt()).await {
                         return id;
                     }

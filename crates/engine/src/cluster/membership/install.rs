@@ -46,6 +46,7 @@ impl Membership {
                 return Err(self.store.has_lost(&ROSTER.into()));
             }
             // If the store has gone back to before all these members, it has lost the witness too.
+            self.witness.note_deleted_roster()?;
             self.witness.confirm(Duration::ZERO, &Trace::default()).await?;
             tracing::warn!("something has deleted the roster; writing it again");
             let again = StoredRoster { version: last.version + UNSEEN_ROSTERS, ..last };
@@ -59,6 +60,13 @@ impl Membership {
         if stored.version <= state.stored.version {
             return;
         }
+        // Another member has written it again.
+        let was_deleted =
+            state.stored.version > 0 && stored.version - state.stored.version > UNSEEN_ROSTERS / 2;
+        if was_deleted && self.witness.note_deleted_roster().is_err() {
+            return;
+        }
+        self.witness.note_roster(&stored);
         if stored.coordinator != state.stored.coordinator {
             let coordinator = stored.coordinator();
             tracing::info!(url = coordinator.map(|member| &member.url), "the coordinator changed");
