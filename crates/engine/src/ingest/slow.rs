@@ -106,10 +106,13 @@ impl SlowChanges {
     }
 }
 
-/// Any opening in a tree serves any caller, but only one. A caller holds the `Arc` of the one that it waits for.
+/// With the id of its tree. A caller holds the one that it waits for.
+type Opening<T> = Arc<(u64, Attempt<T>)>;
+
+/// Any opening in a tree serves any caller, but only one.
 pub struct SlowOpenings<T> {
-    /// With the id of its tree, oldest first.
-    attempts: Mutex<Vec<Arc<(u64, Attempt<T>)>>>,
+    /// Oldest first.
+    attempts: Mutex<Vec<Opening<T>>>,
 }
 
 impl<T: Clone + Send + Sync + 'static> SlowOpenings<T> {
@@ -131,7 +134,7 @@ impl<T: Clone + Send + Sync + 'static> SlowOpenings<T> {
     where
         F: Future<Output = Result<bool>>,
     {
-        let is_free = |held: &&Arc<(u64, Attempt<T>)>| {
+        let is_free = |held: &&Opening<T>| {
             let has_failed = held.1.peek().is_some_and(|(outcome, _)| outcome.is_err());
             held.0 == tree && Arc::strong_count(held) == 1 && !has_failed
         };
@@ -144,7 +147,7 @@ impl<T: Clone + Send + Sync + 'static> SlowOpenings<T> {
     }
 
     /// A caller that leaves before the end leaves the opening to the next.
-    async fn take<F>(&self, held: Arc<(u64, Attempt<T>)>, check: impl FnOnce(T) -> F) -> Result<Option<T>>
+    async fn take<F>(&self, held: Opening<T>, check: impl FnOnce(T) -> F) -> Result<Option<T>>
     where
         F: Future<Output = Result<bool>>,
     {
