@@ -305,7 +305,7 @@ fn a_lost_roster_is_written_again_and_stops_nobody() {
 }
 
 fn delete_all(world: &World, object: Object) {
-    world.stored(object).iter().for_each(|key| _ = world.store.bucket.lock().delete(key));
+    world.stored(object).iter().for_each(|key| world.store.bucket.lock().delete(key));
 }
 
 #[test]
