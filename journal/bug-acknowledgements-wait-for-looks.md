@@ -48,3 +48,15 @@ With it:
     shuffle rc0 75s load 23.8+9.62s us 1.66 st 1.12 | q 18.7/222 qps 4316 reply 518739 rate 1.50M ack 288/554 retry 0 lag 4.55/11.2/18.0/26.4 mlag 4.46 us 0.729 st 0.917 get/s 14576 puts 6139 $/h 25.2 cores 8.8/7.4/1.0 mem 2.5 | rare 604/687 rd 5790 ack 498 | warn 15
     shuffle rc0 79s load 27.8+9.13s us 1.93 st 1.12 | q 35.8/334 qps 2944 reply 519736 rate 1.49M ack 334/621 retry 0 lag 4.29/11.0/17.6/26.4 mlag 4.87 us 0.600 st 0.919 get/s 10882 puts 5962 $/h 19.8 cores 9.5/5.8/0.8 mem 2.5 | rare 1007/1093 rd 5980 ack 548 | warn 0
     shuffle rc0 78s load 27.0+9.13s us 1.94 st 1.13 | q 20.0/230 qps 4133 reply 519044 rate 1.50M ack 291/525 retry 0 lag 4.53/9.15/15.8/24.2 mlag 4.63 us 0.547 st 0.923 get/s 14464 puts 6144 $/h 25.1 cores 8.9/7.3/0.7 mem 2.9 | rare 655/737 rd 5916 ack 547 | warn 0
+
+With it, and a draft of the fixes for requests that a restore overtakes, alone on the machine. There a child of a new parent also waits for a slot of its own log, so `relay` fell again, and the loads took a third longer:
+
+    search rc0 70s load 23.9+6.59s us 0.622 st 0.488 | q 7.88/62.2 qps 18057 reply 223022 rate 1.49M ack 251/487 retry 0 lag 4.54/11.1/11.5/10.7 mlag 6.71 us 0.373 st 0.507 get/s 2822 puts 5880 $/h 8.14 cores 5.6/9.1/0.5 mem 1.4 | rare 230/314 rd 1704 ack 386 | warn 14
+    search rc0 77s load 30.6+7.09s us 0.621 st 0.488 | q 9.98/65.3 qps 15012 reply 245185 rate 1.50M ack 251/470 retry 0 lag 4.28/10.8/13.0/12.6 mlag 6.47 us 0.263 st 0.500 get/s 2544 puts 5985 $/h 7.80 cores 5.6/8.5/0.4 mem 1.4 | rare 229/326 rd 1560 ack 459 | warn 13
+    search rc0 76s load 29.1+6.59s us 0.615 st 0.490 | q 9.39/59.1 qps 16354 reply 218343 rate 1.50M ack 256/477 retry 0 lag 4.38/10.9/13.2/12.7 mlag 6.52 us 0.238 st 0.505 get/s 2364 puts 5960 $/h 7.54 cores 5.4/8.6/0.3 mem 1.5 | rare 227/319 rd 1743 ack 576 | warn 0
+    shuffle rc0 88s load 31.9+14.7s us 2.64 st 1.19 | q 24.6/258 qps 3691 reply 516633 rate 1.50M ack 296/594 retry 0 lag 4.55/11.2/13.5/22.2 mlag 5.45 us 0.751 st 0.944 get/s 12935 puts 6180 $/h 22.9 cores 9.5/7.0/1.0 mem 2.5 | rare 814/985 rd 5981 ack 618 | warn 14
+    shuffle rc0 87s load 32.0+14.2s us 2.51 st 1.19 | q 14.8/210 qps 4781 reply 510300 rate 1.50M ack 288/521 retry 0 lag 4.48/11.0/17.7/22.4 mlag 4.48 us 0.751 st 0.976 get/s 15525 puts 6200 $/h 26.6 cores 8.6/7.6/1.0 mem 2.4 | rare 560/638 rd 5294 ack 482 | warn 16
+    shuffle rc0 88s load 31.1+15.2s us 1.92 st 1.12 | q 18.0/216 qps 4385 reply 524642 rate 1.50M ack 293/537 retry 0 lag 4.73/9.25/13.6/22.1 mlag 4.73 us 0.758 st 0.916 get/s 14854 puts 6155 $/h 25.6 cores 8.7/7.4/1.0 mem 2.3 | rare 699/761 rd 6074 ack 582 | warn 0
+    relay rc0 80s load 30.8+8.11s us 2.27 st 1.09 | q 9.97/394 qps 3798 reply 207171 rate 1.11M ack 3458/6551 retry 0 lag 4.28/11.0/17.6/24.2 mlag 6.87 us 0.832 st 0.879 get/s 19882 puts 5683 $/h 32.5 cores 6.0/8.4/0.8 mem 2.3 | rare 464/536 rd 4585 ack 2125 | warn 0
+    relay rc0 78s load 28.7+8.61s us 1.98 st 1.09 | q 14.8/377 qps 3393 reply 210945 rate 1.03M ack 4330/7803 retry 0 lag 4.33/10.9/19.7/26.3 mlag 8.70 us 0.774 st 0.815 get/s 17048 puts 5522 $/h 28.4 cores 6.0/7.4/0.7 mem 2.4 | rare 457/550 rd 4736 ack 2396 | warn 20
+    relay rc0 77s load 27.6+8.65s us 2.26 st 1.21 | q 9.96/443 qps 3721 reply 182624 rate 1.12M ack 3736/6600 retry 0 lag 4.27/10.8/17.5/26.2 mlag 8.52 us 0.795 st 0.858 get/s 17869 puts 5494 $/h 29.5 cores 5.8/7.8/0.8 mem 2.4 | rare 452/503 rd 4098 ack 1731 | warn 0
