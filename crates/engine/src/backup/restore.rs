@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
+use itertools::Itertools;
 use object_store::ObjectStore;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep_until};
@@ -16,7 +17,7 @@ use super::copier::{Copier, Destination, Origin};
 use super::image::{Image, PartitionImage};
 use super::{Copied, MOST_SNAPSHOTS, files, no_backup, outrun, storages};
 use crate::base::{Environment, Peers, Trace};
-use crate::catalog::{Tree, note_name};
+use crate::catalog::{Tree, note_name, unknown_tree};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::log_end::LogEnd;
 use crate::format::manifest::Manifest;
@@ -130,7 +131,12 @@ impl Restore {
             };
             self.target.store.swap(&tree.key(part.key.number).manifest(), create).await?;
         }
-        let views = tree.prove_all(&Trace::default()).await?;
+        // A log may end in the closing fence of a drop that was lost, which only the descriptor will show.
+        let prove = async |number| tree.partition(number).prove_even_if_closed(&Trace::default()).await;
+        let views = try_join_all((0..tree.partition_count()).map(prove).collect_vec()).await?;
+        if views.iter().any(|view| view.manifest.closed) {
+            return Err(unknown_tree(&tree.name));
+        }
         for (part, view) in image.partitions.iter().zip(views) {
             write_second_records(&self.target, part, &view).await?;
         }

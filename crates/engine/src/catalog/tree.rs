@@ -185,8 +185,9 @@ impl Tree {
         if let Some(partition) = self.partitions.read().get(&number) {
             return partition.clone();
         }
-        let (size, new) = (self.size.read(), || Partition::new(self.storage.clone(), self.key(number)));
-        let partition = self.partitions.write().entry(number).or_insert_with(new).clone();
+        let (size, new) = (self.size.read(), Partition::new(self.storage.clone(), self.key(number)));
+        new.tree_name.get_or_init(|| self.name.clone());
+        let partition = self.partitions.write().entry(number).or_insert(new).clone();
         partition.set_partition_count(size.partitions);
         partition
     }

@@ -167,7 +167,7 @@ pub enum SlotKind {
     Fence,
     /// A fence after which nobody may write: the tree was dropped.
     Close,
-    /// Format 3 put it in the place of a stray. It holds nothing.
+    /// Format 3 put it in the place of a stray. It holds nothing. A live tree's `Close` reads as one too.
     Void,
 }
 

@@ -7,8 +7,7 @@
 //!
 //! A slot that something else has deleted is a **hole**, which `holes` tells from the end.
 
-use std::sync::Arc;
-
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,6 +43,8 @@ pub(super) const BUSY_FOR: Duration = Duration::from_secs(6);
 pub struct Partition {
     pub storage: Arc<Storage>,
     pub key: PartitionKey,
+    /// Of its tree, whose descriptor says if a closing fence counts.
+    pub tree_name: OnceLock<String>,
     state: Mutex<State>,
     /// Told of each new slot.
     pub(super) extended: Notify,
@@ -77,6 +78,7 @@ impl Partition {
         Arc::new(Partition {
             storage,
             key: view.key,
+            tree_name: OnceLock::new(),
             state: Mutex::new(State { view, manifest_read: None, renewing: false }),
             extended: Notify::new(),
             manifest_reads: Refresher::default(),

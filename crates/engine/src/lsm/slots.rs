@@ -14,7 +14,9 @@ use super::holes::MOST_STRAYS;
 use super::{Partition, Slot};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
+use crate::format::descriptor::{Descriptor, State};
 use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
+use crate::format::names;
 use crate::store::Fetched;
 
 /// How much of a slot's start one read takes.
@@ -43,7 +45,7 @@ impl Partition {
         let follows_heads = self.follows_heads();
         let prefix_bytes = &self.slot_prefixes.0[usize::from(follows_heads)];
         let mut extent = Extent::first(prefix_bytes.load(SeqCst));
-        let (index, Fetched { bytes: start, meta }) = loop {
+        let (mut index, Fetched { bytes: start, meta }) = loop {
             let decode = |read: Fetched| match Prelude::decode(&read.bytes)?.index_end {
                 end if end > extent.len => Some(Err(end)),
                 _ => Index::decode(&read.bytes)
@@ -63,8 +65,21 @@ impl Partition {
             let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
             prefix_bytes.store(prefix.clamp(PREFIX_BYTES.start, PREFIX_BYTES.end), SeqCst);
         }
+        if let Some(header) = index.slot.as_mut().filter(|header| header.kind == SlotKind::Close)
+            && self.is_live(trace).await?
+        {
+            header.kind = SlotKind::Void;
+        }
         let version = UpdateVersion { e_tag: meta.e_tag, version: meta.version };
         Ok(Slot::new(index, &start, meta.size).map(|slot| StoredSlot { slot: slot.into(), start, version }))
+    }
+
+    /// A closing fence is written after its descriptor. So one in a tree that is *then* live has reached a copy from
+    /// before the drop, and closes nothing.
+    async fn is_live(&self, trace: &Trace) -> Result<bool> {
+        let Some(name) = self.tree_name.get() else { return Ok(false) };
+        let descriptor: Descriptor = self.storage.store.load(&names::descriptor(name), trace).await?;
+        Ok(descriptor.state == State::Live && descriptor.current.id == self.key.tree)
     }
 
     /// Offers a file to the slot that its header names, and says whether the slot took it. A stray gives way.

@@ -31,6 +31,7 @@ mod losses;
 mod lowest_level;
 mod merging;
 mod named_streams;
+mod overtaken;
 mod parents;
 mod properties;
 mod reads;
