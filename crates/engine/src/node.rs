@@ -97,9 +97,13 @@ impl Node {
         self.0.membership.leave().await;
     }
 
-    /// Ends when the node has found that it must not go on, and gives the cause.
+    /// Ends when the node has found that it must not go on, and gives the cause. It first puts back what its
+    /// last requests have taken from a restored store.
     pub async fn stopped(&self) -> Error {
-        self.0.storage.runtime.stopped().await
+        let Storage { runtime, settings, spares, .. } = &*self.0.storage;
+        let cause = runtime.stopped().await;
+        let _all_are_settled = tokio::time::timeout(settings.store_deadline, spares.reserve(u64::MAX)).await;
+        cause
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {

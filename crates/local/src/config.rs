@@ -121,6 +121,10 @@ impl Config {
             // The nodes share one cgroup, so none may take its limit for its own.
             ("ROOTLINE_MEMORY".into(), "4GiB".into()),
         ]);
+        if self.bucket.is_none() {
+            // The stand-in store shares a local disk, so garbage stays no longer than queries need it.
+            node.env.insert("ROOTLINE_REPLICA_LAG".into(), "12".into());
+        }
         if role == Role::Query {
             node.env.insert("TOKIO_WORKER_THREADS".into(), self.query_threads().to_string());
         }

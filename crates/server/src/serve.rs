@@ -63,6 +63,11 @@ pub struct Args {
     #[arg(default_value_t = Settings::DEFAULT_COMMIT_INTERVAL_MS, value_parser = clap::value_parser!(u64).range(..=900))]
     commit_interval: u64,
 
+    /// How far a replica may lag that the store fails over to. Garbage stays for as long. 0 says that it never does
+    #[arg(long, env = "ROOTLINE_REPLICA_LAG", value_name = "SECONDS")]
+    #[arg(default_value_t = Settings::DEFAULT_REPLICA_LAG_S, value_parser = clap::value_parser!(u64).range(..=1800))]
+    replica_lag: u64,
+
     #[command(flatten, next_help_heading = "Access")]
     tokens: TokenArgs,
 
@@ -93,6 +98,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let settings = Settings {
         one_write_a_second: args.store.limits_rewrites(),
         commit_interval: Duration::from_millis(args.commit_interval),
+        replica_lag: Duration::from_secs(args.replica_lag),
         ..Settings::for_memory(for_the_engine)
     };
     let server = Server::listen(config)?;

@@ -69,6 +69,9 @@ pub struct Settings {
     pub backlog_files: usize,
     /// How long a replaced file stays, so that running queries need not look for its replacement.
     pub collection_grace: Duration,
+    /// How much older a copy may be that the store fails over to. A delete on its way lands in that copy, so a
+    /// partition's garbage stays for this long too. Zero says that there is none. The server sets it.
+    pub replica_lag: Duration,
     /// So often, a busy partition's next so many objects are listed in search of orphans.
     pub orphan_search_interval: Duration,
     pub orphan_search_objects: usize,
@@ -163,6 +166,8 @@ pub(crate) struct Shares {
 impl Settings {
     /// About the longest that keeps the p99 of acknowledgements under 0.3 s on S3.
     pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 140;
+    /// What S3's Replication Time Control and Google's turbo replication aim at.
+    pub const DEFAULT_REPLICA_LAG_S: u64 = 900;
 
     /// Production settings for a process that may use `bytes` in all. A quarter is left to the server.
     pub fn for_memory(bytes: u64) -> Self {
@@ -209,6 +214,7 @@ impl Settings {
             backlog_runs: 96,
             backlog_files: 768,
             collection_grace: Duration::from_secs(12),
+            replica_lag: Duration::ZERO,
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
             anchor_spacing: 64,

@@ -55,10 +55,13 @@ pub fn upkeep(manifest: &Manifest, held_from: u64, settings: &Settings) -> Optio
 
 /// Whether nobody has anything left to do, as far as the view shows.
 pub fn is_settled(view: &View, settings: &Settings) -> bool {
-    let jobs = &view.manifest.jobs;
+    view.manifest.jobs.garbage.is_empty() && has_only_garbage(view, settings)
+}
+
+/// The same, but for collection.
+pub fn has_only_garbage(view: &View, settings: &Settings) -> bool {
     view.tail.is_empty()
-        && jobs.claims.is_empty()
-        && jobs.garbage.is_empty()
+        && view.manifest.jobs.claims.is_empty()
         && upkeep(&view.manifest, u64::MAX, settings).is_none()
 }
 

@@ -104,6 +104,7 @@ pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) ->
             Err(error) => return Err(error),
         };
         visit.worker.wait(pause).await;
+        visit.rest().await;
     }
 }
 
@@ -214,6 +215,19 @@ impl Visit<'_> {
         };
         let until_due = interval.saturating_sub(self.last_merged().elapsed());
         Ok((!is_over).then_some(if until_due.is_zero() { longest } else { until_due.min(longest) }))
+    }
+
+    /// Waits out a replica's lag with no request to the store, if only garbage is left and no news comes.
+    async fn rest(&mut self) {
+        let settings = &self.tree.storage.settings;
+        let (Some(chore), Some(due)) = (&self.chore, self.worker.rests_until()) else { return };
+        while !self.has_news
+            && Instant::now() + settings.collection_grace < due
+            && policy::has_only_garbage(&self.partition.known(), settings)
+        {
+            self.has_news = self.compactor.chores.take_requests(chore);
+            sleep(settings.merge_interval / 2 * u32::from(!self.has_news)).await;
+        }
     }
 
     /// For a keeper that is slow even to read the log. It may never get to see that a merge is due.

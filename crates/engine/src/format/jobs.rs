@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::names::{FileName, job_of};
 
-/// At about 7 bytes each, these keep a root small when deletes fail for long.
-const MOST_GARBAGE: usize = 2048;
+/// At about 10 bytes each, these keep a root small when deletes fail for long. They hold half an hour of a busy partition.
+const MOST_GARBAGE: usize = 8192;
 const MOST_UNPUBLISHED: usize = 256;
 
 /// `W` describes a job's work.

@@ -1,7 +1,7 @@
 //! Deletes what a root record says is garbage, once the grace period is over, without listing.
 //!
-//! No later root can name such a file, so any node may delete it, and twice. The grace period only spares
-//! running queries the detour: one that finds a file gone reads the root again.
+//! No later root can name such a file, so any node may delete it, and twice. The grace period spares
+//! running queries the detour of reading the root again. In a partition it also outlasts a replica's lag.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,6 +56,12 @@ impl Collector {
         self.deleted
     }
 
+    /// When the next garbage that it has seen is due, unless it is at work.
+    pub fn rests_until(&self) -> Option<Instant> {
+        let next = self.seen.front().filter(|_| self.deleting.is_none())?;
+        Some(next.at + self.storage.grace(self.folder))
+    }
+
     /// Starts on what is due.
     pub fn collect<T: Root>(&mut self, root: &T) {
         let (jobs, start) = (root.jobs(), self.deleted());
@@ -66,7 +72,7 @@ impl Collector {
             let version = *root.clone().version();
             self.seen.push_back(Sighting { at: Instant::now(), end: positions.end, version });
         }
-        let grace = self.storage.settings.collection_grace;
+        let grace = self.storage.grace(self.folder);
         let due = self.seen.iter().take_while(|seen| seen.at.elapsed() >= grace).last();
         if self.deleting.is_none()
             && let Some(&Sighting { end, version, .. }) = due

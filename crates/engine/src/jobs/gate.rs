@@ -5,19 +5,33 @@
 //! Requests that wait together share a look.
 //!
 //! Before a live partition loses a file, its [`Watermark`] says which manifests can do without it.
+//!
+//! A request that was sent cannot be recalled, and may land in such a copy. So where the store has a replica, a live
+//! partition's file is kept in memory until a look after its delete, and is put back if the store needs it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use rootline_protocol::{Error, Result};
 
-use crate::base::{Refresher, Trace};
-use crate::format::names::{FileKey, FileName, Folder};
+use super::Root;
+use crate::base::fault::Fault;
+use crate::base::{Budget, Refresher, Reservation, Trace};
+use crate::format::file::Extent;
+use crate::format::log_end::LogEnd;
+use crate::format::names::{FileKey, FileName, Folder, PartitionKey};
 use crate::format::record::Versioned;
 use crate::format::watermark::Watermark;
 use crate::lsm::Storage;
+use crate::lsm::table::Files;
+use crate::store::DELETES_IN_FLIGHT;
+
+/// A larger one takes a second read.
+const USUAL_FILE_BYTES: u32 = 256 << 10;
 
 #[derive(Clone)]
 pub struct Gate<T> {
@@ -26,11 +40,12 @@ pub struct Gate<T> {
     /// Of the root that gave the verdict.
     version: u64,
     looks: Arc<Refresher<Arc<T>>>,
+    looks_back: Arc<Refresher<Arc<T>>>,
 }
 
 impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     pub fn new(storage: Arc<Storage>, folder: Folder, version: u64) -> Self {
-        Gate { storage, folder, version, looks: Arc::default() }
+        Gate { storage, folder, version, looks: Arc::default(), looks_back: Arc::default() }
     }
 
     /// The root as of now, in a store that has not gone back.
@@ -50,14 +65,91 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
         &self,
         files: Vec<FileKey>,
         is_dead: impl Fn(&T, FileName) -> bool + Clone + Send + Sync + 'static,
-    ) -> Result<()> {
-        if !files.is_empty() {
-            self.raise_watermark().await?;
-        }
-        let (folder, paths) = (self.folder, files.into_iter().map(FileKey::path).collect());
+    ) -> Result<()>
+    where
+        T: Root,
+    {
+        let (folder, paths) = (self.folder, files.iter().copied().map(FileKey::path).collect());
         let allows =
             move |root: &T, path: &Path| folder.file_at(path).is_some_and(|file| is_dead(root, file.name));
-        self.delete(paths, allows).await.map(drop)
+        // Levels that lack files are built again.
+        let Folder::Partition(key) = folder else {
+            return self.delete(paths, allows).await.map(drop);
+        };
+        if !files.is_empty() {
+            self.raise_watermark(key).await?;
+        }
+        if self.storage.settings.replica_lag.is_zero() {
+            return self.delete(paths, allows).await.map(drop);
+        }
+        let delete = |file: FileKey| {
+            let (gate, allows) = (self.clone(), allows.clone());
+            // Nothing may end it between the delete and the look.
+            self.storage
+                .runtime
+                .spawn_detached(async move { gate.delete_with_spare(key, file, allows).await })
+        };
+        stream::iter(files).map(delete).buffer_unordered(DELETES_IN_FLIGHT).try_collect().await
+    }
+
+    async fn delete_with_spare(
+        &self,
+        key: PartitionKey,
+        file: FileKey,
+        allows: impl Fn(&T, &Path) -> bool + Clone + Send + Sync + 'static,
+    ) -> Result<()>
+    where
+        T: Root,
+    {
+        let spare = self.read_spare(file).await?;
+        let deleted = self.delete(vec![file.path()], allows).await;
+        if let Some((bytes, _memory)) = spare
+            && deleted != Ok(0)
+            && self.is_missed(key, file, bytes.len() as u64).await?
+        {
+            self.storage.store.upload(&file.path(), bytes).await?;
+            tracing::warn!(path = %file.path(), "put a file back that an older copy of the store needs");
+        }
+        deleted.map(drop)
+    }
+
+    async fn read_spare(&self, file: FileKey) -> Result<Option<(Bytes, Reservation)>> {
+        let (storage, mut size) = (&self.storage, USUAL_FILE_BYTES);
+        loop {
+            let mut memory = storage.spares.reserve(size.into()).await;
+            match storage.store.read(&file.path(), Extent::first(size), &Trace::default(), Some).await {
+                Ok(read) if read.meta.size > size.into() => {
+                    size = read.meta.size.try_into().unwrap_or(u32::MAX)
+                }
+                Ok(read) => {
+                    Budget::shrink(&mut memory, read.meta.size);
+                    return Ok(Some((read.bytes, memory)));
+                }
+                Err(Fault::Other(error)) => return Err(error),
+                Err(Fault::Missing(_) | Fault::Damaged(_)) => return Ok(None),
+            }
+        }
+    }
+
+    /// Whether the store needs a file that was deleted. This works in a node that has been stopped.
+    async fn is_missed(&self, key: PartitionKey, file: FileKey, bytes: u64) -> Result<bool>
+    where
+        T: Root,
+    {
+        let (storage, folder, trace) = (self.storage.clone(), self.folder, &Trace::default());
+        let read = |trace| async move { Ok(Arc::new(storage.store.load(&folder.manifest(), &trace).await?)) };
+        let root: Arc<T> = self.looks_back.fresh(&self.storage.runtime, trace, read).await?;
+        match file.name {
+            // A copy that never had the slot would get a stray.
+            FileName::Slot(number) => Ok(root.names(file.name)
+                && number < self.storage.store.load::<LogEnd>(&key.log_end(), trace).await?.end),
+            FileName::Data(_) if *T::clone(&root).version() >= self.version => Ok(root.names(file.name)),
+            FileName::Data(_) => {
+                let files = Files { storage: self.storage.clone(), folder, is_lossy: false };
+                // What would say so may have been deleted too.
+                Ok(root.needs(&files, file.name, bytes).await.unwrap_or(true))
+            }
+        }
     }
 
     /// The same for objects that no live manifest is read with. Counts those that it has deleted.
@@ -77,9 +169,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
 
     /// A write may be on its way when the store goes back, and must not make the copy's manifest look too old. So
     /// `least` rises only by a swap of a watermark that is itself younger than that version of the manifest.
-    async fn raise_watermark(&self) -> Result<()> {
-        // Levels that lack files are built again.
-        let Folder::Partition(key) = self.folder else { return Ok(()) };
+    async fn raise_watermark(&self, key: PartitionKey) -> Result<()> {
         let (store, path) = (&self.storage.store, key.watermark());
         let found: Watermark = store.load(&path, &Trace::default()).await?;
         if found.least >= self.version {

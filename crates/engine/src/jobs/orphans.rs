@@ -87,7 +87,7 @@ async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
         }
         let orphans = orphans_among(&files, &listed, &root).await?;
         if !orphans.is_empty() {
-            sleep(storage.settings.collection_grace).await;
+            sleep(storage.grace(*folder)).await;
             let gate = Gate::<T>::new(storage.clone(), *folder, *root.version());
             let listed = sized(*folder, &listed).filter(|(file, _)| orphans.contains(file)).collect();
             let still = unneeded(&files, listed, &*gate.look().await?).await?;

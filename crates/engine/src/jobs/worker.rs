@@ -156,6 +156,11 @@ impl<T: Root> Worker<T> {
         known.jobs().garbage.is_empty()
     }
 
+    /// When it has nothing to do but to collect, and nothing of that before then.
+    pub fn rests_until(&self) -> Option<Instant> {
+        self.collector.rests_until().filter(|_| self.is_idle())
+    }
+
     /// Publishes what is finished, revokes what is lost, and claims and starts what is due, in one swap.
     /// Returns the root after it, or `None` if there was nothing to do to the `known` one.
     ///

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Role};
@@ -18,6 +19,7 @@ use crate::store::{Cache, Store, Stored, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
 const RECENT_SLOTS_SHARE: u64 = 50;
+const SPARES_SHARE: u64 = 32;
 
 pub struct Storage {
     pub settings: Settings,
@@ -30,6 +32,8 @@ pub struct Storage {
     pub(super) recent_slots: Budget,
     /// Of an owner that merges its own logs.
     pub whole_slots: Option<Budget>,
+    /// For objects that are kept until it is clear that no restore has overtaken a request, to be put back if one has.
+    pub spares: Budget,
     /// When a query last wanted keys.
     pub(super) keys_sought: Mutex<Option<Instant>>,
     pub(super) heads: BlockCache<Arc<Head>>,
@@ -54,6 +58,7 @@ impl Storage {
             membership: OnceLock::new(),
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
             whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
+            spares: Budget::new(settings.memory_bytes / SPARES_SHARE),
             keys_sought: Mutex::default(),
             heads: BlockCache::new(shares.heads),
             head_reads: Flights::default(),
@@ -64,6 +69,14 @@ impl Storage {
             metrics: Metrics::clone(&runtime.metrics),
             runtime,
         })
+    }
+
+    /// How long garbage stays in this folder. The levels are built again if they lack files.
+    pub fn grace(&self, folder: Folder) -> Duration {
+        match folder {
+            Folder::Partition(_) => self.settings.collection_grace.max(self.settings.replica_lag),
+            Folder::Levels(_) => self.settings.collection_grace,
+        }
     }
 
     /// The head of the block that holds `id`, if it is in memory.

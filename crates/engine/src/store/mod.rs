@@ -52,7 +52,7 @@ const READS_BEFORE_DAMAGED: usize = 10;
 const SWAP_ATTEMPTS: usize = 32;
 const SHORTEST_OUTAGE: Duration = Duration::from_millis(400);
 /// Of one caller. With all 512 partitions of a dropped tree at it, each still gets its turn in seconds.
-const DELETES_IN_FLIGHT: usize = 16;
+pub const DELETES_IN_FLIGHT: usize = 16;
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);

@@ -1,11 +1,16 @@
 //! A failover to an older copy overtakes a request on its way, and no request fails.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use rootline_engine::Settings;
 use rootline_protocol::Role;
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
-use rootline_sim::world::{Request, Verb, World};
+use rootline_sim::workload::{assert_no_garbage, assert_verified, read_back};
+use rootline_sim::world::{Mishap, Request, Verb, World};
+use rootline_sim::{Tree, persist};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::kit::*;
 use crate::restores::Backup;
@@ -80,5 +85,103 @@ fn a_drop_whose_last_swap_finds_the_tree_live_fails() {
         };
         let tree = overtake_a_drop(&world, is_last_swap).await;
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+    });
+}
+
+fn deletes(object: Object) -> impl Fn(&Request) -> bool {
+    move |request| request.verb == Verb::Delete && request.concerns(object)
+}
+
+fn with_replica() -> Settings {
+    Settings { replica_lag: Duration::from_secs(Settings::DEFAULT_REPLICA_LAG_S), ..Settings::tiny() }
+}
+
+/// The collector has the files in memory, and its node ends as soon as it says that it has stopped.
+#[test]
+fn files_that_overtaken_deletes_take_from_a_copy_are_put_back() {
+    for (object, is_witnessed) in [(Object::Slot, false), (Object::Slot, true), (Object::Data, true)] {
+        story(|world| async move {
+            let settings = Settings { replica_lag: Duration::from_secs(12), ..Settings::tiny() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            let mut pen = Pen::open(&tree, "query-0").await;
+            pen.write_alike(2, None, b"kept").await;
+            if object == Object::Data {
+                wait(30.0).await;
+            }
+            let (copy, before) = (Backup::of(&tree), world.stored(object));
+            for _ in 0..4 {
+                pen.write_alike(2, None, b"lost").await;
+                wait(1.0).await;
+            }
+            let held = hold(&world, "compact-0", move |request| {
+                request.verb == Verb::Delete && before.contains(&request.key.to_string())
+            });
+            held.sprung().await;
+            ["ingest-0", "query-0"].iter().for_each(|name| cluster.kill(name));
+            wait(0.1).await;
+            if is_witnessed {
+                copy.restore(&tree)
+            } else {
+                copy.restore_unwitnessed(&tree)
+            }
+            held.release();
+            let ended = cluster.call("compact-0", |node| async move { Ok(node.stopped().await) });
+            let _or_it_has_not_noticed = timeout(Duration::from_secs(2), ended).await;
+            cluster.kill("compact-0");
+            cluster.settings.lock().replica_lag = Duration::ZERO;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+/// Nobody is left to put anything back.
+#[test]
+fn no_delete_harms_a_replica_whose_lag_is_allowed() {
+    for drops in [false, true] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], with_replica()).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let (copy, lag) = (Backup::of(&tree), with_replica().replica_lag);
+            let held = hold(&world, "compact-0", |request| {
+                deletes(Object::Slot)(request) || deletes(Object::Data)(request)
+            });
+            let began = Instant::now();
+            pen.write_slowly(4).await;
+            if drops {
+                cluster
+                    .call("query-0", |node| async move { node.drop_tree("main", None).await })
+                    .await
+                    .unwrap();
+            }
+            sleep_until(began + lag).await;
+            cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+            copy.restore(&tree);
+            held.release();
+            wait(1.0).await;
+            cluster.restart_all().await;
+            read_back(&tree).await;
+            assert_verified(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn garbage_waits_for_a_replica_at_no_cost_in_requests_and_is_then_collected() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], with_replica()).await;
+        let (mut pen, lag) = (Pen::start(&tree, 5).await, with_replica().replica_lag.as_secs_f64());
+        for _ in 0..2 {
+            pen.write_slowly(4).await;
+            wait(30.0).await;
+            assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
+            wait(30.0).await;
+            let idle = world.store.requests_during(wait(60.0)).await;
+            assert_eq!(idle.iter().filter(|request| !request.concerns(Object::Roster)).count(), 0);
+        }
+        wait(lag).await;
+        assert_no_garbage(&cluster, &[&tree]).await;
+        cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
+        wait(lag + 30.0).await;
+        assert_no_garbage(&cluster, &[]).await;
     });
 }

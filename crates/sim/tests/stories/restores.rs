@@ -25,7 +25,7 @@ impl Backup {
         Backup(tree.world().store.bucket.lock().clone(), tree.model.lock().clone())
     }
 
-    fn restore(&self, tree: &Tree) {
+    pub fn restore(&self, tree: &Tree) {
         tree.cluster.excuses_stops.store(true, Ordering::Relaxed);
         *tree.world().store.bucket.lock() = self.0.clone();
         *tree.model.lock() = self.1.clone();
