@@ -17,7 +17,7 @@ use crate::format::manifest::Manifest;
 use crate::format::names::FileName;
 use crate::format::record::Record;
 use crate::lsm::Partition;
-use crate::store::PAGE_OBJECTS;
+use crate::store::{Attempts, PAGE_OBJECTS};
 
 /// Returns how many streams formats 1 and 2 have counted in it.
 pub async fn close(tree: &Arc<Tree>, number: u16) -> Result<u32> {
@@ -72,7 +72,7 @@ async fn close_after_the_last_slot(tree: &Arc<Tree>, partition: &Arc<Partition>)
             (key.slot(end).path(), File::fence(epoch, SlotKind::Close, storage.runtime.unix_ms()));
         let is_wanted = || tree.clone().confirm_dropped();
         is_wanted().await?;
-        storage.store.offer_slot(&path, &file, PutMode::Create, is_wanted).await?;
+        storage.store.offer_slot(&path, &file, PutMode::Create, &Attempts::default(), is_wanted).await?;
         from = end;
     }
 }

@@ -15,6 +15,7 @@ use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, SlotKind};
 use crate::lsm::View;
+use crate::store::Attempts;
 
 /// A busy owner wins every race for the next slot, until it learns that it should stop.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -62,7 +63,9 @@ pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc
             look_again().await?;
         }
         let written_ms = partition.storage.runtime.unix_ms();
-        let won = partition.write_slot(File::fence(epoch, kind, written_ms), look_again).await?;
+        let won = partition
+            .write_slot(File::fence(epoch, kind, written_ms), &Attempts::default(), look_again)
+            .await?;
         // The slot may have been free only because it was collected. Then the floor has passed it.
         // A store that has the descriptor now can lose it only with the fence.
         (view, ()) = try_join(partition.prove_up_to_a_hole(&trace), is_wanted()).await?;

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::end::EndRecorder;
+use super::footing::Footing;
 use super::pace::Pace;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
@@ -30,6 +31,7 @@ use crate::format::tally::Tally;
 use crate::jobs::Nudger;
 use crate::lsm::{Partition, RecentSlots};
 use crate::skiptree::PackedBlock;
+use crate::store::Attempts;
 
 /// A log is busy once it has gone without a silence for a while. Until then its owner looks before it writes: a
 /// restore may have spared it and still have lost the parents of its next nodes.
@@ -81,6 +83,8 @@ pub struct Log {
     state: Mutex<State>,
     /// Told when a group becomes worth a slot of its own.
     filled: Notify,
+    /// Told of each slot that lands.
+    landed: Notify,
 }
 
 struct State {
@@ -93,6 +97,7 @@ struct State {
     /// The witness's count when that last changed.
     witnessed_at_growth: u64,
     pace: Pace,
+    footing: Footing,
     waiting: VecDeque<Group>,
     writing: bool,
     /// The commits that wait for the record of the log's end.
@@ -172,6 +177,7 @@ impl Log {
             banks: [banks; 2],
             witnessed_at_growth: partition.storage.witness.voucher().count,
             pace: Pace::new(partition.storage.settings.commit_interval),
+            footing: Footing::default(),
             waiting: VecDeque::new(),
             writing: false,
             unrecorded: Vec::new(),
@@ -179,7 +185,8 @@ impl Log {
             failed: false,
         };
         let recent = RecentSlots::after(partition.clone(), epoch.start);
-        Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled: Notify::new() })
+        let (filled, landed) = (Notify::new(), Notify::new());
+        Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled, landed })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -243,6 +250,28 @@ impl Log {
     /// Waits until all that is queued is durable, and proves that nobody else has taken the log over.
     pub async fn barrier(self: &Arc<Self>) -> Result<()> {
         self.push(Entry::default()).wait().await
+    }
+
+    /// Any copy of the store that has this log also has all that was committed by then.
+    pub fn footing(&self) -> Option<Instant> {
+        self.state.lock().footing.sent()
+    }
+
+    /// Waits until that holds for this `time`.
+    pub async fn gain_footing(self: &Arc<Self>, time: Option<Instant>) -> Result<()> {
+        let mut asked: Option<Commit> = None;
+        loop {
+            let landed = self.landed.notified();
+            if self.footing() >= time {
+                return Ok(());
+            }
+            let commit = asked.get_or_insert_with(|| self.push(Entry::default())).clone();
+            tokio::select! {
+                biased;
+                committed = commit.wait() => asked = committed.map(|()| None)?,
+                () = landed => {}
+            }
+        }
     }
 
     async fn write_waiting(self: Arc<Self>) {
@@ -386,17 +415,27 @@ impl Log {
         if are_new { tree.clone().confirm().await } else { Ok(()) }
     }
 
+    async fn write_slot(&self, file: File) -> Result<bool> {
+        let (sent, attempts) = (Instant::now(), Attempts::default());
+        let won = self.partition.write_slot(file, &attempts, || ready(Ok(()))).await?;
+        if won {
+            self.state.lock().footing.add(sent, attempts);
+            self.landed.notify_waiters();
+        }
+        Ok(won)
+    }
+
     async fn commit(&self, file: File, number: u64, turn: Turn) -> Result<()> {
         let (partition, trace) = (&self.partition, Trace::default());
         let look = try_join(partition.confirm_slots_before(number), self.confirm_new_banks());
-        let (began, no_check) = (Instant::now(), || ready(Ok(())));
+        let began = Instant::now();
         let won = if turn == Turn::Busy {
-            let (won, looked) = join(partition.write_slot(file, no_check), look).await;
+            let (won, looked) = join(self.write_slot(file), look).await;
             looked.and(won)?
         } else {
             let trusted_for = if turn == Turn::AfterSilence { Duration::ZERO } else { Duration::MAX };
             try_join(look, partition.storage.witness.confirm(trusted_for, &trace)).await?;
-            partition.write_slot(file, no_check).await?
+            self.write_slot(file).await?
         };
         if !won {
             return Err(Error::unavailable("another node has taken it over"));

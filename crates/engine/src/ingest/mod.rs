@@ -1,11 +1,12 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
-//! parents, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`, and records its
+//! parents, which need a `footing` in the log, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`, and records its
 //! `end`. A `slow` command outlives its request. `numbering` opens streams, and `growth` adds partitions.
 
 mod build;
 mod end;
+mod footing;
 mod growth;
 mod log;
 mod named;

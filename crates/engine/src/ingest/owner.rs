@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, try_join, try_join3};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
@@ -209,9 +210,13 @@ impl Owner {
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (own, committed) = outside_parents(batch, stream.committed());
-        let began = Instant::now();
-        let mut ancestries =
-            parents.look_up_and_confirm(&self.tree, committed, self.partition.key.number).await?;
+        let (began, footing, number) = (Instant::now(), self.log.footing(), self.partition.key.number);
+        let mut ancestries = parents.look_up_and_confirm(&self.tree, committed, number).await?;
+        let mut young = std::mem::take(&mut ancestries.youngest);
+        young.retain(|&(id, by)| footing < Some(by) && self.tree.known_partition_of(id) != Some(number));
+        if !young.is_empty() {
+            Box::pin(self.give_footing(young, parents)).await?;
+        }
         let waited = began.elapsed();
 
         // Batches that came early must not keep out the one that they wait for.
@@ -259,6 +264,21 @@ impl Owner {
         let commit = self.log.push_unmade(bytes, size, waited, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
+    }
+
+    /// For parents in other partitions that may be younger than the log's last slot. See [`super::footing`].
+    async fn give_footing(&self, young: Vec<(NodeId, Instant)>, parents: &Arc<Parents>) -> Result<()> {
+        let (ids, committed_by): (Vec<_>, Vec<_>) = young.into_iter().unzip();
+        self.log.gain_footing(committed_by.into_iter().max()).await?;
+        let found = parents.look_up_and_confirm(&self.tree, ids.clone(), self.partition.key.number).await;
+        if found.as_ref().is_ok_and(|found| ids.iter().all(|&id| found.packed(id).is_some())) {
+            return Ok(());
+        }
+        // If that is why, this stops the node.
+        for number in ids.iter().filter_map(|&id| self.tree.known_partition_of(id)).unique().collect_vec() {
+            self.tree.partition(number).confirm_view(&Trace::default()).await?;
+        }
+        found.and(Err(Error::unavailable("the object store has just lost a parent")))
     }
 
     /// The first id of the opened stream that holds `id`.

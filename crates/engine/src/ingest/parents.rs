@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rootline_protocol::{Batch, NodeId, Result, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::base::fault::broken_links;
 use crate::base::id;
@@ -62,6 +62,8 @@ pub struct Ancestries {
     places: FxHashMap<NodeId, Range<usize>>,
     packed: Vec<u8>,
     thin: Vec<NodeId>,
+    /// The youngest of each stream, with a time at which it had been committed.
+    pub youngest: Vec<(NodeId, Instant)>,
 }
 
 impl Ancestries {
@@ -107,6 +109,13 @@ impl Ancestries {
         true
     }
 
+    fn note_committed(&mut self, id: NodeId, by: Instant) {
+        match self.youngest.last_mut().filter(|last| id::same_stream(last.0, id)) {
+            Some(last) => *last = (last.0.max(id), last.1.max(by)),
+            None => self.youngest.push((id, by)),
+        }
+    }
+
     fn add_packed(&mut self, id: NodeId, packed: &[u8]) -> bool {
         self.add(id, |out| out.extend_from_slice(packed))
     }
@@ -119,7 +128,7 @@ struct AtHand<'a> {
     levels: Levels,
     /// In order.
     pending: &'a [PackedBlock],
-    last: Option<PackedBlock>,
+    last: Option<(PackedBlock, Instant)>,
 }
 
 impl<'a> AtHand<'a> {
@@ -129,13 +138,18 @@ impl<'a> AtHand<'a> {
 
     /// Appends nothing if it is not at hand.
     fn pack(&mut self, id: NodeId, out: &mut Vec<u8>) {
-        if !self.last.as_ref().is_some_and(|last| last.ids().contains(&id)) {
-            self.last =
-                block_of(self.pending, id).cloned().or_else(|| self.storage.cached_parent(self.tree, id));
+        if !self.last.as_ref().is_some_and(|(last, _)| last.ids().contains(&id)) {
+            let pending = block_of(self.pending, id).map(|block| (block.clone(), Instant::now()));
+            self.last = pending.or_else(|| self.storage.cached_parent(self.tree, id));
         }
-        if let Some(block) = &self.last {
+        if let Some((block, _)) = &self.last {
             block.copy_ancestry(id, self.levels, out);
         }
+    }
+
+    /// For the last id, if that was at hand.
+    fn committed_by(&self) -> Option<Instant> {
+        self.last.as_ref().map(|last| last.1)
     }
 }
 
@@ -149,9 +163,11 @@ pub struct Parents {
 
 struct Question {
     ids: Vec<NodeId>,
-    /// Their part of a [`Reply::Ancestries`].
-    answer: oneshot::Sender<Bytes>,
+    answer: oneshot::Sender<Answer>,
 }
+
+/// A question's part of a [`Reply::Ancestries`], and for each id a time at which it had been committed.
+type Answer = (Bytes, Vec<Instant>);
 
 /// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
 pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
@@ -179,11 +195,16 @@ fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
     banks.filter_map(|&id| tree.known_partition_of(id)).collect()
 }
 
-/// Answers [`Request::Ancestries`].
+/// Answers [`Request::Ancestries`]: a field for each id, and then the microseconds since each was committed. Release
+/// 0.5.0 neither sends nor reads those.
 pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Bytes> {
-    let answers = ancestries_at_hand(tree, ids);
+    let (mut answers, committed_by) = ancestries_at_hand(tree, ids);
     confirm_partitions(tree, partitions_of(tree, ids)).await?;
-    Ok(answers)
+    let now = Instant::now();
+    for by in committed_by {
+        answers.number(now.saturating_duration_since(by.unwrap_or(now)).as_micros() as u64);
+    }
+    Ok(compress(&answers).into())
 }
 
 /// Takes those out of `ids` that are cached or in `pending` blocks, and returns them after their ancestries.
@@ -194,20 +215,27 @@ fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> 
     found.places.reserve(ids.len());
     found.packed.reserve(USUAL_BYTES * ids.len());
     let mut at_hand = AtHand::new(storage, tree.id, tree.levels(), pending);
-    let taken = ids.extract_if(.., |&mut id| found.add(id, |out| at_hand.pack(id, out))).collect_vec();
+    let take = |&mut id: &mut NodeId| {
+        let is_at_hand = found.add(id, |out| at_hand.pack(id, out));
+        at_hand.committed_by().inspect(|&by| found.note_committed(id, by));
+        is_at_hand
+    };
+    let taken = ids.extract_if(.., take).collect_vec();
     storage.metrics.parents_cached.inc_by(taken.len() as u64);
     (found, taken)
 }
 
-fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> Bytes {
+fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<Option<Instant>>) {
     let mut at_hand = AtHand::new(&tree.storage, tree.id, tree.levels(), &[]);
     let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
-    for &id in ids {
+    let answer = |&id| {
         packed.clear();
         at_hand.pack(id, &mut packed);
         answers.field(&packed);
-    }
-    compress(&answers).into()
+        at_hand.committed_by()
+    };
+    let committed_by = ids.iter().map(answer).collect();
+    (answers, committed_by)
 }
 
 impl Parents {
@@ -320,6 +348,7 @@ impl Parents {
             if let Some(head) = head? {
                 let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
                 found.add(id, |out| ancestry.pack(out));
+                found.note_committed(id, Instant::now());
             }
         }
         Ok(())
@@ -350,9 +379,13 @@ impl Parents {
             .map(|(&(owner, line), ids)| self.enqueue(tree, owner, line, ids.clone()))
             .collect_vec();
         for (ids, answer) in by_owner.values().zip(answers) {
-            let answer = answer.await.unwrap_or_default();
+            let (answer, committed_by) = answer.await.unwrap_or_default();
             let mut fields = Reader(&answer);
-            ids.iter().for_each(|&id| _ = found.add_packed(id, fields.field().unwrap_or_default()));
+            for (&id, by) in ids.iter().zip(committed_by) {
+                if found.add_packed(id, fields.field().unwrap_or_default()) {
+                    found.note_committed(id, by);
+                }
+            }
         }
         !by_owner.is_empty()
     }
@@ -363,7 +396,7 @@ impl Parents {
         owner: &Member,
         line: u16,
         ids: Vec<NodeId>,
-    ) -> oneshot::Receiver<Bytes> {
+    ) -> oneshot::Receiver<Answer> {
         let (key, (answer, answered)) = ((owner.to_owned(), tree.id, tree.salt, line), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
@@ -397,11 +430,19 @@ impl Parents {
             return drop(self.take_waiting(&key, false));
         };
         let answers = Bytes::from(decompress(&answers).unwrap_or_default());
-        let mut fields = Reader(&answers);
+        let (mut fields, mut ages, now) = (Reader(&answers), Reader(&answers), Instant::now());
+        questions.iter().flat_map(|question| &question.ids).for_each(|_| _ = ages.field());
+        // The other's clock may run a little faster.
+        let mut committed_by = |_: &NodeId| {
+            now.checked_sub(Duration::from_micros(ages.number::<u64>().unwrap_or(0) / 64 * 63)).unwrap_or(now)
+        };
         for Question { ids, answer } in questions {
             let rest = fields.0;
             ids.iter().for_each(|_| _ = fields.field());
-            let _ = answer.send(answers.slice_ref(&rest[..rest.len() - fields.0.len()]));
+            let _ = answer.send((
+                answers.slice_ref(&rest[..rest.len() - fields.0.len()]),
+                ids.iter().map(&mut committed_by).collect(),
+            ));
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use rootline_protocol::NodeId;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::base::id;
 use crate::format::block::Head;
@@ -35,14 +36,15 @@ pub trait OfBlock: Clone {
     }
 }
 
-impl OfBlock for PackedBlock {
+/// With a time at which it had been committed.
+impl OfBlock for (PackedBlock, Instant) {
     fn ids(&self) -> Range<NodeId> {
-        self.ids()
+        self.0.ids()
     }
 
     fn bytes(&self) -> u64 {
         // The allocator rounds up.
-        self.byte_len() as u64 * 17 / 16
+        (self.0.byte_len() * 17 / 16 + size_of::<Instant>()) as u64
     }
 
     /// Most have been used as often as they ever will be. To spare those would be to evict the newest, which have not.
@@ -189,8 +191,8 @@ mod tests {
         topology
     }
 
-    fn block(ids: Range<NodeId>) -> PackedBlock {
-        PackedBlock::of(&topology(ids)).unwrap()
+    fn block(ids: Range<NodeId>) -> (PackedBlock, Instant) {
+        (PackedBlock::of(&topology(ids)).unwrap(), Instant::now())
     }
 
     fn head(id: NodeId) -> Arc<Head> {

@@ -17,7 +17,7 @@ use crate::base::fault::{Fault, Outcome};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
 use crate::format::names;
-use crate::store::Fetched;
+use crate::store::{Attempts, Fetched};
 
 /// How much of a slot's start one read takes.
 const PREFIX_BYTES: std::ops::Range<u32> = (16 << 10)..(1 << 20);
@@ -87,6 +87,7 @@ impl Partition {
     pub async fn write_slot<F>(
         self: &Arc<Self>,
         mut file: File,
+        attempts: &Attempts,
         before_repeat: impl Fn() -> F,
     ) -> Result<bool>
     where
@@ -106,7 +107,7 @@ impl Partition {
         let (store, path, mut mode) = (&self.storage.store, self.key.slot(number).path(), PutMode::Create);
         let offer = |mode| {
             join(
-                store.offer_slot(&path, &file, mode, look_again),
+                store.offer_slot(&path, &file, mode, attempts, look_again),
                 self.storage.witness.confirm_store_of(&path),
             )
             .map(|(won, confirmed)| confirmed.and(won))

@@ -40,7 +40,7 @@ pub struct Storage {
     pub(super) head_reads: Flights<(FileKey, NodeId), Arc<Head>>,
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
     /// once does not push these out.
-    parents: BlockCache<PackedBlock>,
+    parents: BlockCache<(PackedBlock, Instant)>,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub(super) indexes: Cache,
     /// The bodies of blocks, as they are stored.
@@ -84,17 +84,18 @@ impl Storage {
         self.heads.get(tree, id)
     }
 
-    /// The same for a parent.
-    pub fn cached_parent(&self, tree: u64, id: NodeId) -> Option<PackedBlock> {
+    /// The same for a parent, with a time at which it had been committed.
+    pub fn cached_parent(&self, tree: u64, id: NodeId) -> Option<(PackedBlock, Instant)> {
         self.parents.get(tree, id).or_else(|| {
             PackedBlock::of(&self.heads.get(tree, id)?.topology)
                 .inspect(|block| self.cache_parents(tree, block.clone()))
+                .map(|block| (block, Instant::now()))
         })
     }
 
     /// The block must be committed.
     pub fn cache_parents(&self, tree: u64, block: PackedBlock) {
-        self.parents.insert(tree, block);
+        self.parents.insert(tree, (block, Instant::now()));
     }
 
     /// Only a tree's views can tell whether what is cached of it is still of the store's history. So it goes with them.

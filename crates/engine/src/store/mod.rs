@@ -31,7 +31,7 @@ pub use replace::Examined;
 pub use replies::Throttling;
 use replies::found;
 use rootline_protocol::{Code, Error, Result, Role};
-pub use slots::Held;
+pub use slots::{Attempts, Held};
 use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};

@@ -1,5 +1,8 @@
 //! Writes a log slot, and learns whose it is; and the record of a log's end.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use object_store::PutMode;
@@ -20,6 +23,17 @@ pub struct Held<T> {
     is_own_write: bool,
 }
 
+/// Counts the attempts at one slot that the store has not refused. They may outlast the call.
+#[derive(Clone, Default)]
+pub struct Attempts(Arc<AtomicUsize>);
+
+impl Attempts {
+    /// For a slot that has landed: whether no other attempt can.
+    pub fn are_settled(&self) -> bool {
+        self.0.load(SeqCst) <= 1
+    }
+}
+
 impl Store {
     /// Offers a file to a slot under the condition `mode`, and says whether the slot holds it or another
     /// writer's. After a failure, an attempt waits for `before_repeat`.
@@ -31,6 +45,7 @@ impl Store {
         path: &Path,
         file: &File,
         mode: PutMode,
+        attempts: &Attempts,
         before_repeat: impl Fn() -> F,
     ) -> Result<bool>
     where
@@ -40,12 +55,14 @@ impl Store {
 
         let attempt = || {
             let (store, path, mode) = (self.clone(), path.clone(), mode.clone());
-            let (bytes, nonce) = (file.bytes.clone(), file.prelude.nonce);
+            let (bytes, nonce, open) = (file.bytes.clone(), file.prelude.nonce, attempts.0.clone());
+            open.fetch_add(1, SeqCst);
 
             async move {
                 if store.clone().put(path.clone(), bytes, mode).await? {
                     return Ok(true);
                 }
+                open.fetch_sub(1, SeqCst);
                 // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
                 let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
                 let prelude = found.and_then(|found| Prelude::decode(&found.bytes));

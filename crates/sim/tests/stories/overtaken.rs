@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootline_engine::Settings;
+use rootline_engine::{Node, Settings};
 use rootline_protocol::Role;
-use rootline_sim::Tree;
 use rootline_sim::layout::Object;
-use rootline_sim::workload::{assert_no_garbage, assert_verified, read_back};
+use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
 use rootline_sim::{Tree, persist};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -184,4 +183,103 @@ fn garbage_waits_for_a_replica_at_no_cost_in_requests_and_is_then_collected() {
         wait(lag + 30.0).await;
         assert_no_garbage(&cluster, &[]).await;
     });
+}
+
+/// The copy has the child's log, but not its parent. Each of the owner's writes is overtaken in turn, and it is killed
+/// either before it hears of that or only later. The parent comes from its cache, from a peer's, or from the store.
+#[test]
+fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
+    for (owners, is_cached) in [(1, true), (2, true), (1, false)] {
+        for (earlier_writes, is_killed) in [(0, false), (0, true), (1, false), (1, true)] {
+            story(|world| async move {
+                let most_cache_bytes = if is_cached { u64::MAX } else { 0 };
+                let settings = Settings { most_cache_bytes, ..Settings::for_memory(256 << 20) };
+                let (cluster, tree) = scene_with(&world, [owners, 1, 0], settings).await;
+                tree.grow_to(2).await;
+                wait(2.0).await;
+                let (mut spared, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+                spared.write(5).await;
+                other.write(5).await;
+                let copy = Backup::of(&tree);
+                spared.tip = Some(other.write(5).await);
+
+                let (seen, before) = (world.clone(), world.commits().len());
+                let held = hold(&world, &spared.owner, move |request| {
+                    request.writes(Object::Slot) && seen.commits().len() >= before + earlier_writes
+                });
+                let ids = spared.number(2);
+                let batch = tree.model.lock().batch(ids);
+                let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+                let _lost_or_refused = tokio::join!(biased; cluster.call(&spared.owner, append), async {
+                    held.sprung().await;
+                    wait(0.1).await;
+                    if is_killed {
+                        cluster.kill(&spared.owner);
+                    }
+                    copy.restore_unwitnessed(&tree);
+                    held.release();
+                });
+                wait(0.5).await;
+                cluster.restart_all().await;
+                assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, 10);
+                cluster.add(Role::Compact).await;
+                // The log passes the slot that the old owner has left.
+                pen_in(&tree, 0).await.write_slowly(3).await;
+                assert_intact(&tree).await;
+            });
+        }
+    }
+}
+
+/// The slot before the child's is repeated. Its first attempt is still on its way at the restore.
+#[test]
+fn a_slot_that_may_land_a_second_time_gives_a_child_no_footing() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        tree.grow_to(2).await;
+        let (mut spared, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        spared.write(5).await;
+        other.write(5).await;
+        let copy = Backup::of(&tree);
+        spared.tip = Some(other.write(5).await);
+
+        let (seen, before) = (world.clone(), world.commits().len());
+        let late = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Slot));
+        let held = hold(&world, "ingest-0", move |request| {
+            request.writes(Object::Slot) && seen.commits().len() > before
+        });
+        let ids = spared.number(2);
+        let batch = tree.model.lock().batch(ids);
+        let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+        let _lost = tokio::join!(biased; cluster.call("ingest-0", append), async {
+            held.sprung().await;
+            wait(0.1).await;
+            cluster.kill("ingest-0");
+            copy.restore_unwitnessed(&tree);
+            [late, held].iter().for_each(|trap| trap.release());
+        });
+        wait(0.5).await;
+        cluster.restart_all().await;
+        assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, 10);
+    });
+}
+
+#[test]
+fn only_a_parent_that_is_younger_than_the_logs_last_slot_costs_a_slot() {
+    for owners in [1, 2] {
+        story(|world| async move {
+            let (_, tree) = scene_with(&world, [owners, 1, 0], Settings::for_memory(256 << 20)).await;
+            tree.grow_to(2).await;
+            wait(2.0).await;
+            let (mut pen, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+            let parent = other.write(5).await;
+            for slots in [2, 1] {
+                wait(1.0).await;
+                let before = world.commits().len();
+                pen.tip = Some(parent);
+                pen.write(1).await;
+                assert_eq!(world.commits().len() - before, slots);
+            }
+        });
+    }
 }
