@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared, join, join_all, ready, try_join};
@@ -18,7 +19,7 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::end::EndRecorder;
+use super::end::{EndRecorder, has_lost_its_slot};
 use super::footing::Footing;
 use super::pace::Pace;
 use crate::base::metrics::tree_label;
@@ -112,7 +113,11 @@ struct Landed {
     number: u64,
     at: Instant,
     succeeded: oneshot::Sender<()>,
+    spare: Option<Spare>,
 }
+
+/// A slot's bytes, until its record is known not to have reached a store that lacks it.
+type Spare = (Bytes, Reservation);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Turn {
@@ -277,14 +282,14 @@ impl Log {
     async fn write_waiting(self: Arc<Self>) {
         while let Some(group) = self.next_group().await {
             let began = Instant::now();
-            let number = match self.write(group.entries, group.bytes).await {
-                Ok(number) => number,
+            let (number, spare) = match self.write(group.entries, group.bytes).await {
+                Ok(written) => written,
                 Err(error) => return self.give_up(error),
             };
             self.nudger.nudge();
             let mut state = self.state.lock();
             state.pace.note_slot(began);
-            state.unrecorded.push(Landed { number, at: Instant::now(), succeeded: group.succeeded });
+            state.unrecorded.push(Landed { number, at: Instant::now(), succeeded: group.succeeded, spare });
             if let Some(recorder) = state.recorder.take() {
                 self.partition.storage.runtime.spawn(self.clone().record_ends(recorder));
             }
@@ -293,15 +298,18 @@ impl Log {
 
     async fn record_ends(self: Arc<Self>, mut recorder: EndRecorder) {
         loop {
-            let (end, seen, commits) = {
+            let (end, seen, spare, commits) = {
                 let mut state = self.state.lock();
-                let Some(last) = state.unrecorded.last() else { return state.recorder = Some(recorder) };
-                (last.number + 1, last.at, std::mem::take(&mut state.unrecorded))
+                let Some(last) = state.unrecorded.last_mut() else { return state.recorder = Some(recorder) };
+                (last.number + 1, last.at, last.spare.take(), std::mem::take(&mut state.unrecorded))
             };
             let offered = Instant::now();
             match recorder.raise_to(end, seen).await {
                 Ok(()) => commits.into_iter().for_each(|commit| _ = commit.succeeded.send(())),
                 Err(error) => self.give_up(error),
+            }
+            if let Some(spare) = spare.filter(|_| self.rests_after(end - 1)) {
+                self.partition.storage.runtime.spawn(self.clone().put_back_if_lost(end - 1, spare));
             }
             // It may have landed in a tree that was dropped and emptied meanwhile.
             self.nudger.nudge();
@@ -310,6 +318,24 @@ impl Log {
                 sleep_until(offered + interval).await;
             }
         }
+    }
+
+    fn rests_after(&self, number: u64) -> bool {
+        let state = self.state.lock();
+        state.last == number && state.waiting.is_empty()
+    }
+
+    /// The record cannot be taken back instead: the slot was acknowledged, and something may have deleted it.
+    async fn put_back_if_lost(self: Arc<Self>, number: u64, (bytes, _memory): Spare) -> Result<()> {
+        let (store, path) = (&self.partition.storage.store, self.partition.key.slot(number).path());
+        if has_lost_its_slot(&self.partition, self.epoch, number + 1).await? {
+            // This stops the node. If a slot has followed, this one may be its footing, and must not land twice.
+            store.has_lost(&path);
+            if self.state.lock().last == number {
+                store.upload(&path, bytes).await?;
+            }
+        }
+        Ok(())
     }
 
     fn give_up(&self, error: Error) {
@@ -351,7 +377,7 @@ impl Log {
     }
 
     /// Returns the slot's number.
-    async fn write(&self, mut entries: Entries, bytes: usize) -> Result<u64> {
+    async fn write(&self, mut entries: Entries, bytes: usize) -> Result<(u64, Option<Spare>)> {
         let storage = &self.partition.storage;
         let (mut items, mut rows, mut tally, mut held) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new());
@@ -385,7 +411,7 @@ impl Log {
         };
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
         let file = storage.runtime.compute(bytes / 16, assemble).await;
-        let start = RecentSlots::start_of(&file);
+        let (start, whole) = (RecentSlots::start_of(&file), file.bytes.clone());
         self.commit(file, number, turn).await?;
         self.recent.push(start);
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
@@ -396,7 +422,7 @@ impl Log {
         if earliest > Instant::now() {
             sleep_until(earliest).await;
         }
-        Ok(number)
+        Ok((number, storage.spares.try_reserve(whole.len() as u64).map(|memory| (whole, memory))))
     }
 
     /// Of several stores the descriptor's may go back alone, which only the witness shows, once it has risen twice.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootline_engine::{Node, Settings};
-use rootline_protocol::Role;
+use rootline_protocol::{Code, NodeId, Role};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
@@ -282,4 +282,68 @@ fn only_a_parent_that_is_younger_than_the_logs_last_slot_costs_a_slot() {
             }
         });
     }
+}
+
+/// Leaves a tree of five nodes, whose next append's record has reached a copy from just before that append.
+async fn overtake_a_record(world: &Arc<World>, is_killed: bool) -> (Arc<Tree>, NodeId) {
+    let (cluster, tree) = scene(world, [1, 1, 0]).await;
+    let mut pen = Pen::start(&tree, 5).await;
+    let (copy, held) = (Backup::of(&tree), hold(world, "ingest-0", |request| request.writes(Object::LogEnd)));
+    let ids = pen.number(2);
+    let _either_way = tokio::join!(biased; tree.append("ingest-0", ids), async {
+        held.sprung().await;
+        let model = tree.model.lock().clone();
+        if is_killed {
+            cluster.kill("ingest-0");
+        }
+        copy.restore_unwitnessed(&tree);
+        if !is_killed {
+            *tree.model.lock() = model;
+        }
+        held.release();
+    });
+    wait(0.5).await;
+    assert!(is_killed || cluster.has_stopped("ingest-0"));
+    cluster.restart_all().await;
+    (tree, pen.leaf())
+}
+
+#[test]
+fn an_owner_whose_record_a_restore_overtakes_puts_its_slot_back() {
+    story(|world| async move {
+        let (tree, leaf) = overtake_a_record(&world, false).await;
+        tree.path("query-0", leaf).await.unwrap();
+        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 7);
+        Pen::start(&tree, 5).await;
+        tree.cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_repair_lowers_an_overtaken_record_whose_writer_has_ended() {
+    story(|world| async move {
+        let (tree, _) = overtake_a_record(&world, true).await;
+        *tree.cluster.excuses_corrupt.lock() = true;
+        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+        let found = tree.cluster.repair("main").await.unwrap();
+        assert!(found.problems.is_empty() && found.repairs[0].contains("are lost"), "{found:?}");
+        *tree.cluster.excuses_corrupt.lock() = false;
+        Pen::start(&tree, 5).await;
+        tree.cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_repair_leaves_the_record_of_a_last_slot_that_its_writer_has_outlived() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await;
+        wait(5.0).await;
+        cluster.kill("ingest-0");
+        let last = world.commits().pop().unwrap();
+        world.store.bucket.lock().delete(&last);
+        assert!(cluster.repair("main").await.unwrap().problems[0].contains(&last));
+    });
 }
