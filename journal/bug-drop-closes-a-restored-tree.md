@@ -5,5 +5,5 @@
 - **Cause.** Closing fences were repeated after a failure with no look at the descriptor, and the drop's last swap took a live tree for a finished drop.
 - **Fix.** Each closing write, and each repeat, follows a read of the descriptor. A node that finds the incarnation live again stops, and the drop fails.
 - **Cost.** A read or two in a drop, which its partitions share.
-- **Left.** A fence that crosses the restore with no failure still closes its log. The drop then fails, and a second one ends the tree.
+- **Later.** [A fence that crosses the restore with no failure](bug-closing-fence-overtaken-by-a-failover.md) closes nothing.
 - **Test.** `a_drop_that_an_outage_has_held_up_closes_no_log_of_the_copy`; the script `drop_closes_the_logs_of_a_restored_tree`.

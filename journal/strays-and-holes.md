@@ -17,19 +17,12 @@ come between, and after the slot: one that ran beside it could land alone in a p
 ## What needs `verify --repair`
 
 A slot past a gap whose writer has no record in the store: one of 0.4.0, or one whose first commit the copy lacks. `verify --repair` is the operator's word that it was a restore.
-It moves at most two slots out of the log and keeps their bytes. It refuses if the record of the end is past the gap.
+It moves at most two slots out of the log and keeps their bytes. It refuses if the record of the end is past the gap, unless a restore can have overtaken that record.
 
 ## What is still open
 
-**A record that a restore overtakes** (`record_overtaken_by_a_short_restore`). It is conditional on the record before, so it lands only in a copy from between that and its own slots, and its voucher is refuted if the
-witness was raised since. What remains is the same bytes as a store that has lost an acknowledged slot, so it gives `corrupt`. A third write would tell them apart: announce after the slot, look at the log,
-and record on top of the announcement. That was left out. It would add two more rounds to every acknowledgement, and pass the 28 s of a command on a store that takes 5.5 s for a request, to turn a rare error into an answer.
+**A record that a restore overtakes**, if its writer ends or has written on: `corrupt` until `verify --repair`. [Its file](bug-record-overtaken-by-a-failover.md) has the proof.
 
-**A delete that a restore overtakes** destroys the copy's only bytes of those nodes, and now gives `corrupt`: see [its file](bug-delete-overtaken-by-a-failover.md). So does an overtaken swap that publishes a job's lost files.
+**A delete that reaches a copy older than `--replica-lag`**, if its node ends: see [its file](bug-delete-overtaken-by-a-failover.md). An overtaken swap that publishes a job's lost files gives `corrupt` too.
 
-**A commit that a restore overtakes may continue its own log and have a lost parent in another** (`commit_outlives_its_parent_in_a_restore`). A design exists, and none was built:
-
-- No writer can prevent it. A write can be conditional only on its own key, which the copy has unchanged, and the writer may end before it looks again. So readers must judge.
-- Passing over any slot whose voucher is refuted would mend losses of over 4 s only. It adds a round to every cold read of a log, and one witness that is put back alone would silently cost sound slots.
-- Judging by the parents themselves takes a lookup for each stream that a log's last two slots fork from, in every question, merge and takeover.
-- Having each slot name the ends and epochs of the logs that it rests on is exact and cheap to check. It changes the slots' format, the peers' replies and every reader: a view could take a slot only after a look at other partitions, which views know nothing of.
+A commit that outlived its parent is [fixed](bug-commit-outlives-its-parent.md), by the writer, which this page had called impossible.

@@ -62,7 +62,8 @@ class Cluster:
                     "url": "http://" + address(at),
                     "advertised": "http://" + address(at + 20),
                     "command": [run.program, *words, "--listen", address(at)],
-                    "env": {"AWS_ACCESS_KEY_ID": name},
+                    # Garbage is deleted within a run, as under `rootline up`.
+                    "env": {"AWS_ACCESS_KEY_ID": name, "ROOTLINE_REPLICA_LAG": "12"},
                     "pid": None,
                     "lock": threading.Lock(),
                     "log": f"{self.dir}/logs/{name}.log",

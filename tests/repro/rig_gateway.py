@@ -80,9 +80,11 @@ class Gateway:
         self.released.set()
         time.sleep(0.5)
 
-    def fail_over(self, lands_before):
-        """The held requests land just before the failover, or just after it."""
+    def fail_over(self, lands_before, kills=None):
+        """The held requests land just before the failover, or just after it. It `kills` a node before they do."""
         assert self.has_held.wait(60), "no request was held"
+        if kills:
+            self.c.stop(kills)
         if lands_before:
             self.release()
         self.store = self.replica

@@ -68,7 +68,7 @@ class Node:
                 "--memory",
                 "512MiB",
             ],
-            env=env,
+            env={"ROOTLINE_REPLICA_LAG": "12", **env},  # as `rootline up` has it
             stdout=subprocess.PIPE,
             stderr=self.log,
             text=True,

@@ -2,14 +2,12 @@
 
 The commit lands and is acknowledged. After every node has restarted its path is `corrupt` for good, and counts and exports show it without its parent.
 
-Promise R12 (the tree stays sound), X1 (no node without its ancestors), B4. docs/promises.md excepts the `corrupt` under "What is not promised".
+Promise R12 (the tree stays sound), X1 (no node without its ancestors), B4.
 
 Cause: ingest/log.rs, Log::commit, looks before it writes and not after. A slot does not say which slots of other logs it rests on.
 
 Expected: the child is absent, or its path can be read; `verify` finds the tree sound.
 --control lets the commit land just before the failover."""
-
-# Open: A commit outlives its parent in a restore.
 
 from rig_gateway import *
 

@@ -1,13 +1,11 @@
 """The store fails over to a replica that lags, while the collector's delete of merged slots is on its way. The replica has not got that merge.
 
-Promise R12 and B1: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised", and says `corrupt`.
+Promise R12 and B1: restarted nodes "serve what the copy holds".
 
 Cause: jobs/collect.rs, delete, is unconditional.
 
 Expected: the five nodes that the replica held are there.
 --control lets the delete land just before the failover."""
-
-# Open: A delete that a failover overtakes destroys the replica's nodes, and the tree is `corrupt`.
 
 from rig_gateway import *
 

@@ -1,13 +1,11 @@
 """The store fails over to a replica that lacks only a log's last slot, while the record of that slot is on its way.
 
-Promise R12: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised".
+Promise R12: restarted nodes "serve what the copy holds".
 
 Cause: the record lands, and the replica then looks like a store that has lost an acknowledged slot.
 
 Expected: the tree answers, and takes appends.
 --control lets the record land just before the failover."""
-
-# Open: A record of a log's end that a short restore overtakes leaves the tree `corrupt` until that record is deleted.
 
 from rig_gateway import *
 

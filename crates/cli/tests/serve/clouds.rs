@@ -26,7 +26,8 @@ fn on_store(words: &str, store: &str, endpoint: &str, variables: &[(&str, &str)]
 /// Starts a node of each role at once, and takes a path through its commit, merge and collection.
 async fn exercise(command: impl Fn(&str) -> Command) {
     let start = async |role| {
-        let mut node = Node::spawn(&mut command(&format!("serve --listen 127.0.0.1:0 --role {role}"))).await;
+        let words = format!("serve --listen 127.0.0.1:0 --replica-lag 12 --role {role}");
+        let mut node = Node::spawn(&mut command(&words)).await;
         node.started().await;
         node
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, NodeId, Role};
 use rootline_sim::layout::Object;
-use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, read_back};
+use rootline_sim::workload::{assert_no_garbage, assert_verified, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
 use rootline_sim::{Tree, persist};
 use tokio::time::{Instant, sleep_until, timeout};

@@ -1,0 +1,31 @@
+"""The store fails over to a copy that is older than `--replica-lag` allows, and the collector ends while its delete is on its way.
+
+Promise R12 and B1: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised".
+
+Cause: the delete is unconditional, and nobody is left to put the file back. journal/bug-delete-overtaken-by-a-failover.md has the proof.
+
+Expected: the five nodes that the copy held are there.
+--control lets the delete land just before the failover."""
+
+# Open: A delete that reaches a copy older than `--replica-lag`, after its node has ended, destroys that copy's nodes, and the tree is `corrupt`.
+
+from rig_gateway import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+assert c.procs["compact0"]["env"]["ROOTLINE_REPLICA_LAG"] == "12"
+ingest, query, gateway = c.url("ingest0"), c.url("query0"), Gateway(c)
+c.stop("compact0", signal.SIGTERM)
+must(ingest, "PUT", "/v1/trees/t?partitions=1")
+a = stream(ingest, "t")
+for n in range(5):
+    append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the replica"))])
+gateway.replicate()
+gateway.holds = lambda method, path: method == "DELETE" and "/log/" in path
+c.start("compact0")
+gateway.fail_over(lands_before="--control" in sys.argv, kills="compact0")
+gateway.restart_nodes()
+
+status, body, _ = call(query, "GET", "/v1/trees/t/counts")
+total = json.loads(body).get("total")
+assert status != 200 or total == 5, "the loss passes for a smaller tree"
+verdict(total != 5, f"of the replica's 5 nodes, counts give {total} with status {status}")
