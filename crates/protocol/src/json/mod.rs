@@ -6,6 +6,7 @@
 mod bodies;
 mod chunks;
 mod read;
+mod utf8;
 mod write;
 
 pub use bodies::*;

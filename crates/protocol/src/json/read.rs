@@ -8,20 +8,23 @@ use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use bytes::{Buf, Bytes};
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
+use super::utf8::{Utf8Reader, not_utf8};
 use crate::collector::{Collector, Side};
 use crate::error::bad_request;
 use crate::{Error, NodeId, Result, rules};
 
 pub(crate) fn read_nodes(json: &[u8], nodes: &mut Collector) -> Result<()> {
-    let json = str::from_utf8(without_byte_order_mark(json))
-        .map_err(|error| bad_request(format!("the body is not UTF-8 at byte {}", error.valid_up_to())))?;
+    let json =
+        str::from_utf8(without_byte_order_mark(json)).map_err(|error| not_utf8(error.valid_up_to()))?;
     read_with(serde_json::Deserializer::from_str(json), nodes)
 }
 
 /// The same for a text of which only the `start` has come.
 pub(crate) fn read_arriving_nodes(start: Bytes, rest: impl Read, nodes: &mut Collector) -> Result<()> {
     let start = start.slice_ref(without_byte_order_mark(&start)).reader();
-    read_with(serde_json::Deserializer::from_reader(BufReader::new(start.chain(rest))), nodes)
+    let mut text = Utf8Reader::new(start.chain(rest));
+    let read = read_with(serde_json::Deserializer::from_reader(BufReader::new(&mut text)), nodes);
+    text.failure.map_or(read, Err)
 }
 
 fn without_byte_order_mark(json: &[u8]) -> &[u8] {
