@@ -9,7 +9,7 @@
 **Fix.** A part of over 4 MiB of nodes, or 8 MiB encoded, is kept only as the means to make it. It is made when its client is ready, in a budget for such parts, and handed over in copies of 64 KiB.
 When another stream waits, it is dropped after a turn, and made again later with its hash checked. Merely keeping a reservation until the part was sent would have let one slow client stop the others.
 
-**What is left.** One part is still made whole, so a single node whose JSON is larger than the memory passes it, as in a path.
+**What is left.** One part is still made whole, but [without its escapes](bug-node-larger-than-memory.md).
 
 **Cost.** Large parts are not made ahead, and competing streams make them more than once. Paths have 10% of the replies' memory to lend to sockets, where they had 15%.
 

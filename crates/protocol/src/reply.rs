@@ -51,6 +51,14 @@ pub fn encode_part(format: Format, rows: &Rows) -> Bytes {
     part.into_boxed_slice().into()
 }
 
+/// The same for a part that waits for its client. JSON must pass through [`json::unpack`] on its way there.
+pub fn pack_part(format: Format, rows: &Rows) -> Bytes {
+    match format {
+        Format::Json => json::pack_part(rows).into_boxed_slice().into(),
+        Format::Arrow | Format::Compact => encode_part(format, rows),
+    }
+}
+
 /// An Arrow part with the keys of another that has as many rows. Nothing is decompressed.
 pub fn with_keys(part: Bytes, keys: Bytes) -> Result<Bytes> {
     Ok(arrow::with_keys(part, keys)?.into())

@@ -56,7 +56,7 @@ const FREE_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
 pub struct Encoded {
-    /// Empty if there are no rows.
+    /// Empty if there are no rows. JSON may be packed.
     pub bytes: Bytes,
     /// The rows' depths, if only matching nodes are kept.
     pub matches: Option<Arc<[u32]>>,
@@ -107,7 +107,7 @@ pub async fn encode(question: Arc<Question>, Loaded { step, events, room }: Load
 
 fn encode_rows(question: &Question, rows: &Rows) -> Encoded {
     Encoded {
-        bytes: if rows.is_empty() { Bytes::new() } else { reply::encode_part(question.format, rows) },
+        bytes: if rows.is_empty() { Bytes::new() } else { reply::pack_part(question.format, rows) },
         matches: question.selector.matching_only.then(|| rows.depths[..].into()),
     }
 }

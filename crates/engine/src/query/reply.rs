@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
-use rootline_protocol::{Error, Result, reply};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use rootline_protocol::{Error, Format, Result, json, reply};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::across::Chunks;
 use super::part::Part;
 use super::path::Question;
 use super::pipeline::Pipeline;
@@ -30,7 +31,7 @@ const PACE: f64 = 2e6;
 type Message = Result<Option<Bytes>>;
 
 pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'static, Result<Bytes>> {
-    let (client, messages) = mpsc::channel::<Message>(1);
+    let (format, (client, messages)) = (question.format, mpsc::channel::<Message>(1));
     // A task of its own, because the body is not polled while its client does not read.
     question.queries.runtime.clone().spawn(contained(async move {
         let mut sender = Sender {
@@ -54,7 +55,17 @@ pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'st
         let chunk = messages.recv().await.ok_or_else(|| Error::unavailable("the reply was abandoned"))??;
         Ok(chunk.map(|chunk| (chunk, messages)))
     };
-    stream::try_unfold(messages, next).boxed()
+    unpacked(stream::try_unfold(messages, next).boxed(), format)
+}
+
+/// For the chunks of parts that may be packed.
+pub(super) fn unpacked(chunks: Chunks, format: Format) -> Chunks {
+    match format {
+        Format::Json => {
+            chunks.map_ok(|chunk| stream::iter(json::unpack(chunk).map(Ok))).try_flatten().boxed()
+        }
+        Format::Arrow | Format::Compact => chunks,
+    }
 }
 
 struct Sender {

@@ -146,11 +146,23 @@ struct SearchTail {
 
 impl SearchPage {
     pub fn to_json(&self) -> Vec<u8> {
+        self.around(write_part(&self.rows))
+    }
+
+    /// For [`super::unpack`].
+    pub fn to_packed_json(&self) -> Vec<u8> {
+        self.around(super::pack_part(&self.rows))
+    }
+
+    fn around(&self, mut json: Vec<u8>) -> Vec<u8> {
         let (cursor, since) = (self.cursor.clone(), self.since.clone());
         let tail = SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone() };
         let tail = serde_json::to_vec(&tail).expect("writing to memory");
         let tail_after_its_brace = &tail[1..];
-        [OPENING, &write_part(&self.rows), b"],", tail_after_its_brace].concat()
+        json.splice(..0, OPENING.iter().copied());
+        json.extend([b"],", tail_after_its_brace].concat());
+        json.shrink_to_fit();
+        json
     }
 
     pub fn from_json(json: &[u8]) -> Result<SearchPage> {

@@ -5,14 +5,16 @@
 
 mod bodies;
 mod chunks;
+mod packed;
 mod read;
 mod utf8;
 mod write;
 
 pub use bodies::*;
 pub(crate) use chunks::Reader;
+pub use packed::{unpack, unpacked_len};
 pub(crate) use read::{read_arriving_nodes, read_nodes};
-pub(crate) use write::{write_batch, write_part};
+pub(crate) use write::{pack_part, write_batch, write_part};
 
 pub(crate) const OPENING: &[u8] = br#"{"nodes":["#;
 pub(crate) const CLOSING: &[u8] = b"]}";

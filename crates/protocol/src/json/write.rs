@@ -2,8 +2,12 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
+use super::packed::pack;
 use super::{CLOSING, OPENING};
 use crate::{Batch, Event, NodeId, Payload, Payloads, Rows};
+
+/// Smaller parts are not worth unpacking for each client.
+const PACKED_FROM_BYTES: usize = 4 << 20;
 
 pub(crate) fn write_batch(batch: &Batch) -> Vec<u8> {
     let mut json = Json::for_payloads(&batch.payloads);
@@ -12,12 +16,21 @@ pub(crate) fn write_batch(batch: &Batch) -> Vec<u8> {
         json.payload(batch.payloads.get(node)).raw(b"}");
     });
     json.raw(CLOSING);
-    json.0
+    json.bytes
 }
 
 /// The nodes with commas between them, and no brackets around them.
 pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
-    let mut json = Json::for_payloads(&rows.payloads);
+    write_rows(rows, false)
+}
+
+/// The same, packed if it is large.
+pub(crate) fn pack_part(rows: &Rows) -> Vec<u8> {
+    write_rows(rows, rows.payloads.byte_len() > PACKED_FROM_BYTES)
+}
+
+fn write_rows(rows: &Rows, is_packed: bool) -> Vec<u8> {
+    let mut json = Json { is_packed, ..Json::for_payloads(&rows.payloads) };
     json.list(rows.payloads.iter().enumerate(), |json, (node, payload)| {
         json.raw(br#"{"depth":"#).number(rows.depths[node]).raw(br#","id":"#).id(rows.ids[node]);
         if let Some(&parent) = rows.parents.get(node) {
@@ -25,19 +38,25 @@ pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
         }
         json.payload(payload).raw(b"}");
     });
-    json.0
+    json.bytes
 }
 
-struct Json(Vec<u8>);
+struct Json {
+    bytes: Vec<u8>,
+    is_packed: bool,
+}
 
 impl Json {
     fn for_payloads(payloads: &Payloads) -> Self {
-        Json(Vec::with_capacity(payloads.len() * 80 + payloads.byte_len() * 3 / 2))
+        Json {
+            bytes: Vec::with_capacity(payloads.len() * 80 + payloads.byte_len() * 3 / 2),
+            is_packed: false,
+        }
     }
 
     #[inline]
     fn raw(&mut self, bytes: &[u8]) -> &mut Self {
-        self.0.extend_from_slice(bytes);
+        self.bytes.extend_from_slice(bytes);
         self
     }
 
@@ -58,14 +77,18 @@ impl Json {
     }
 
     fn text(&mut self, text: &str) -> &mut Self {
-        serde_json::to_writer(&mut self.0, text).expect("writing to memory");
+        if self.is_packed {
+            self.raw(b"\"").bytes.extend(text.bytes().map(pack));
+            return self.raw(b"\"");
+        }
+        serde_json::to_writer(&mut self.bytes, text).expect("writing to memory");
         self
     }
 
     fn list<T>(&mut self, items: impl Iterator<Item = T>, mut write: impl FnMut(&mut Self, T)) -> &mut Self {
         for (index, item) in items.enumerate() {
             if index > 0 {
-                self.0.push(b',');
+                self.bytes.push(b',');
             }
             write(self, item);
         }
@@ -92,9 +115,9 @@ impl Json {
     }
 
     fn base64(&mut self, bytes: &[u8]) -> &mut Self {
-        let start = self.0.len();
-        self.0.resize(start + bytes.len().div_ceil(3) * 4, 0);
-        BASE64_STANDARD.encode_slice(bytes, &mut self.0[start..]).expect("the room was made");
+        let start = self.bytes.len();
+        self.bytes.resize(start + bytes.len().div_ceil(3) * 4, 0);
+        BASE64_STANDARD.encode_slice(bytes, &mut self.bytes[start..]).expect("the room was made");
         self
     }
 }

@@ -160,7 +160,7 @@ fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoRespon
 }
 
 async fn render_page((page, permit): (SearchPage, Permit)) -> Result<impl IntoResponse> {
-    render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_json()).await
+    render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_packed_json()).await
 }
 
 async fn render_json(

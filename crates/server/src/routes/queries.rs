@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::header::{CONTENT_TYPE, TRAILER, VARY};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, TRAILER, VARY};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::stream::iter;
@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use rootline_engine::PathReply;
-use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds};
+use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds, unpack, unpacked_len};
 use rootline_protocol::{Format, PathQuery, Result, StoreCost, query_string};
 
 use super::call::Call;
@@ -104,7 +104,7 @@ pub async fn unknown_kinds(call: Call) -> Reply<Json<UnknownKinds>> {
     Ok(Json(UnknownKinds { unknown_kinds }))
 }
 
-/// Writes JSON that takes about `bytes` off the I/O threads, and keeps the permit for as long as it lives.
+/// Writes JSON, which may be packed and takes about `bytes`, off the I/O threads, and keeps the permit for as long as it lives.
 pub(super) async fn render(
     mut permit: Permit,
     bytes: usize,
@@ -120,9 +120,19 @@ pub(super) async fn render(
         }
     }
     permit.resize_to_finish(query_places(bytes))?;
-    let (json, mut permit) = permit.run_aside(move || Ok(write())).await?;
+    let write = move || Ok(write()).map(|json| (unpacked_len(&json), json));
+    let ((unpacked_len, json), mut permit) = permit.run_aside(write).await?;
     permit.resize_to_finish(query_places(json.len()))?;
-    Ok(([(CONTENT_TYPE, Format::Json.media_type())], Bytes::from_owner(Rendered { json, _permit: permit })))
+    let json = Bytes::from_owner(Rendered { json, _permit: permit });
+    let body = match unpacked_len {
+        None => Body::from(json),
+        Some(_) => Body::from_stream(in_turns(iter(unpack(json).map(Ok)))),
+    };
+    Ok((
+        [(CONTENT_TYPE, Format::Json.media_type())],
+        unpacked_len.map(|length| [(CONTENT_LENGTH, length)]),
+        body,
+    ))
 }
 
 #[cfg(test)]

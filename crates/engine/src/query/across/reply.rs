@@ -10,6 +10,7 @@ use rootline_protocol::{Format, Result, Rows, reply};
 
 use super::large::{LargePart, OWN_BYTES};
 use super::survey::Survey;
+use crate::query::reply::unpacked;
 
 /// A reply's bytes. Nothing follows an error, so a reply that fails never looks whole.
 pub type Chunks = BoxStream<'static, Result<Bytes>>;
@@ -54,7 +55,7 @@ impl Survey {
         let encode = move || {
             let mut rows = Rows::default();
             lists.into_iter().for_each(|list| rows.extend_from(&list, 0..list.len()));
-            if rows.is_empty() { Bytes::new() } else { reply::encode_part(plain(format), &rows) }
+            if rows.is_empty() { Bytes::new() } else { reply::pack_part(plain(format), &rows) }
         };
         self.queries.runtime.compute(bytes, encode).await
     }
@@ -82,7 +83,7 @@ pub fn chunks(parts: BoxStream<'static, Result<Part>>, format: Format) -> Chunks
         let (next, rest) = all.into_future().await;
         next.transpose().map(|next| next.map(|chunk| (chunk, rest)))
     };
-    stream::try_unfold(all.boxed(), until_an_error).boxed()
+    unpacked(stream::try_unfold(all.boxed(), until_an_error).boxed(), format)
 }
 
 /// The compact format is for paths alone.
