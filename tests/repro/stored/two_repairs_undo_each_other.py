@@ -8,8 +8,6 @@ Expected: both end within 30 s, and the tree is sound.
 --control starts one.
 """
 
-# Open: Two runs of `verify --repair` at once revoke each other's jobs, and take minutes or fail.
-
 import rig_arrow
 from rig_store import *
 

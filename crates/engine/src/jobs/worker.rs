@@ -121,6 +121,8 @@ pub struct Worker<T: Root> {
     storage: Arc<Storage>,
     folder: Folder,
     holder: u64,
+    /// Others claim as the same holder.
+    is_shared: bool,
     jobs: BTreeMap<ClaimId, Job<T>>,
     /// When each claim was first seen.
     seen: BTreeMap<ClaimId, Instant>,
@@ -142,7 +144,20 @@ enum Job<T: Root> {
 impl<T: Root> Worker<T> {
     pub fn new(storage: Arc<Storage>, folder: Folder, holder: u64) -> Self {
         let collector = Collector::new(storage.clone(), folder);
-        Worker { storage, folder, holder, jobs: BTreeMap::new(), seen: BTreeMap::new(), collector }
+        Worker {
+            storage,
+            folder,
+            holder,
+            is_shared: false,
+            jobs: BTreeMap::new(),
+            seen: BTreeMap::new(),
+            collector,
+        }
+    }
+
+    /// One of several that claim as this `holder`. It takes the others for other members, and has one job at a time.
+    pub fn sharing(storage: Arc<Storage>, folder: Folder, holder: u64) -> Self {
+        Worker { is_shared: true, ..Worker::new(storage, folder, holder) }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -181,6 +196,7 @@ impl<T: Root> Worker<T> {
         self.note_claims(known);
         let (storage, deleted) = (self.storage.clone(), self.collector.deleted());
         let (holder, seen, mine, mut tokens) = (self.holder, &self.seen, &mut self.jobs, Vec::new());
+        let is_shared = self.is_shared;
         let mut change = |root: &mut T, is_rehearsal: bool| {
             // Until the last of it is gone, that alone is not worth a swap.
             if !is_rehearsal || deleted >= root.jobs().garbage_positions().end {
@@ -199,11 +215,18 @@ impl<T: Root> Worker<T> {
                     _ => {}
                 }
             }
-            root.jobs_mut().revoke(|claim| match claim.holder == holder {
-                true => !mine.contains_key(&claim.id()) && !tokens.contains(&claim.token),
-                false => is_lost(claim, seen.get(&claim.id()).map_or(Duration::ZERO, Instant::elapsed)),
+            let is_own = |claim: &Claim<T::Work>, tokens: &[u64]| {
+                mine.contains_key(&claim.id()) || tokens.contains(&claim.token)
+            };
+            root.jobs_mut().revoke(|claim| {
+                match claim.holder == holder && (!is_shared || is_own(claim, &tokens)) {
+                    true => !is_own(claim, &tokens),
+                    false => is_lost(claim, seen.get(&claim.id()).map_or(Duration::ZERO, Instant::elapsed)),
+                }
             });
-            while let Some(work) = next(root) {
+            while !(is_shared && root.jobs().claims.iter().any(|claim| is_own(claim, &tokens)))
+                && let Some(work) = next(root)
+            {
                 tokens.push(storage.runtime.random());
                 root.jobs_mut().catch_up(storage.runtime.unix_ms());
                 root.jobs_mut().claim(tokens[tokens.len() - 1], holder, work);

@@ -24,6 +24,8 @@ use crate::skiptree::Link;
 /// Of every repairer's claims. No roster says whether one is alive, so builders revoke them by their age.
 pub const HOLDER: u64 = 0;
 pub const LONGEST_JOB: Duration = Duration::from_secs(60);
+/// After this, another repairer that is taking a file out is given up for dead.
+const LONGEST_PRUNING: Duration = Duration::from_secs(10);
 const TURN: Duration = Duration::from_secs(1);
 
 pub struct Repairer {
@@ -34,7 +36,11 @@ pub struct Repairer {
 
 impl Repairer {
     pub fn new(tree: Arc<Tree>, peers: Arc<dyn Peers>) -> Self {
-        Repairer { worker: Worker::new(tree.storage.clone(), Folder::Levels(tree.id), HOLDER), tree, peers }
+        Repairer {
+            worker: Worker::sharing(tree.storage.clone(), Folder::Levels(tree.id), HOLDER),
+            tree,
+            peers,
+        }
     }
 
     /// Builds these nodes' spans afresh. `lost` is the count and the bytes of the files that are gone.
@@ -48,13 +54,15 @@ impl Repairer {
         self.run(Work::Lists { level, files: Vec::new() }, |_, _| false, |_| true, start).await
     }
 
-    /// Takes a damaged file or list out of the root's `segment`.
+    /// Takes a damaged file or list out of the root's `segment`, unless another repairer is at that.
     ///
     /// A builder's merge of it is revoked: it fails on the damage for minutes, and is claimed anew each time.
     pub async fn prune(&mut self, level: usize, segment: u64, damaged: u64) -> Result<()> {
         let merge = Merge::Prune { segment, damaged: vec![damaged] };
         let is_claim = |claim: &Claim<Work>| matches!(&claim.work, Work::Merge { merge, .. } if merge.inputs().contains(&segment));
-        let gives_way = |claim: &Claim<Work>, _| is_claim(claim);
+        let gives_way = |claim: &Claim<Work>, seen| {
+            is_claim(claim) && (claim.holder != HOLDER || seen >= LONGEST_PRUNING)
+        };
         let is_free = |manifest: &LevelsManifest| {
             manifest.levels[level].table.segments().any(|held| held.name == segment)
                 && !manifest.jobs.claims.iter().any(is_claim)
@@ -99,8 +107,7 @@ impl Repairer {
         while work.is_some() || !self.worker.is_idle() {
             let (known, work) = (tree.levels_manifest.reload(&Trace::default()).await?, work.take());
             let next = |manifest: &LevelsManifest| {
-                let has_claimed = manifest.jobs.claims.iter().any(|claim| claim.holder == HOLDER);
-                work.clone().filter(|_| manifest.has_begun() && !has_claimed && may_claim(manifest))
+                work.clone().filter(|_| manifest.has_begun() && may_claim(manifest))
             };
             let is_lost = |claim: &Claim<Work>, seen| work.is_some() && gives_way(claim, seen);
             if let Some(manifest) = self.worker.update(&known, is_lost, next, start).await? {

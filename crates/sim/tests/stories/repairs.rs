@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use rootline_engine::{Settings, TableSettings};
@@ -452,6 +452,30 @@ fn busy_builders_let_a_slow_repair_finish() {
         assert_eq!(found.unwrap().level_problems, [""; 0]);
         assert_intact(&tree).await;
         assert!(exists(&world, &first.key), "its first job was revoked");
+    });
+}
+
+#[test]
+fn two_repairs_leave_each_others_jobs_alone() {
+    stories(0..2, |world| async move {
+        let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
+        spoil(&world, &in_use(&tree, pen.leaf(), Object::Spans).await[0], true);
+        let is_first = AtomicBool::new(true);
+        let upload = world.store.trap_all(Mishap::SlowRequest, move |request| {
+            request.writes(Object::Spans) && is_first.swap(false, Relaxed)
+        });
+        let overtake = async {
+            let upload_began = upload.sprung().await;
+            assert_eq!(tree.cluster.repair("main").await.unwrap().level_problems, [""; 0]);
+            upload.release();
+            upload_began
+        };
+        let (found, first) = futures::join!(tree.cluster.repair("main"), overtake);
+        assert_eq!(found.unwrap().level_problems, [""; 0]);
+        fall_silent(&tree.cluster).await;
+        assert!(exists(&world, &first.key), "its job was revoked");
+        assert_served_by_levels(&tree, pen.leaf()).await;
+        assert_intact(&tree).await;
     });
 }
 

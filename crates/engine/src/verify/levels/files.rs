@@ -26,7 +26,7 @@ use crate::store::Fetched;
 use crate::verify::Verification;
 
 const FILES_IN_FLIGHT: usize = 8;
-/// A merge that has claimed a damaged file's segment is waited for this many times.
+/// Another repair that has claimed a damaged file's segment is waited for this many times.
 const PRUNE_ATTEMPTS: u32 = 30;
 const PRUNE_PAUSE: Duration = Duration::from_secs(1);
 
