@@ -2,10 +2,9 @@
 `cp --recursive` do: the copy's objects replace their later versions, and later objects stay. Partitions that were first written after the
 copy keep their nodes, whose parent is gone. Counts include them with status 200, their paths are `corrupt`, and `backup` saves them and exits with 0.
 
-Promises: deploying.md, Copying the whole prefix: "To go back to such a copy, stop every node and every writer, and start the nodes on it",
-"the nodes serve what the copy holds". X1 (no node is counted without its ancestors), R4 (a backup has none).
-Cause: nothing ties one partition's manifest to another's, and the manual does not say that the prefix must be emptied first.
-Expected: the copy's answer, or `corrupt`. Or the manual says to delete what the copy lacks.
+Promises: X1 (no node is counted without its ancestors), R4 (a backup has none). deploying.md, Copying the whole prefix, says to empty it first.
+Cause: nothing ties one partition's manifest to another's.
+Expected: the copy's answer, or `corrupt`.
 --control deletes what the copy lacks.
 """
 
