@@ -9,7 +9,7 @@ acknowledgements [waited for the record of the log's end](bug-last-slots-lost-wi
 
 **Fix.** Each part holds without the other.
 
-- A partition's garbage and a dropped tree stay for `--replica-lag`, 15 minutes by default. A younger copy has the merge or the drop, so it does not need the file. The levels keep 12 s, since they can be built again.
+- A partition's garbage stays for `--replica-lag`, 15 minutes by default. A younger copy has the merge, so it does not need the file. The levels keep 12 s, since they can be built again.
 - The collector reads a live partition's file before its delete, reads the manifest after it, and puts the file back if the store needs it. A node that has stopped waits up to 7 s for that before it exits.
   It puts back only slots that the copy's record covers, since others would be strays.
 
@@ -24,7 +24,10 @@ acknowledgements [waited for the record of the log's end](bug-last-slots-lost-wi
 
 **Conditional deletes.** `If-Match` passes, since the copy has the same bytes. The file would have to be rewritten first, with other bytes, and `object_store` offers no conditional delete. To overwrite it with nothing, conditionally, leaves a key whose delete is as blind.
 
-**Left** (`delete_outlives_its_collector_in_an_old_copy`): a copy that is older than `--replica-lag`, with a node that ends before it has put the file back, or with a dropped tree, which is not read back.
+**Left** (`delete_outlives_its_collector_in_an_old_copy`): a copy that is older than `--replica-lag`, with a node that ends before it has put the file back.
+
+**Dropped trees waited too, at first.** The tests did not notice, since their rig had been given a lag of 12 s. At the default, `delete_markers_stop_backups` failed: a drop freed nothing for 15 minutes, where 0.4.0 took seconds.
+The wait saved only a tree whose deletion its operator had asked for, so it was taken out, and that script runs at the default. A copy that lacks the drop may show that tree as `corrupt`.
 
 **Proof, for a node that ends.** A store of bounded size must delete the slot's key some time, and that request has the same effect on every copy with the key. Take a copy from just after the commit: it has the nodes nowhere else. Whatever the node saved since is in
 the old store or in its memory, and both are gone. So no wait covers every copy, and each wait covers all that are younger.

@@ -56,7 +56,8 @@ def walk_markers(method, path, headers):
 versioned, failed = Proxy(store, walk_markers).url, []
 for name in ["query0", "compact0"]:
     c.stop(name, signal.SIGTERM)
-query, compact = (Node(role, "s3://rootline", versioned) for role in ["query", "compact"])
+default_lag = {**KEYS, "ROOTLINE_REPLICA_LAG": "900"}
+query, compact = (Node(role, "s3://rootline", versioned, default_lag) for role in ["query", "compact"])
 
 code, said = run(
     "backup",

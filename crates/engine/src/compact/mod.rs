@@ -337,8 +337,7 @@ impl Compactor {
         // The owner's other attempts may still be landing, so wait for those first.
         let compactor = self.clone();
         self.storage.runtime.spawn(async move {
-            let _retried_by_the_chore =
-                collect::collect_stragglers(compactor.storage.clone(), key, None).await;
+            let _retried_by_the_chore = collect::collect_stragglers(compactor.storage.clone(), key).await;
             compactor.request(Chore::Retire { tree: name });
         });
         Ok(())
@@ -347,18 +346,14 @@ impl Compactor {
     async fn retire(&self, name: &str) -> Result<()> {
         let (store, path) = (&self.storage.store, names::descriptor(name));
         lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
-        let (retired, seen) =
-            (store.load::<Descriptor>(&path, &Trace::default()).await?.retired, Instant::now());
-        for old in retired {
+        for old in store.load::<Descriptor>(&path, &Trace::default()).await?.retired {
             let partitions = (0..old.partitions).map(|number| PartitionKey { tree: old.id, number });
-            let collect = |key| collect::collect_dropped(&self.storage, name, key, seen);
+            let collect = |key| collect::collect_dropped(&self.storage, name, key);
             let had_claims = try_join_all(partitions.clone().map(collect)).await?;
             collect::collect_derived(&self.storage, old.id).await?;
             let with_jobs = partitions.zip(had_claims).filter(|(_, had_claims)| *had_claims);
-            try_join_all(
-                with_jobs.map(|(key, _)| collect::collect_stragglers(self.storage.clone(), key, Some(seen))),
-            )
-            .await?;
+            try_join_all(with_jobs.map(|(key, _)| collect::collect_stragglers(self.storage.clone(), key)))
+                .await?;
             let forget = |descriptor: &mut Descriptor| {
                 if let Some(first) = descriptor.retired.iter().position(|retired| *retired == old) {
                     descriptor.retired.remove(first);

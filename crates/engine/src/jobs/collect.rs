@@ -10,7 +10,7 @@ use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use rootline_protocol::{Error, Result};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 
 use super::gate::Gate;
 use crate::base::Trace;
@@ -28,19 +28,14 @@ const FENCE_BYTES: u32 = 96;
 /// Where the search for orphans stands in a manifest that is about to be closed. A live one only searches on from there.
 const CLOSING: &str = "closing";
 
-/// Empties a partition of a tree that was `seen` dropped under this `name`. Its fences and its closed manifest stay, to
-/// stop stalled writers.
+/// Empties a partition of a tree that was dropped under this `name`. Its fences and its closed manifest stay, to stop
+/// stalled writers.
 ///
 /// Closing forgets the runs, and the write may reach a store that has gone back to before the drop. So it replaces
 /// only a version of the manifest that is younger than the drop.
 ///
 /// Says whether a job had a claim, and so may have an upload on its way.
-pub async fn collect_dropped(
-    storage: &Arc<Storage>,
-    name: &str,
-    key: PartitionKey,
-    seen: Instant,
-) -> Result<bool> {
+pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionKey) -> Result<bool> {
     let (store, path) = (&storage.store, key.manifest());
     let announce = |manifest: &mut Manifest| {
         if !manifest.closed {
@@ -59,22 +54,13 @@ pub async fn collect_dropped(
         Ok(())
     };
     store.swap(&path, close).await?;
-    empty(storage, key, seen).await.map(|()| had_claims)
+    empty(storage, key).await.map(|()| had_claims)
 }
 
-/// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied. Without the time at which it
-/// was `seen` dropped, it counts from now.
-pub async fn collect_stragglers(
-    storage: Arc<Storage>,
-    key: PartitionKey,
-    seen: Option<Instant>,
-) -> Result<()> {
+/// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.
+pub async fn collect_stragglers(storage: Arc<Storage>, key: PartitionKey) -> Result<()> {
     sleep(storage.settings.store_deadline).await;
-    if is_closed(&storage, key).await? {
-        empty(&storage, key, seen.unwrap_or_else(Instant::now)).await
-    } else {
-        Ok(())
-    }
+    if is_closed(&storage, key).await? { empty(&storage, key).await } else { Ok(()) }
 }
 
 pub async fn is_closed(storage: &Storage, key: PartitionKey) -> Result<bool> {
@@ -108,7 +94,7 @@ pub async fn collect_packs(storage: &Arc<Storage>, key: PartitionKey) -> Result<
 }
 
 /// Goes on until a listing finds nothing to delete: jobs may still be uploading.
-async fn empty(storage: &Arc<Storage>, key: PartitionKey, seen_dropped: Instant) -> Result<()> {
+async fn empty(storage: &Arc<Storage>, key: PartitionKey) -> Result<()> {
     let folder = key.folder();
     let is_doomed = |object: ObjectMeta| async move {
         match folder.file_at(&object.location) {
@@ -116,8 +102,7 @@ async fn empty(storage: &Arc<Storage>, key: PartitionKey, seen_dropped: Instant)
             None => Ok(object.location == key.watermark()),
         }
     };
-    let settings = &storage.settings;
-    sleep_until((Instant::now() + settings.collection_grace).max(seen_dropped + settings.replica_lag)).await;
+    sleep(storage.settings.collection_grace).await;
     while delete_listed(storage, (key, Needs::Drop), &folder.path(), folder.path(), is_doomed).await? {}
     Ok(())
 }

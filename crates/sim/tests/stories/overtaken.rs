@@ -136,32 +136,24 @@ fn files_that_overtaken_deletes_take_from_a_copy_are_put_back() {
 /// Nobody is left to put anything back.
 #[test]
 fn no_delete_harms_a_replica_whose_lag_is_allowed() {
-    for drops in [false, true] {
-        stories(0..2, |world| async move {
-            let (cluster, tree) = scene_with(&world, [1, 1, 1], with_replica()).await;
-            let mut pen = Pen::start(&tree, 5).await;
-            let (copy, lag) = (Backup::of(&tree), with_replica().replica_lag);
-            let held = hold(&world, "compact-0", |request| {
-                deletes(Object::Slot)(request) || deletes(Object::Data)(request)
-            });
-            let began = Instant::now();
-            pen.write_slowly(4).await;
-            if drops {
-                cluster
-                    .call("query-0", |node| async move { node.drop_tree("main", None).await })
-                    .await
-                    .unwrap();
-            }
-            sleep_until(began + lag).await;
-            cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
-            copy.restore(&tree);
-            held.release();
-            wait(1.0).await;
-            cluster.restart_all().await;
-            read_back(&tree).await;
-            assert_verified(&tree).await;
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], with_replica()).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let (copy, lag) = (Backup::of(&tree), with_replica().replica_lag);
+        let held = hold(&world, "compact-0", |request| {
+            deletes(Object::Slot)(request) || deletes(Object::Data)(request)
         });
-    }
+        let began = Instant::now();
+        pen.write_slowly(4).await;
+        sleep_until(began + lag).await;
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        copy.restore(&tree);
+        held.release();
+        wait(1.0).await;
+        cluster.restart_all().await;
+        read_back(&tree).await;
+        assert_verified(&tree).await;
+    });
 }
 
 #[test]
@@ -180,7 +172,7 @@ fn garbage_waits_for_a_replica_at_no_cost_in_requests_and_is_then_collected() {
         wait(lag).await;
         assert_no_garbage(&cluster, &[&tree]).await;
         cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
-        wait(lag + 30.0).await;
+        wait(30.0).await;
         assert_no_garbage(&cluster, &[]).await;
     });
 }
