@@ -147,7 +147,15 @@ def test_a_list_of_nodes_does_not_stay_under_a_count_of_none(
 
 
 def test_the_later_ending_in_a_name_counts_unless_it_is_denied(visit: Visit, tree: rootline.Tree) -> None:
-    crashes = ["asserted", "errored", "failing", "opt_pass_crash", "panicking", "pass_failed"]
+    crashes = [
+        "asserted",
+        "case_no_3_failed",
+        "errored",
+        "failing",
+        "opt_pass_crash",
+        "panicking",
+        "pass_failed",
+    ]
     passes = ["assert_ok", "crash_test_ok", "passed_assertion", "passed_without_errors"]
     with tree.writer() as w:
         root = w.append(None, [("log", "")])
@@ -155,4 +163,4 @@ def test_the_later_ending_in_a_name_counts_unless_it_is_denied(visit: Visit, tre
             w.append(root, [(kind, "")])
     expect(visit(f"{tree.name}/groups").locator(".group .kind")).to_have_text(crashes)
     share = visit(f"{tree.name}/path/{root}").locator(".outcome-lane .total[title]")
-    expect(share).to_have_attribute("title", re.compile("6 of 10"))
+    expect(share).to_have_attribute("title", re.compile("7 of 11"))

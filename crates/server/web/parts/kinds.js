@@ -20,7 +20,7 @@ const CRASH_NAME = new RegExp(`^(${CRASH_NAMES.join("|")})$`, "i");
 const ASSERTION = /^assert(ed|s|ing|ions?)?$/;
 const PASS = /^(pass(ed|es)?|ok|success|succeeded)$/;
 /** As in `not_ok` and `passed_without_errors`. */
-const DENIED = /(?<![a-z])(no|not|without)[^a-z]+[a-z]+/g;
+const DENIED = /(?<![a-z])(no|not|without)[^a-z\d]+[a-z]+/g;
 
 /**
  * Where the name last has such a word, or -1. Whole words count, as in `node_crash`, `AssertionError` and `IOError`,
