@@ -119,7 +119,7 @@ async fn an_append_that_is_given_up_sends_no_more() {
     let batch = EncodedBatch { ids: BATCH, format: Format::Json, body: vec![0; BYTES].into() };
     let under_way = async {
         let socket = frozen.accept().await.unwrap().0;
-        socket.readable().await.unwrap();
+        socket.peek(&mut [0]).await.unwrap();
         socket
     };
     let mut socket = tokio::select! {

@@ -202,7 +202,7 @@ mod tests {
             upload.header("content-length", BYTES).body(PutPayload::from(vec![0; BYTES]).into()).unwrap();
         let under_way = async {
             let socket = store.accept().await.unwrap().0;
-            socket.readable().await.unwrap();
+            socket.peek(&mut [0]).await.unwrap();
             socket
         };
         let connector = Connector::new(crate::Limits::MOST_STORE_READS, 1);

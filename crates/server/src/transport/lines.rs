@@ -143,7 +143,7 @@ mod tests {
             (Lines::new(crate::TlsArgs::default().for_calling().unwrap(), 8), Bytes::from(vec![0; 64 << 20]));
         let under_way = async {
             let socket = frozen.accept().await.unwrap().0;
-            socket.readable().await.unwrap();
+            socket.peek(&mut [0]).await.unwrap();
             socket
         };
         let _unread = tokio::select! {
