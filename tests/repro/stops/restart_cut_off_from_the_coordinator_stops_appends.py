@@ -10,8 +10,6 @@ Cause: heartbeats and probes take no detour (engine/src/cluster/messenger.rs, `a
 Expected: appends resume after the restart. --control has the cut and no restart.
 """
 
-# Open: If the only ingest node restarts while the coordinator alone cannot call it, all appends fail until that link is back.
-
 import contextlib
 import glob
 import socket

@@ -14,6 +14,7 @@ use super::balance::Balancer;
 use super::health::{Health, Signs};
 use super::messages::{Plan, Report};
 use super::pulse::Pulse;
+use super::roster::last_resorts;
 use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, LATE_AFTER, MINORITY_PATIENCE, PROMPT, probation};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
@@ -226,13 +227,25 @@ impl Coordinator {
         for Watch { member, pulse, .. } in self.watches.values() {
             let earlier = roster.seats.iter().find(|seat| seat.member.url == member.url);
             let is_taken = earlier.is_some_and(|seat| seat.member == *member || self.answers(&seat.member));
-            if pulse.has_answered && self.answers(member) && !self.is_leaving(roster, member) && !is_taken {
+            let is_heard = pulse.has_answered && self.answers(member);
+            let is_heir = earlier.is_some_and(|seat| self.inherits(roster, member, &seat.member));
+            if (is_heard || is_heir) && !self.is_leaving(roster, member) && !is_taken {
                 let strikes = earlier.map_or(0, |seat| seat.strikes.saturating_add(seat.is_serving.into()));
-                let is_serving = strikes.saturating_sub(usual_strikes(roster, member)) <= 1;
+                let is_serving = is_heard && strikes.saturating_sub(usual_strikes(roster, member)) <= 1;
                 roster.seats.retain(|seat| seat.member.url != member.url);
                 roster.seats.push(Seat { member: member.clone(), is_serving, strikes });
             }
         }
+    }
+
+    /// The last of a role keeps its work where the coordinator cannot call it, and so does its next life.
+    fn inherits(&self, roster: &StoredRoster, member: &Member, earlier: &Member) -> bool {
+        let [calls, earlier_calls] = [member, earlier].map(|life| self.of(life).pulse.is_calling());
+        calls
+            && !earlier_calls
+            && !self.answers(member)
+            && member.role == earlier.role
+            && last_resorts(roster).contains(earlier)
     }
 
     /// Ends the suspension of those that have proven themselves, or are needed.
@@ -254,11 +267,7 @@ impl Coordinator {
 
     /// The last of a role keeps its seat: clients may still reach it.
     fn forget(&self, roster: &mut StoredRoster) {
-        let last_seats = roster.seats.iter().rev().unique_by(|seat| seat.member.role);
-        let last_resorts = last_seats
-            .filter(|seat| roster.serving().all(|member| member.role != seat.member.role))
-            .map(|seat| seat.member.id)
-            .collect_vec();
+        let last_resorts = last_resorts(roster).map(|member| member.id).collect_vec();
         roster.seats.retain_mut(|seat| {
             let watch = self.of(&seat.member);
             if watch.has_been_well_for(FORGIVEN_AFTER) {

@@ -128,7 +128,7 @@ impl Messenger {
 
     /// Answers [`Request::Relay`]. Only members are called, since the call carries this node's token.
     pub async fn relay(&self, url: &str, call: Bytes) -> Result<Reply> {
-        if !self.0.roster.lock().serving().iter().any(|member| member.url == url) {
+        if !self.0.roster.lock().gives_work_at(url) {
             return Err(Error::unavailable(format!("{url} is not a serving member")));
         }
         decode(url, &self.send(&Way::Direct, url, call, Urgency::Usual, RELAY_PATIENCE).await?)

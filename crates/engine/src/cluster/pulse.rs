@@ -59,6 +59,10 @@ impl Pulse {
         self.called = Some(Instant::now());
     }
 
+    pub fn is_calling(&self) -> bool {
+        self.called.is_some_and(|called| called.elapsed() <= SILENT_AFTER)
+    }
+
     /// Time in which the observer itself stood still is not the other's silence.
     pub fn excuse(&mut self, stall: Duration) {
         self.heard = self.heard.map(|heard| Instant::now().min(heard + stall));
@@ -72,8 +76,7 @@ impl Pulse {
     /// The silence that is too long for this node, by its own record.
     pub fn patience(&self) -> Duration {
         let is_steady = self.is_known() && self.was_late.is_none_or(|late| late.elapsed() > STEADY_AFTER);
-        let is_mute = self.called.is_none_or(|called| called.elapsed() > SILENT_AFTER);
-        if is_steady && is_mute { SILENT_AFTER } else { 2 * SILENT_AFTER }
+        if is_steady && !self.is_calling() { SILENT_AFTER } else { 2 * SILENT_AFTER }
     }
 
     pub fn is_silent(&self) -> bool {

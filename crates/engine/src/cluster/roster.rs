@@ -34,14 +34,10 @@ pub struct Roster {
 impl Roster {
     pub fn new(stored: &StoredRoster) -> Self {
         let serving = stored.serving().sorted_by_key(|member| (member.role, &member.url));
-        let last_seats = stored.seats.iter().rev().map(|seat| &seat.member);
-        let last_resorts = last_seats
-            .unique_by(|member| member.role)
-            .filter(|last| stored.serving().all(|member| member.role != last.role));
         Roster {
             epoch: stored.epoch,
             serving: serving.len(),
-            members: serving.chain(last_resorts).cloned().collect(),
+            members: serving.chain(last_resorts(stored)).cloned().collect(),
             pins: stored.pins.clone(),
             placements: Mutex::default(),
         }
@@ -59,6 +55,10 @@ impl Roster {
     /// Whether this life of a node is given work.
     pub fn serves(&self, id: MemberId) -> bool {
         self.members.iter().any(|member| member.id == id)
+    }
+
+    pub(super) fn gives_work_at(&self, url: &str) -> bool {
+        self.members.iter().any(|member| member.url == url)
     }
 
     pub fn count(&self, role: Role) -> usize {
@@ -104,6 +104,12 @@ impl Roster {
         };
         (0..parts).map_while(place_one).collect()
     }
+}
+
+/// The last member of each role in which none serves.
+pub(super) fn last_resorts(stored: &StoredRoster) -> impl Iterator<Item = &Member> {
+    let last_seats = stored.seats.iter().rev().map(|seat| &seat.member).unique_by(|member| member.role);
+    last_seats.filter(|last| stored.serving().all(|member| member.role != last.role))
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ mod ids;
 mod keys;
 mod kinds;
 mod kit;
+mod last_resorts;
 mod late_writes;
 mod levels;
 mod lifecycle;
