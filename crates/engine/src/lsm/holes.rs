@@ -39,12 +39,13 @@ impl Partition {
     }
 
     pub async fn prove_even_if_closed(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
-        let (mut view, reached) = self.find_end(|beside| self.reached(beside), trace).await?;
-        if reached > view.end() {
+        let (mut view, mut end, reached) = self.find_end(|beside| self.reached(beside), trace).await?;
+        // Not the view's end: another reading may have passed a hole that was filled, and be short of the log's end.
+        if reached > end {
             // The slots between may have been written since the end was found.
-            view = self.prove_up_to_a_hole(trace).await?;
-            if reached > view.end() && !view.is_closed() {
-                return Err(self.hole_at(view.end()));
+            (view, end, _) = self.find_end(|_| ready(Ok(0)), trace).await?;
+            if reached > end && !view.is_closed() {
+                return Err(self.hole_at(end));
             }
         }
         Ok(view)

@@ -129,18 +129,18 @@ impl Partition {
         }
     }
 
-    /// A proven view, but for holes, and what `beside` has found after the log was read.
+    /// A proven view, but for holes; the slot that was found missing; and what `beside` has found after that.
     pub(super) async fn find_end<F: Future<Output = Result<u64>>>(
         self: &Arc<Self>,
         beside: impl Fn(Trace) -> F,
         trace: &Trace,
-    ) -> Result<(Arc<View>, u64)> {
+    ) -> Result<(Arc<View>, u64, u64)> {
         loop {
             let end = self.follow_log(trace).await?;
             let ((), reached) = try_join(self.reload_manifest(&trace.fork()), beside(trace.fork())).await?;
             let view = self.known();
             if view.manifest.floor <= end && (end <= view.end() || view.manifest.closed) {
-                return Ok((view, reached));
+                return Ok((view, end, reached));
             }
         }
     }

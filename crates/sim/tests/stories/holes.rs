@@ -425,3 +425,35 @@ fn what_the_store_lists_and_then_denies_is_not_taken_for_absent() {
         });
     }
 }
+
+/// The last slot is not acknowledged, so the record of the log's end does not cover it.
+#[test]
+fn a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 2, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        tree.describe("query-1").await.unwrap();
+        pen.write(1).await;
+        let (hole, acknowledged) = ([world.commits().pop().unwrap()], pen.write(1).await);
+        let record = hold(&world, "ingest-0", |request| request.writes(Object::LogEnd));
+        pen.attempt("ingest-0", 1);
+        record.sprung().await;
+        cluster.kill("ingest-0");
+        let (last, shown) = (world.commits().pop().unwrap(), pen.leaf());
+        tree.path("query-0", shown).await.unwrap();
+
+        let sound = lose(&world, &hole);
+        let proof = hold(&world, "query-1", |request| request.reads(Object::LogEnd));
+        let fill_the_gap = async {
+            proof.sprung().await;
+            wait(0.2).await;
+            put_back(&world, &hole, &sound);
+            let read = hold(&world, "query-1", move |request| request.key.as_ref() == last);
+            tree.path("query-1", acknowledged).await.unwrap();
+            proof.release();
+            wait(0.5).await;
+            read.release();
+        };
+        futures::join!(tree.path("query-1", shown), fill_the_gap).0.unwrap();
+    });
+}
