@@ -1,13 +1,14 @@
 //! The store loses one object for a while. Calls may get `corrupt` and nodes may stop, but no answer is wrong, and all
 //! is well once the object is put back.
 
+use object_store::PutMode;
 use rootline_engine::Node;
 use rootline_protocol::{NodeId, Result};
 
 use super::Stage;
 use crate::Cluster;
 use crate::layout::Object;
-use crate::world::World;
+use crate::world::{Request, World};
 
 /// The files of the levels have an incident of their own.
 const KINDS: [Object; 13] = {
@@ -43,12 +44,17 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     world.note(format_args!("== {key} is lost"));
     let (_, bytes) = world.store.bucket.lock().get(&key).expect("it was just listed");
     world.store.bucket.lock().delete(&key);
+    let earlier_requests = world.store.history.lock().len();
     let put_back = async {
         over.await;
         // Levels that are begun afresh take the old files for orphans.
         if Object::at(&key) != Some(Object::LevelsManifest) {
             world.note(format_args!("== {key} is put back"));
-            let (mut bucket, mode) = (world.store.bucket.lock(), object_store::PutMode::Create);
+            // A request from before the loss may have landed in its place. What nodes have written since must stay.
+            let writes_it = |request: &Request| request.is_write() && request.key.as_ref() == key;
+            let is_rewritten = world.store.history.lock()[earlier_requests..].iter().any(writes_it);
+            let mode = if is_rewritten { PutMode::Create } else { PutMode::Overwrite };
+            let mut bucket = world.store.bucket.lock();
             let _or_written_again = bucket.put(&key.as_str().into(), bytes, &mode, world.unix_ms());
             // It may have become garbage meanwhile.
             world.store.stragglers.lock().insert(key.clone());

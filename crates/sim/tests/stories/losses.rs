@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rootline_engine::{Node, Settings};
-use rootline_protocol::Code;
+use rootline_protocol::{Code, Role};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
-use rootline_sim::world::{Request, World};
+use rootline_sim::world::{Mishap, Request, World};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
@@ -30,7 +30,10 @@ struct Lost {
 
 impl Lost {
     fn first(world: &World, object: Object) -> Lost {
-        let key = world.stored(object).remove(0);
+        Lost::at(world, world.stored(object).remove(0))
+    }
+
+    fn at(world: &World, key: String) -> Lost {
         let mut bucket = world.store.bucket.lock();
         let bytes = bucket.get(&key).unwrap().1;
         bucket.delete(&key);
@@ -127,6 +130,61 @@ fn a_manifest_that_has_gone_back_costs_no_later_file() {
         wait(30.0).await;
         assert_all_exist(&world, &data);
         newer.put_back(&world);
+        assert_intact(&tree).await;
+    });
+}
+
+/// No request can be recalled, and the store takes this one as soon as its name is free.
+#[test]
+fn a_first_manifest_that_lands_in_a_lost_ones_place_gives_corrupt_and_costs_no_file() {
+    story(|world| async move {
+        let first = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Manifest));
+        let (tree, pen) = merged(&world).await;
+        let (cluster, data) = (&tree.cluster, world.stored(Object::Data));
+        *cluster.excuses_corrupt.lock() = true;
+        let lost = Lost::first(&world, Object::Manifest);
+        first.release();
+        world.store.all_writes_landed().await;
+        assert!(exists(&world, &lost.key));
+
+        cluster.restart_all().await;
+        let requests = world.store.requests_during(wait(30.0)).await;
+        assert!(!requests.iter().any(|request| request.writes(Object::Manifest)));
+        let error = tree.path("query-0", pen.leaf()).await.unwrap_err();
+        assert!(error.code == Code::Corrupt && error.message.contains(&lost.key), "{error:?}");
+        assert_all_exist(&world, &data);
+        lost.put_back(&world);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_verify_asks_for_the_fence() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        let cluster = &tree.cluster;
+        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        pen.attempt("ingest-0", 5);
+        let slot = commit.sprung().await.key.to_string();
+        cluster.kill("ingest-0");
+        // The manifest names only the last fence.
+        for _ in 0..2 {
+            let owner = cluster.add(Role::Ingest).await;
+            Pen::start(&tree, 5).await;
+            fall_silent(cluster).await;
+            cluster.kill(&owner);
+        }
+
+        let lost = Lost::at(&world, slot);
+        commit.release();
+        world.store.all_writes_landed().await;
+        assert_eq!(world.commits(), [&*lost.key]);
+        cluster.restart_all().await;
+        fall_silent(cluster).await;
+        let found = cluster.verify(tree.name).await.unwrap();
+        assert!(found.problems[0].starts_with("the fence before"), "{:?}", found.problems);
+        lost.put_back(&world);
+        assert!(tree.path("query-0", pen.leaf()).await.is_err_and(|error| error.code == Code::UnknownNode));
         assert_intact(&tree).await;
     });
 }
