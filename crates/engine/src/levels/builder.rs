@@ -179,7 +179,8 @@ impl Builder {
                 }
                 let takes =
                     |work: &Work| is_overdue || work.built_level().is_none() || idler(manifest).is_empty();
-                retries(manifest).next(me).or_else(|| schedule.next(manifest).filter(takes))
+                // New work first: a try needs no room, but would take that of a window.
+                schedule.next(manifest).filter(takes).or_else(|| retries(manifest).next(me))
             };
             let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
             match worker.update(&manifest, is_lost, next, start).await {

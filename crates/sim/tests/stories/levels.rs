@@ -756,6 +756,32 @@ fn branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_smal
 }
 
 #[test]
+fn tries_of_what_is_put_off_do_not_keep_new_nodes_from_their_spans() {
+    story(|world| async move {
+        let (tree, pen) = unbuilt_trunk(&world).await;
+        let is_runs = |key: &String| world.inspect(key).contains(" entries (");
+        let old = BTreeSet::from_iter(world.stored(Object::Data).into_iter().filter(is_runs));
+        world.store.trap_all(Mishap::CorruptRead, move |request| {
+            let is_in_a_block = request.range.as_ref().is_some_and(|range| range.start > 0);
+            request.is_from("compact-0") && is_in_a_block && old.contains(request.key.as_ref())
+        });
+        tree.cluster.restart("compact-0").await;
+        let mut branch = Pen::open(&tree, "query-0").await;
+        for fork in 0..40 {
+            branch.tip = Some(pen.leaf() - fork);
+            branch.write_alike(150, None, b"step").await;
+            wait(1.0).await;
+        }
+        for _ in 0..10 {
+            branch.tip = None;
+            branch.write_alike(600, None, b"step").await;
+            wait(8.0).await;
+            assert!(reads_of(&cold_path(&tree, branch.leaf()).await, Object::Spans) > 0);
+        }
+    });
+}
+
+#[test]
 fn a_list_of_nodes_that_is_missing_for_a_while_leaves_no_hole_in_the_levels() {
     story(|world| async move {
         let (tree, pen) = unbuilt_trunk(&world).await;
