@@ -19,6 +19,7 @@ use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged, lifecycle};
 use crate::cluster::{Address, Call, Command, Membership, Reply, Request};
 use crate::compact::Compactor;
+use crate::format::names::Folder;
 use crate::format::names::PartitionKey;
 use crate::format::record::Record;
 use crate::format::roster::Member;
@@ -394,7 +395,7 @@ impl Node {
     }
 
     async fn keep_house(self) {
-        let Parts { storage, catalog, membership, ingest, compactor, .. } = &*self.0;
+        let Parts { storage, catalog, membership, outbox, ingest, compactor, .. } = &*self.0;
         let mut swept_for = None;
         loop {
             let epoch = membership.roster().epoch;
@@ -402,6 +403,11 @@ impl Node {
                 compactor.sweep();
             }
 
+            for folder in storage.store.take_written_late() {
+                // A visit to a partition leads to one to the levels.
+                let number = if let Folder::Partition(key) = folder { key.number } else { 0 };
+                catalog.opened(folder.tree()).inspect(|tree| outbox.nudge(tree, Some(number)));
+            }
             catalog.forget_idle();
             ingest.forget_idle();
             ingest.owned().iter().for_each(|(tree, number)| compactor.look_at_own_log(tree, *number));

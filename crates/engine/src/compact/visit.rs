@@ -128,7 +128,11 @@ impl Visit<'_> {
             Duty::Keeper => !is_merged_elsewhere,
             Duty::Helper => self.may_take_large_job,
         };
-        self.has_news |= self.chore.as_ref().is_none_or(|chore| compactor.chores.take_requests(chore));
+        let is_requested = self.chore.as_ref().is_some_and(|chore| compactor.chores.take_requests(chore));
+        self.has_news |= is_requested || self.chore.is_none();
+        if is_requested {
+            self.search.outdate();
+        }
         let me = compactor.membership.me.id;
         let view = if duty == Duty::Owner {
             // It reminds others of their claims, which may stand only in an old manifest.

@@ -1,5 +1,6 @@
 //! Where each object lives.
 
+use itertools::Itertools;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -196,6 +197,15 @@ impl Folder {
 
     pub fn data(self, file: u64) -> FileKey {
         FileKey { folder: self, name: FileName::Data(file) }
+    }
+
+    /// `None` unless the path is a file's.
+    pub fn of_file(path: &Path) -> Option<Folder> {
+        let [_, tree, part] = path.as_ref().split('/').next_array()?;
+        let tree = u64::from_str_radix(tree, 16).ok()?;
+        let folder =
+            part.parse().map_or(Folder::Levels(tree), |number| PartitionKey { tree, number }.folder());
+        Some(folder.file_at(path)?.folder)
     }
 
     /// The file that a listed path stands for.

@@ -49,6 +49,11 @@ impl Search {
         self.running.is_some()
     }
 
+    /// A file may have come since the last search began.
+    pub fn outdate(&mut self) {
+        self.covers = None;
+    }
+
     /// Whether the `root` has settled and been searched since. Starts a search if one is due.
     pub fn is_over<T: Root>(&mut self, root: &T, is_settled: bool) -> bool {
         if let Some(running) = &mut self.running {

@@ -13,6 +13,7 @@ mod suspects;
 mod traffic;
 mod witness;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -27,6 +28,7 @@ pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
+use parking_lot::Mutex;
 pub use replace::Examined;
 pub use replies::Throttling;
 use replies::found;
@@ -43,7 +45,7 @@ use crate::base::metrics::{Metrics, Verb};
 use crate::base::runtime::Runtime;
 use crate::base::{Settings, Trace};
 use crate::format::file::Extent;
-use crate::format::names::FileKey;
+use crate::format::names::{FileKey, Folder};
 use crate::format::record::Versioned;
 
 /// An object is damaged once this many reads in a row fail their checksum.
@@ -61,6 +63,7 @@ struct Inner {
     objects: Arc<dyn ObjectStore>,
     traffic: Traffic,
     suspects: Suspects,
+    written_late: Mutex<BTreeSet<Folder>>,
 }
 
 pub struct Fetched {
@@ -74,6 +77,7 @@ impl Store {
             objects,
             traffic: Traffic::new(runtime, settings, role),
             suspects: Suspects::default(),
+            written_late: Mutex::default(),
         }))
     }
 
@@ -220,6 +224,11 @@ impl Store {
         Err(Code::Conflict.error(format!("{path} is there already with other content, and is left as it is")))
     }
 
+    /// Where, since the last call, the loser of a race has created a file. The winner's may have been collected by then.
+    pub fn take_written_late(&self) -> BTreeSet<Folder> {
+        std::mem::take(&mut self.0.written_late.lock())
+    }
+
     /// One request for each object, so that a failure repeats only that one. S3 charges for none.
     pub async fn delete(&self, paths: &[Path]) -> Result<()> {
         self.delete_if(paths, |_| ready(Ok(true))).await.map(drop)
@@ -316,7 +325,7 @@ impl Store {
                 Err(error) => return self.explain_failed_get(&path, extent, error).await,
             };
         let meta = reply.meta.clone();
-        let bytes = reply.bytes().await?;
+        let bytes = traffic::watched(reply).bytes().await?;
         self.metrics().count_read_bytes(bytes.len());
         trace.count_bytes(bytes.len());
         Ok(Some(Fetched { bytes, meta }))
@@ -349,7 +358,12 @@ impl Store {
         self.metrics().count_request(Verb::Put);
         self.metrics().count_written_bytes(bytes.len());
         match self.0.objects.put_opts(&path, bytes.into(), mode.into()).await {
-            Ok(written) => Ok(Some(written.into())),
+            Ok(written) => {
+                if traffic::has_lost_its_race() {
+                    self.0.written_late.lock().extend(Folder::of_file(&path));
+                }
+                Ok(Some(written.into()))
+            }
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }

@@ -1,12 +1,12 @@
-//! A write lands in a dropped tree after that was emptied.
+//! A write lands in a dropped tree after that was emptied, or in a live one after its file was collected.
 
 use std::time::Duration;
 
 use rootline_engine::Settings;
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
-use rootline_sim::workload::assert_no_garbage;
-use rootline_sim::world::Verb;
+use rootline_sim::workload::{assert_no_garbage, fall_silent};
+use rootline_sim::world::{Mishap, Verb};
 
 use crate::kit::*;
 
@@ -65,5 +65,54 @@ fn a_late_record_of_a_logs_end_is_collected() {
         assert!(exists(&world, &record));
         wait(100.0).await;
         assert!(!exists(&world, &record));
+    });
+}
+
+#[test]
+fn a_write_that_its_copy_has_overtaken_is_collected_again() {
+    for object in [Object::Slot, Object::Data] {
+        story(|world| async move {
+            // As by default, a tree stays open for longer than a request.
+            let settings = Settings { idle_after: Duration::from_secs(120), ..patient() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            fall_silent(&cluster).await;
+            let first = world.store.trap_next(Mishap::SlowRequest, move |request| request.writes(object));
+            pen.write_slowly(12).await;
+            fall_silent(&cluster).await;
+            let file = first.sprung().await.key;
+            assert!(!exists(&world, &file));
+
+            first.release();
+            world.store.all_writes_landed().await;
+            wait(0.001).await;
+            assert!(exists(&world, &file));
+            fall_silent(&cluster).await;
+            assert_no_garbage(&cluster, &[&tree]).await;
+        });
+    }
+}
+
+#[test]
+fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], patient()).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        let first = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Slot));
+        let listing = world.store.trap_all(Mishap::SlowReply, |request| {
+            request.verb == Verb::List && request.key.filename() == Some("0")
+        });
+        pen.write(5).await;
+        let slot = first.sprung().await.key;
+        listing.sprung().await;
+        wait(2.0).await;
+        assert!(!exists(&world, &slot));
+
+        first.release();
+        wait(3.0).await;
+        listing.release();
+        fall_silent(&cluster).await;
+        assert_no_garbage(&cluster, &[&tree]).await;
     });
 }

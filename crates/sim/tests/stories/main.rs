@@ -43,6 +43,7 @@ mod restores;
 mod rival_restores;
 mod second_records;
 mod slow_appends;
+mod slow_links;
 mod strangers;
 mod streaming;
 mod tails;

@@ -18,6 +18,12 @@ const CREDIT_A_SECOND: f64 = 250e3;
 
 tokio::task_local! {
     pub static IS_COPY: bool;
+    pub static HAS_LOST: ();
+}
+
+/// Whether another attempt has already answered the request that this task is making.
+pub fn has_lost_its_race() -> bool {
+    HAS_LOST.try_get().is_ok()
 }
 
 /// Tells a store's client that the request which it is sending need not be sent.

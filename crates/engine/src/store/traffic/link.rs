@@ -31,6 +31,8 @@ const SLOW_LOOKUP: Duration = Duration::from_secs(2);
 const LEAST_FOR_LOOKUPS: usize = 1 << 20;
 /// A smaller commit or lookup never waits, and its time says little of the link.
 const LARGE_BYTES: usize = 64 << 10;
+/// What the slowest link moves in a second. Nothing shows that a write is moving, so its size must.
+pub const LARGE_WRITE_BYTES: usize = 4 << 10;
 
 pub struct Link {
     state: Mutex<State>,
@@ -82,7 +84,7 @@ impl Default for Link {
 }
 
 pub fn is_large_commit(class: Class, bytes: usize) -> bool {
-    class == Class::Commit && bytes >= LARGE_BYTES
+    class == Class::Commit && bytes >= LARGE_WRITE_BYTES
 }
 
 fn is_large_lookup(class: Class, bytes: usize) -> bool {
@@ -91,7 +93,7 @@ fn is_large_lookup(class: Class, bytes: usize) -> bool {
 
 impl Link {
     pub async fn enter(&self, class: Class, bytes: usize) -> Transfer<'_> {
-        let is_large = is_large_commit(class, bytes) || is_large_lookup(class, bytes);
+        let is_large = class == Class::Commit && bytes >= LARGE_BYTES || is_large_lookup(class, bytes);
         let _turn = match (class.can_wait() && bytes > 0) || is_large {
             true => Some(self.wait_for_room(class).await),
             false => None,
@@ -154,10 +156,13 @@ impl Transfer<'_> {
         if is_large_commit(self.class, self.bytes) {
             let mut state = self.link.state.lock();
             let is_slow = took > SLOW_COMMIT;
-            let width = if is_slow { state.commit_width / 2 } else { state.commit_width + self.bytes };
-            state.commit_width = width.clamp(*WIDTHS.start(), *WIDTHS.end());
-            state.slow_commit =
-                is_slow.then(|| SlowCommit { bytes: self.bytes, took, ended: Instant::now() });
+            if self.bytes >= LARGE_BYTES {
+                let width = if is_slow { state.commit_width / 2 } else { state.commit_width + self.bytes };
+                (state.commit_width, state.slow_commit) = (width.clamp(*WIDTHS.start(), *WIDTHS.end()), None);
+            }
+            if is_slow {
+                state.slow_commit = Some(SlowCommit { bytes: self.bytes, took, ended: Instant::now() });
+            }
         } else if is_large_lookup(self.class, self.bytes) {
             let (mut state, began) = (self.link.state.lock(), Instant::now().checked_sub(took));
             let queued = took.saturating_sub(state.latency + transfer_time(self.bytes));

@@ -11,7 +11,9 @@
 //! as long, since its failure would waste thousands that succeeded. A large commit that has met no failure goes
 //! on while the store answers other requests: its bytes are probably moving, and would only be sent again.
 //! It may be lost all the same, so it has one copy, which is begun afresh from time to time.
+//! A read goes on during the `arrival` of its body. Of those, one at a time has a copy, in case only its connection is slow.
 
+mod arrival;
 mod copies;
 mod link;
 mod pace;
@@ -23,12 +25,14 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use copies::is_copy_of_slow_request;
-use copies::{Copies, DELAYS, IS_COPY};
+pub use arrival::watched;
+use arrival::{ARRIVAL, Arrival};
+use copies::{Copies, DELAYS, HAS_LOST, IS_COPY};
+pub use copies::{has_lost_its_race, is_copy_of_slow_request};
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use link::{Link, is_large_commit};
+use link::{LARGE_WRITE_BYTES, Link, is_large_commit};
 use object_store::path::Path;
 use pace::Pacer;
 pub use pace::REWRITE_INTERVAL;
@@ -51,7 +55,7 @@ const STALL: Duration = Duration::from_millis(500);
 /// What all nodes together have at a store in one lane, while stalls are usual there. Each is a connection, and a store
 /// that slows down under them would gather more and more.
 const CROWDED_PLACES: usize = 4096;
-/// The loser of a race is left to finish, which keeps its connection, unless it has this many bytes.
+/// The loser of a race is left to finish, which keeps its connection, unless it has this many bytes or the link is slow.
 const DROPPED_BYTES: usize = 1 << 20;
 /// From this commit interval on, a batch seldom waits for two writes, and fewer of them are worth a copy.
 const LONG_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
@@ -128,6 +132,8 @@ pub struct Traffic {
     lanes: [[Lane; 2]; CLASSES],
     links: [Link; 2],
     last_success: Mutex<Instant>,
+    /// Held by the one read that has a copy although its body is arriving.
+    second_connection: tokio::sync::Mutex<()>,
     places_when_crowded: AtomicUsize,
 }
 
@@ -166,6 +172,7 @@ impl Traffic {
             lanes,
             links: Default::default(),
             last_success: Instant::now().into(),
+            second_connection: Default::default(),
             places_when_crowded: CROWDED_PLACES.into(),
         }
     }
@@ -212,6 +219,7 @@ impl Traffic {
         let crowded = |_| Error::overloaded("too many requests are waiting for the object store");
         let enter = || async { (window.enter().await, link.enter(class, bytes).await) };
         let is_large_commit = is_large_commit(class, bytes);
+        let is_large_write = written.is_some() && bytes >= LARGE_WRITE_BYTES;
         // It waits only for other commits, each of which ends.
         let mut place = match is_large_commit {
             true => enter().await,
@@ -228,10 +236,12 @@ impl Traffic {
             let moving = moving.min(LONGEST_WITHOUT_COPY) * is_large_commit.into();
             spacing.max((DELAYS.end + 4 * transfer) * is_short.into()).max(moving)
         };
+        let (arrival, mut second_connection) = (Arrival::default(), None);
         let start = |is_copy| {
             written.inspect(|path| self.pacer.note_write(path));
             let began = Instant::now();
-            abortable(IS_COPY.scope(is_copy, attempt()).map(move |result| (result, is_copy, began)))
+            let attempt = ARRIVAL.scope(arrival.clone(), IS_COPY.scope(is_copy, attempt()));
+            abortable(attempt.map(move |result| (result, is_copy, began)))
         };
         let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start(false).0]), Instant::now());
         let mut only_copy = None::<AbortHandle>;
@@ -253,8 +263,9 @@ impl Traffic {
                         if !is_noted {
                             copies.note_request(bytes, false);
                         }
-                        if !attempts.is_empty() && bytes < DROPPED_BYTES {
-                            self.runtime.spawn(timeout(self.deadline, attempts.count()));
+                        let on_the_link = if is_large_write { began.elapsed() } else { arrival.time() };
+                        if !attempts.is_empty() && bytes < DROPPED_BYTES && on_the_link < STALL {
+                            self.runtime.spawn(HAS_LOST.scope((), timeout(self.deadline, attempts.count())));
                         }
                         return Ok(value);
                     }
@@ -277,6 +288,8 @@ impl Traffic {
                     if let Some(latest) = moves_until {
                         deadline = deadline.max(latest.min(*self.last_success.lock() + self.deadline));
                     }
+                    let arrives_until = arrival.lasts_until();
+                    deadline = arrives_until.map_or(deadline, |until| deadline.max(until.min(sent + LONGEST_COMMIT)));
                     if Instant::now() >= deadline {
                         place.1.note_end(sent.elapsed());
                         metrics.store_timeouts.inc();
@@ -300,14 +313,17 @@ impl Traffic {
                         next_attempt = if is_large_commit { copy_due.min(Instant::now() + DELAYS.end) } else { copy_due };
                         continue;
                     } else if link.has_room_for_copy(class, bytes)
-                        && (only_copy.is_some() && sent.elapsed() >= self.deadline / 2 || copies.try_spend(bytes))
+                        && (arrives_until.is_none()
+                            || self.second_connection.try_lock().map(|held| second_connection.replace(held)).is_ok())
+                        && (is_large_commit && only_copy.is_some() && sent.elapsed() >= self.deadline / 2
+                            || copies.try_spend(bytes))
                     {
                         metrics.store_hedges.inc();
                         metrics.store_hedged_bytes.inc_by(bytes as u64);
                         let (copy, handle) = start(true);
                         attempts.push(copy);
                         only_copy.inspect(AbortHandle::abort);
-                        only_copy = is_large_commit.then_some(handle);
+                        only_copy = is_large_write.then_some(handle);
                     }
                     copied = Instant::now();
                     next_attempt = copied + patience;

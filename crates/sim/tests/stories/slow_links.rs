@@ -1,0 +1,94 @@
+//! A link carries a few kB a second. What it carries should be of use.
+
+use std::ops::Range;
+
+use futures::future::join_all;
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{Event, EventFilter, NodeId, Payloads, SearchQuery};
+use rootline_sim::workload::fall_silent;
+use rootline_sim::{Tree, persist};
+
+use crate::kit::*;
+
+/// Numbers a root that does not compress.
+fn large_root(tree: &Tree, pen: &Pen, bytes: usize) -> Range<NodeId> {
+    let body = Vec::from_iter((0..bytes).map(|_| tree.dice().roll(0..=u8::MAX)));
+    let mut payload = Payloads::default();
+    payload.push(None, [Event { kind: "log", time: None, body: &body }]);
+    let id = tree.model.lock().add(pen.stream, None, payload);
+    id..id + 1
+}
+
+#[test]
+fn a_commit_that_needs_the_link_for_longer_than_the_stores_deadline_is_saved() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let pen = Pen::start(&tree, 5).await;
+        world.network.links.limit("ingest-0", Some(10_000));
+        tree.append("ingest-0", large_root(&tree, &pen, 60_000)).await.unwrap();
+        let [sent, _] = world.network.links.carried("ingest-0");
+        assert!(sent < 150_000, "{sent} bytes");
+    });
+}
+
+#[test]
+fn reads_that_need_the_link_for_longer_than_the_stores_deadline_are_answered_and_waste_little() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let (mut pen, mut roots) = (Pen::start(&tree, 5).await, Vec::new());
+        for _ in 0..20 {
+            let root = large_root(&tree, &pen, 30_000);
+            roots.push(root.start);
+            pen.send(root).await;
+        }
+        fall_silent(&cluster).await;
+        world.network.links.limit("query-0", Some(50_000));
+        for path in join_all(roots.into_iter().map(|root| tree.path("query-0", root))).await {
+            path.unwrap();
+        }
+        let [_, received] = world.network.links.carried("query-0");
+        assert!(received < 900_000, "{received} bytes");
+    });
+}
+
+/// They need the link for a minute, and all are given up at the same deadline.
+#[test]
+#[should_panic(expected = "service did not resume")] // A known issue.
+fn forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_saved() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let mut batches = Vec::new();
+        for _ in 0..12 {
+            batches.push(large_root(&tree, &Pen::open(&tree, "query-0").await, 100_000));
+        }
+        world.network.links.limit("query-0", Some(20_000));
+        let send = |ids: &Range<NodeId>| {
+            let (tree, ids) = (&tree, ids.clone());
+            persist(move || tree.append("query-0", ids.clone()))
+        };
+        join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
+    });
+}
+
+/// Each needs the link for 15 s, and together they all outlast their clients' 30 s.
+#[test]
+#[should_panic(expected = "answered too late")] // A known issue.
+fn searches_that_share_a_slow_link_are_answered_in_turn() {
+    story(|world| async move {
+        let settings = Settings { most_cache_bytes: 0, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        for _ in 0..10 {
+            pen.send(large_root(&tree, &pen, 30_000)).await;
+        }
+        fall_silent(&cluster).await;
+        world.network.links.limit("query-0", Some(20_000));
+        let search = |node: Node| async move {
+            let filter = EventFilter { contains: Some(b"nothing has this".into()), ..EventFilter::default() };
+            node.search("main", SearchQuery { filter, ..SearchQuery::default() }).await.map(drop)
+        };
+        assert!(cluster.call("query-0", search).await.is_ok(), "not even one is answered");
+        let searches = join_all((0..3).map(|_| persist(|| cluster.call("query-0", search))));
+        searches.await.into_iter().for_each(Result::unwrap);
+    });
+}
