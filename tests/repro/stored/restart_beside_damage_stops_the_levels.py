@@ -1,0 +1,65 @@
+"""One data file is damaged for good, and the levels have gone on without it. Then the compact node, which has two cores, restarts.
+
+The levels of the whole tree stand still for another five minutes, and so after every restart. In 0.5.0 they go on.
+
+Promise: architecture.md#building-them: "What a job cannot read, it puts off... All other work goes on."
+Cause: store/suspects.rs keeps the patience in memory, so each try of what is put off fails for five minutes, and is claimed again
+in the swap that abandons it, before any other work (levels/builder.rs, `next`). `Schedule::build` counts it as two busy cores.
+Expected: the middle level gains spans from the 30th to the 90th second after the restart.
+--control damages no file. CORES sets the compact node's cores."""
+
+# Open: Beside a damaged file, a small compact node builds no upper levels for five minutes after each restart.
+# By hand: it waits out the builders' patience of five minutes.
+
+from rig_arrow import NONE, ids, put, signed
+from rig_store import *
+
+LINEAGES, STEPS = 16, 400
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+ingest, store, damaged = c.url("ingest0"), c.url("store0"), []
+c.stop("compact0", signal.SIGTERM)
+must(ingest, "PUT", "/v1/trees/t?partitions=1")
+spans = lambda: [level["spans"] for level in must(ingest, "GET", "/v1/trees/t/status")["levels"]]
+armed_at = time.time() + (float("inf") if "--control" in sys.argv else 10)
+
+
+def damage(method, path, headers):
+    is_read = method == "GET" and "/0/data/" in path and headers.get("range") != "bytes=0-0"
+    if is_read and not damaged and time.time() > armed_at:
+        damaged.append(path)
+        call(store, "PUT", path, bytes(len(call(store, "GET", path)[1])))
+
+
+def start():
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[-int(os.environ.get("CORES", "2")) :])
+    compact = Node("compact", "s3://rootline", proxy.url)
+    os.sched_setaffinity(0, cores)
+    return compact.process
+
+
+def write():
+    first, tips = stream(ingest, "t"), [NONE] * LINEAGES
+    while True:
+        parents = ids(first - 1, LINEAGES * STEPS).copy()
+        parents[::STEPS] = tips
+        put(ingest, "t", first, parents)
+        tips = [signed(first + (n + 1) * STEPS - 1) for n in range(LINEAGES)]
+        first += LINEAGES * STEPS
+        time.sleep(1)
+
+
+proxy = Proxy(store, damage)
+compact = start()
+threading.Thread(target=write, daemon=True).start()
+assert wait_for(lambda: spans()[1], 420)
+time.sleep(20)
+compact.terminate()
+compact.wait()
+start()
+time.sleep(30)
+before = spans()
+time.sleep(60)
+after = spans()
+print(before, after)
+verdict(after[1] <= before[1], f"in a minute of appends the levels went from {before} to {after} spans")
