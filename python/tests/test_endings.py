@@ -112,6 +112,32 @@ def test_a_node_that_is_appended_while_python_shuts_down_is_saved_or_fails_the_p
     assert ("may not be saved: refused" in ended.stderr) if is_refused else not ended.stderr
 
 
+@pytest.mark.parametrize(
+    "read",
+    [
+        "tree.export().read_all()",
+        "tree.export().read_pandas()",
+        "tree.path(leaf).to_pandas()",
+        "tree.path(leaf).to_batches()[0].to_pandas()",
+        "tree.search().to_pandas()",
+    ],
+)
+def test_a_destructor_at_shutdown_gets_its_answer(tree: Tree, proxy: Proxy, read: str) -> None:
+    text = f"""
+import pandas, rootline
+tree = rootline.Client({proxy.url!r}).tree({tree.name!r})
+with tree.writer() as w:
+    leaf = w.append(w.append(None, [("log", "boot")]), [("log", "end")])
+{read}  # Nothing new can be imported later.
+class Run:
+    def __del__(self):
+        print(len({read}), flush=True)
+run = Run()
+"""
+    ended = subprocess.run([sys.executable, "-c", text], capture_output=True, text=True, timeout=120)
+    assert (ended.returncode, ended.stdout, ended.stderr) == (0, "2\n", "")
+
+
 def test_a_refused_writer_is_freed(tree: Tree) -> None:
     def job() -> None:
         with tree.writer() as w:

@@ -122,6 +122,17 @@ def put_libraries_back() -> None:
     """Python empties `sys.modules` before the last destructors, but libraries import inside functions."""
     if sys.is_finalizing():
         sys.modules.update(_libraries)
+        _keep_pandas_off_threads()
+
+
+@functools.cache
+def _keep_pandas_off_threads() -> None:
+    """Python ends a thread of Arrow's that asks for its lock so late, and `to_pandas` would wait for it."""
+    module: Any = _libraries.get("pyarrow.pandas_compat")
+    if convert := getattr(module, "table_to_dataframe", None):
+        module.table_to_dataframe = lambda options, *rest, **named: convert(
+            {**options, "use_threads": False}, *rest, **named
+        )
 
 
 @contextmanager

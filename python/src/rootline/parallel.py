@@ -1,5 +1,6 @@
 """Calls on threads of their own. A `ThreadPoolExecutor` takes no work once the main thread has ended."""
 
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
@@ -12,6 +13,9 @@ R = TypeVar("R")
 
 def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) -> Iterator[R]:
     """At most `at_once` results are being made, waiting, or in the caller's hands."""
+    if sys.is_finalizing():  # No thread starts any more, and Python 3.11 would wait for it.
+        yield from map(call, arguments)
+        return
     finished: SimpleQueue[R | BaseException] = SimpleQueue()
 
     def run(argument: T) -> None:

@@ -8,8 +8,6 @@ Expected: the program ends, with the table or with an error.
 --pandas reads a path and calls `to_pandas`, which starts threads too. --control reads a path alone.
 """
 
-# Open: On Python 3.11, a destructor at shutdown that reads an export, or hands a table to pandas, hangs the process for good.
-
 from rig import *
 
 PROGRAM = """
