@@ -8,7 +8,6 @@ But `publish` in levels/builder.rs leaves a claim for each list that was unread,
 Expected: a few writes of the manifest in 10 s.
 --control hides no file."""
 
-# Open: With eight of the levels' lists missing, a builder rewrites the levels' manifest without a pause.
 # By hand: the eight windows take over a minute.
 
 from rig_arrow import chain

@@ -18,7 +18,7 @@ use crate::skiptree::STORED_LEVELS;
 pub const NOBODY: MemberId = MemberId::MAX;
 /// With so many claims no window is cut. It bounds the manifest.
 const MOST_CLAIMS: usize = 64;
-/// A job that tries lists again leaves one. So many are due at once.
+/// So many lists that were never tried are due at once, since a try mostly leaves one in their place.
 const MOST_LISTS: usize = 8;
 /// The pause doubles with each try, up to one part in this many of the patience with damage.
 const TRIES_IN_PATIENCE: u32 = 5;
@@ -64,7 +64,8 @@ impl Retries {
                 let together;
                 (together, rest) = rest.split_at(fitting.count().max(1));
                 let files = together.iter().map(|(_, list)| list.file).collect_vec();
-                let until_due = if files.len() < MOST_LISTS { until_due(oldest) } else { Duration::ZERO };
+                let untried = together.iter().filter(|(claim, _)| claim.token == 0).count();
+                let until_due = if untried < MOST_LISTS { until_due(oldest) } else { Duration::ZERO };
                 jobs.push((oldest.job, until_due, Work::Lists { level, files }));
             }
         }
