@@ -8,8 +8,6 @@ Expected: the winner's next backup exits with 0.
 --control gives the restored copy a plain append in place of a copy.
 """
 
-# Open: If backups of a tree and of its restored copy overlap, the loser's records of copies can stay, and then neither can be backed up to that prefix again.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

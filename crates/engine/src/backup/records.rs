@@ -2,6 +2,7 @@
 //!
 //! A copy is recorded before it adds a node, and a record of nodes that are not there does no harm. So the records'
 //! snapshot is taken after the tree's, and committed or published before it: wherever a run dies, the tree is covered.
+//! Runs that overlap are decided at the tree's record before that, so that the loser's records are not committed.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use rootline_protocol::{Code, Error, Result, copies_target, copies_tree};
 use super::claim::free_name;
 use super::image::Image;
 use super::restore::{restore, restore_after};
-use super::save::{back_up, stage};
+use super::save::stage;
 use super::{Copied, files, no_backup, storages};
 use crate::base::fault::Fault;
 use crate::base::{Environment, Trace};
@@ -34,9 +35,14 @@ pub async fn back_up_with_records(
     backups: Arc<dyn ObjectStore>,
     tree: &str,
 ) -> Result<(Copied, Records)> {
-    let (staged, mut records) = (stage(&environment, backups.clone(), tree).await?, Records::None);
+    let (mut staged, mut records) = (stage(&environment, backups.clone(), tree).await?, Records::None);
     if let Some(name) = copies_tree(tree) {
-        match back_up(environment, backups, &name).await {
+        let back_up = async {
+            let records = stage(&environment, backups, &name).await?;
+            staged.shut_others_out().await?;
+            records.commit().await
+        };
+        match back_up.await {
             Ok(copied) => records = Records::Copied(copied),
             Err(error) if error.code == Code::UnknownTree => {}
             Err(error) => return Err(error.at(&name)),

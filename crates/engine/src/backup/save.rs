@@ -92,6 +92,27 @@ pub struct Staged {
 }
 
 impl Staged {
+    /// Writes the last snapshot again under a later version, so that no other run that has begun can commit.
+    /// Two that do so at the same moment may both go on. A first backup has nothing to write.
+    pub async fn shut_others_out(&mut self) -> Result<()> {
+        if self.version == 0 {
+            return Ok(());
+        }
+        let mut written = None;
+        let raise = |stored: &mut BackupRecord| {
+            if self.version == stored.version {
+                // A swap writes only what has changed, and adds one itself.
+                stored.version += 1;
+                written = Some(BackupRecord { version: stored.version + 1, ..stored.clone() });
+            } else if written.as_ref() != Some(stored) {
+                return Err(overtaken());
+            }
+            Ok(())
+        };
+        self.version = self.shelf.storage.store.swap(&names::BACKUP_RECORD.into(), raise).await?.version;
+        Ok(())
+    }
+
     pub async fn commit(self) -> Result<Copied> {
         let Staged { shelf, version, image, replaced, copied, .. } = self;
         let (backup, record, committed) = (&shelf.storage, image.record(version), image.record(version + 1));
@@ -99,16 +120,20 @@ impl Staged {
             if stored.version == version {
                 stored.clone_from(&record);
             } else if *stored != committed {
-                return Err(Error::unavailable("another backup of this tree has finished meanwhile"));
+                return Err(overtaken());
             }
             Ok(())
         };
         backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
-        shelf.settle().await?;
+        shelf.settle(version + 1).await?;
         backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
         delete_left_folders(backup, &image, version + 1).await?;
         Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copied })
     }
+}
+
+fn overtaken() -> Error {
+    Error::unavailable("another backup of this tree has finished meanwhile, or is about to")
 }
 
 /// The tree must go on from the backup: one that was dropped, or put back to an older copy, does not replace it.

@@ -101,22 +101,23 @@ impl Shelf {
     }
 
     /// For after the commit. Also deletes what was displaced for records that can no longer be the current one.
-    pub async fn settle(&self) -> Result<()> {
+    pub async fn settle(&self, committed: u64) -> Result<()> {
         let store = &self.storage.store;
-        let copies = stream::iter(self.displaced()).map(|(path, aside)| self.take_place(path, aside));
+        let copies =
+            stream::iter(self.displaced()).map(|(path, aside)| self.take_place(path, aside, committed));
         copies.buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>().await?;
         let listed = store.list(&names::DISPLACED.into()).await?.into_iter().map(|object| object.location);
         let first_kept = names::displaced(self.version, 0);
         store.delete(&Vec::from_iter(listed.filter(|path| *path < first_kept))).await
     }
 
-    async fn take_place(&self, path: String, aside: String) -> Result<()> {
+    async fn take_place(&self, path: String, aside: String, committed: u64) -> Result<()> {
         let (store, path) = (&self.storage.store, Path::from(path));
         let (copy, found) =
             (store.examine(&aside.into(), if_sound).await?, store.examine(&path, Some).await?);
         // What was found may be a later backup's.
         let record: BackupRecord = store.load(&names::BACKUP_RECORD.into(), &Trace::default()).await?;
-        if record.version == self.version {
+        if record.version == committed {
             store.replace(&path, found, copy.content?).await?;
         }
         Ok(())
