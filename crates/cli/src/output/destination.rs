@@ -71,8 +71,10 @@ impl OutputArgs {
 }
 
 pub fn refuse_compressed(path: &Path) -> Result<()> {
+    const ENDINGS: [&str; 14] =
+        ["gz", "gzip", "tgz", "zst", "zstd", "bz2", "xz", "lzma", "lz4", "br", "sz", "z", "zip", "7z"];
     ensure!(
-        path.extension().is_none_or(|end| end != "gz" && end != "zst"),
+        path.extension().is_none_or(|end| !ENDINGS.iter().any(|known| end.eq_ignore_ascii_case(known))),
         "files are not compressed as a whole: write Parquet, or pipe `-o -` to a compressor"
     );
     Ok(())

@@ -116,6 +116,10 @@ async fn an_exported_tree_imports_unchanged() {
     program.fails(&["export", "absent", "-o", "old"], 1, &["absent"]).await;
     program.fails(&["export", "t", "-o", "tree.csv.gz"], 1, &["compressor"]).await;
     program.fails(&["search", "t", "-o", "tree.csv.gz"], 1, &["compressor"]).await;
+    for name in ["tree.csv.GZ", "tree.csv.bz2", "tree.jsonl.xz", "tree.Zip"] {
+        program.fails(&["export", "t", "-o", name], 1, &["compressor"]).await;
+        program.fails(&["search", "t", "-o", name], 1, &["compressor"]).await;
+    }
     assert_eq!(std::fs::read(world.dir.path().join("old")).unwrap(), b"kept");
 }
 
