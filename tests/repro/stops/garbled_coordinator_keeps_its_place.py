@@ -1,15 +1,13 @@
 """On the coordinator's way to the store, and only there, the same bit of each reply over 100 bytes is flipped. The ingest node is replaced.
-The new one never gets a seat, so appends stop for as long as the fault lasts, although all other nodes read well. 0.5.0 stops too, but
-counts failed heartbeats. Now the coordinator takes the sound roster for damaged, overwrites it every 1.5 s, and counts none.
+The new one never gets a seat, so appends stop for as long as the fault lasts, although all other nodes read well. 0.5.0 stops too.
 
-Promises: F1 and F3 (a half cut off node costs time), and promises.md: a roster counts as lost only "while other objects read well".
-Cause: store/liveness.rs `load_roster_with_mode` trusts a probe that is shorter than any roster. `install_from_store` then writes the last
-roster again in place of the next, and succeeds. No member campaigns while the coordinator answers its calls.
+Promises: F1 and F3 (a half cut off node costs time).
+Cause: The coordinator cannot read the roster, so it writes none. No member campaigns while the coordinator answers its calls.
 Expected: another node coordinates, and appends go on.
 --control flips nothing.
 """
 
-# Open: A coordinator whose reads are all garbled alike keeps its place, gives no new node a seat, and counts no failed heartbeat.
+# Open: A coordinator whose reads are all garbled alike keeps its place, and gives no new node a seat.
 
 from rig_store import *
 

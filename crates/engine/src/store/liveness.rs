@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use object_store::PutMode;
 use object_store::path::Path;
 use rootline_protocol::{Code, Error, Result};
@@ -14,6 +15,8 @@ use crate::format::record::{Beat, Record};
 use crate::format::roster::StoredRoster;
 
 const LONGEST_PROBE: Duration = Duration::from_secs(10);
+/// Longer than the roster of several hundred nodes, since a link may spare short replies.
+const LONG_PROBE_BYTES: usize = 64 << 10;
 
 impl Store {
     pub async fn load_roster(&self) -> Result<StoredRoster> {
@@ -26,7 +29,8 @@ impl Store {
         let load = async || self.load_with_mode(Class::Liveness, &path, &Trace::default()).await;
         match load().await {
             Err(error) if error.code == Code::Corrupt => {
-                if self.reads_back_within(LONGEST_PROBE).await != Some(true) {
+                let probe = Beat(0).encode().iter().copied().cycle().take(LONG_PROBE_BYTES).collect();
+                if self.reads_back_within(probe, LONGEST_PROBE).await != Some(true) {
                     return Err(error);
                 }
                 let Some(broken) = self.find_broken(&path).await? else { return load().await };
@@ -60,19 +64,19 @@ impl Store {
 
     /// Whether this node can write a small object and read it in `time`.
     pub async fn works_within(&self, time: Duration) -> bool {
-        self.reads_back_within(time).await.is_some()
+        self.reads_back_within(Beat(0).encode(), time).await.is_some()
     }
 
     /// If it can, whether it has read what it wrote.
-    async fn reads_back_within(&self, time: Duration) -> Option<bool> {
+    async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Option<bool> {
         let path = Path::from(format!("{PROBES}/{:016x}", self.runtime().random()));
         let check = async {
-            let write = || self.clone().put(path.clone(), Beat(0).encode(), PutMode::Create);
+            let write = || self.clone().put(path.clone(), probe.clone(), PutMode::Create);
             self.write(Class::Liveness, &path, 0, write).await?;
             let read = Request { class: Class::Liveness, bytes: 0, written: None };
             let found =
                 self.0.traffic.run(read, || self.clone().get(path.clone(), None, Trace::default())).await?;
-            Ok::<_, Error>(found.is_some_and(|found| found.bytes == Beat(0).encode()))
+            Ok::<_, Error>(found.is_some_and(|found| found.bytes == probe))
         };
         let is_right = timeout(time, check).await.ok().and_then(Result::ok);
         let store = self.clone();
