@@ -213,10 +213,16 @@ impl Connections {
         activity: &Activity,
     ) -> anyhow::Result<()> {
         let (mut socket, mut has_more) = (Socket::new(socket, activity.watch.clone()), false);
+        let mut is_first = true;
         loop {
-            let more =
-                activity.close.run_until_cancelled(timeout(IDLE_TIMEOUT, socket.wait_for_more(has_more)));
-            if !more.await.and_then(Result::ok).unwrap_or(Ok(false))? {
+            // On a busy machine, a first request may have waited for this task for longer than the least life.
+            let serves_what_came = std::mem::take(&mut is_first) || !activity.close.is_cancelled();
+            let more = tokio::select! {
+                biased;
+                more = timeout(IDLE_TIMEOUT, socket.wait_for_more(has_more)), if serves_what_came => more.ok(),
+                () = activity.close.cancelled() => None,
+            };
+            if !more.unwrap_or(Ok(false))? {
                 return Ok(timeout(self.limits.patience, socket.shutdown()).await??);
             }
             let pause;
@@ -329,7 +335,22 @@ async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_first_request_that_has_come_is_answered_although_its_connection_is_evicted() {
+        let all = Connections::new(Live::default(), Limits::for_memory(1 << 30), &mut Registry::default());
+        let (activity, (mut client, socket)) =
+            (all.keep(0, CancellationToken::new()), tokio::io::duplex(4096));
+        client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+        activity.close.cancel();
+        all.serve_or_park(socket, [127, 0, 0, 1].into(), Router::new(), &activity).await.unwrap();
+        let mut reply = String::new();
+        client.read_to_string(&mut reply).await.unwrap();
+        assert!(reply.starts_with("HTTP/1.1 404"), "{reply:?}");
+    }
 
     #[tokio::test]
     async fn an_address_is_taken_once_its_last_holder_lets_go_and_refused_if_it_never_does() {
