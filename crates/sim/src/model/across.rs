@@ -21,10 +21,9 @@ impl Model {
         let is_preceded = |position: usize, kinds: &BTreeSet<String>| {
             let contains = selection.preceded_by_contains.clone();
             let earlier = EventFilter { kinds: Some(kinds.clone()), contains, ..EventFilter::default() };
-            let mut above =
-                self.ancestors(id).skip(1).take(selection.within.map_or(usize::MAX, |n| n as usize));
+            let is_within = |depth: u32| selection.within.is_none_or(|most| self[id].depth - depth <= most);
             events[..position].iter().any(|event| passes(event, &earlier))
-                || above.any(|above| matches(&self[above], &earlier).next().is_some())
+                || self.depth_of_match_above(id, &earlier).is_some_and(is_within)
         };
         let is_selected = |&position: &usize| {
             passes(&events[position], filter)
@@ -33,6 +32,27 @@ impl Model {
                 && selection.not_preceded_by.as_ref().is_none_or(|kinds| !is_preceded(position, kinds))
         };
         (0..events.len()).filter(is_selected).map(|position| events[position]).collect()
+    }
+
+    /// The nearest one. Each node remembers it, or a question about a long chain would take minutes.
+    fn depth_of_match_above(&self, id: NodeId, filter: &EventFilter) -> Option<u32> {
+        let question = format!("{filter:?}");
+        let (mut walked, mut found) = (Vec::new(), None);
+        for node in self.ancestors(id).skip(1).map(|above| &self[above]) {
+            if let Some(&known) = node.nearest_matches.borrow().get(&question) {
+                found = known;
+                break;
+            }
+            walked.push(node);
+            if matches(node, filter).next().is_some() {
+                found = Some(node.depth);
+                break;
+            }
+        }
+        for node in walked {
+            node.nearest_matches.borrow_mut().insert(question.clone(), found);
+        }
+        found
     }
 
     /// With their parents.

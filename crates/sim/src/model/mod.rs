@@ -6,6 +6,7 @@
 mod across;
 mod answers;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -25,6 +26,8 @@ pub struct Node {
     pub payload: Payloads,
     /// Its place in [`Model::saved`].
     saved_as: Option<usize>,
+    /// For each filter that was asked for, the depth of the nearest match here or above.
+    nearest_matches: RefCell<BTreeMap<String, Option<u32>>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -125,7 +128,13 @@ impl Model {
     pub fn add(&mut self, stream: NodeId, parent: Option<NodeId>, payload: Payloads) -> NodeId {
         let depth = parent.map_or(0, |parent| self.node(parent).expect("a numbered parent").depth + 1);
         let id = self.next_id(stream);
-        self.stream_of(stream).nodes.push(Node { parent, depth, payload, saved_as: None });
+        self.stream_of(stream).nodes.push(Node {
+            parent,
+            depth,
+            payload,
+            saved_as: None,
+            nearest_matches: RefCell::default(),
+        });
         id
     }
 
