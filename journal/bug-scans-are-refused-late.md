@@ -4,14 +4,22 @@
 
 **How it showed.** With 128 callers on a query node of 256 MiB, 343 of 716 refusals took over 4 s, and one 11.9 s.
 
-**Cause, in part.** A scan queued for shared memory with no deadline, and only then asked for a place. One that had a place could still be refused when its answer found no room.
+**Cause.** A query was refused wherever it found no room, however old it was by then: when it proved heavy after a slow start, and when its answer outgrew the memory
+that other answers had left. A scan also queued for shared memory with no deadline.
 
-**What was done.** A query without a place waits for memory only as long as for a place, and a refusal ends the waits of all its parts.
+**Fix.** No part of a query refuses it for a wait. The whole query is judged once, at 1.5 s, and refused if it is waiting then, or if the lane is full and its caller has four older ones without a place for each place. After that it only waits.
+An answer that finds no room then starts again, with memory that one query at a time has. It cannot wait where it is, since it holds memory that the others need to finish.
 
-**What failed.** Two attempts never refused a query that was over 2 s old: one let it wait, and one started it again. Both passed the script, but only by not answering. Late queries piled up and made the others late, and 82 to 110 of 128 callers had no reply after 60 s. Now 16 late queries for each lane wait 1.5 s, and the others are refused. About half of the callers still got no reply, for another reason: a scan's stream asked for the place under a lock, and was not polled while its own tasks waited for that lock. The wait is now one future that all the parts share (`a_part_that_is_not_polled_does_not_keep_the_others_from_their_place`).
+**What failed.** Two attempts never refused a query that was over 2 s old, and refused no more of the young ones. Late queries piled up and made the others late, and 82 to 110 of 128 callers had no reply
+after 60 s. The script passed, since it did not count those. A third let 16 late queries wait 1.5 s more and refused the rest, after up to 21 s on a busy machine. Its first version hung, because a scan's stream asked for
+the place under a lock, and was not polled while its own tasks waited for that lock. The fix at first counted only the late queries that had come to wait, and none
+if the judgement itself was late. On a starved node half of the callers then had no reply after 60 s.
 
-**Cost.** A question of middling size gets 429 where it used to wait.
+**The 413s in the script** are right. They are outcomes with over 13,000 forks, which pass the documented 2.6% of a node of 256 MiB. The script now allows only those, and fails if a call hangs.
 
-**Test.** `a_greedy_caller_leaves_a_place_and_a_wait_for_memory_ends_in_time`. The script `scans_refused_late` passed three runs of three, with every caller answered. Its slowest refusals took 2.9 to 3.5 s.
+**Cost.** A light query that takes over 1.5 s gets 429 while its lane is full and its caller has many such. One large answer may be made twice, and takes up to 2.6% more of `--memory`.
 
-**Still open.** That was within the script's first limit of 4 s, and is not within the promised 2 s, which it now demands: a query that proves heavy late is refused late. With the first attempt, on a machine with a load of over 100 on 32 cores, the recorder's `overload` scenario (seed 1, a debug build) had 274 appends refused after up to 5.9 s with "too many appends in flight", and 43 queries after 2.0 to 2.9 s. The appends' cause was not traced. A forwarded append can wait at two doors before it meets that budget.
+**What is left.** A node without CPU is late to accept a call, to judge it or to send the reply. Queries that are all slow while the lane has room, and then all prove heavy, all wait. A query still gets a late 429 when the store's queue is too long for its reads,
+when slow clients hold so many finished replies that its own finds no room, and at its deadline.
+
+**Tests.** `queries_that_prove_heavy_late_are_answered_or_refused_in_time_and_do_not_pile_up`, `an_answer_that_finds_no_room_is_refused_in_time_or_made_again_in_its_turn`, and the script `scans_refused_late`.

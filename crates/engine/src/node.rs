@@ -12,7 +12,7 @@ use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{SearchPage, SearchQuery, TreeDescription, TreeStatus, limits, validate_tree_name};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::base::{Budget, Trace};
 use crate::base::{Environment, Settings};
@@ -225,7 +225,7 @@ impl Node {
         tree: &str,
         leaf: NodeId,
         query: PathQuery,
-        start: impl Fn(u32) -> T,
+        start: impl Fn(u32) -> T + Sync,
         add: fn(&mut T, &rootline_protocol::Rows),
     ) -> Result<T> {
         let trace = Trace::default();
@@ -377,21 +377,17 @@ impl Node {
         self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), route).await
     }
 
-    async fn query<T, F>(
+    async fn query<T: Send, F>(
         &self,
         tree: &str,
         freshness: Freshness,
         trace: &Trace,
-        run: impl Fn(Arc<Tree>) -> F,
+        run: impl Fn(Arc<Tree>) -> F + Sync,
     ) -> Result<T>
     where
-        F: Future<Output = Result<T>>,
+        F: Future<Output = Result<T>> + Send,
     {
-        let answer = timeout(
-            self.0.storage.settings.query_deadline,
-            self.0.catalog.with_tree(tree, freshness, trace, run),
-        );
-        answer.await.map_err(|_| Error::overloaded("the query is taking too long"))?
+        self.0.queries.run(|| Box::pin(self.0.catalog.with_tree(tree, freshness, trace, &run))).await
     }
 
     async fn keep_house(self) {

@@ -1,13 +1,12 @@
 """A count with a costly pattern needs far more than the 120 s that a question may take.
 
 Promise B7: a retryable error is one that a retry can cure.
-Cause: the node cannot tell such a question from one that others have slowed.
+Cause: the node could not tell such a question from one that others have slowed.
 
 Expected: the answer, or a final error. --control uses a cheap pattern.
 """
 
-# Open: A question that needs over 120 s gets a retryable 429 every time.
-# By hand: it keeps several cores busy for two minutes.
+# By hand: it keeps several cores busy for two minutes, and a node that shares them rightly answers 429.
 
 import random
 from urllib.parse import quote

@@ -1,10 +1,9 @@
 """128 callers send heavy questions across a tree to one query node of 256 MiB, beside light appends. The load has a core of its own.
 
 Expected (operating.md): heavy queries that find no room "get 429 within 2 s". The node stays within a quarter
-over its --memory.
+over its --memory. Every call gets an answer or a refusal within 60 s. Only the outcomes of `cov` on a deep path may get 413:
+they have a fork for each of 27% of its nodes, and 13,000 forks fill the 2.6% of --memory that api.md allows.
 """
-
-# Open: Under overload, some refusals take over 2 s.
 
 import random
 
@@ -60,15 +59,18 @@ def ask():
             ]
         )
         body, began = {"ids": rng.sample(ids, 30)} if route == "/paths" else None, time.time()
-        status = call(
+        status, said, _ = call(
             query,
             "POST" if body else "GET",
             "/v1/trees/t" + route,
             body,
             {"Accept": rng.choice(["application/json", ARROW])},
             keep=False,
-        )[0]
-        replies.append((round(time.time() - began, 1), status, route.split("?")[0].split("/")[-1]))
+        )
+        name = route.split("?")[0].split("/")[-1]
+        if status == 413 and route.endswith("crash,cov") and ids.index(id) > 0.4 * len(ids):
+            continue
+        replies.append((round(time.time() - began, 2), status, name, said if status != 200 else b""))
         time.sleep(0.2 * (status != 200))
 
 
@@ -77,11 +79,11 @@ threads = [threading.Thread(target=ask) for _ in range(128)] + [
 ]
 [t.start() for t in threads], [t.join() for t in threads]
 refusals, peak = sorted(r for r in replies if r[1] == 429), c.mib("query0")
-late = [r for r in refusals if r[0] > 2]
-print(
-    f"{sum(r[1] == 200 for r in replies)} answers and {len(refusals)} refusals; the slowest: {refusals[-3:]}"
-)
+answers = sorted(r for r in replies if r[1] == 200)
+late, failed = [r for r in refusals if r[0] > 2], [r for r in replies if r[1] not in (200, 429)]
+print(f"{len(answers)} answers and {len(refusals)} refusals; the slowest: {answers[-1:] + refusals[-3:]}")
 verdict(
-    late or peak > 1.25 * MEMORY,
-    f"{len(late)} refusals took over 2 s; the node peaked at {peak} MiB with --memory {MEMORY}MiB",
+    late or failed or not answers or peak > 1.25 * MEMORY,
+    f"{len(late)} refusals took over 2 s; {len(failed)} calls got neither an answer nor a refusal {failed[:3]}; "
+    f"the node peaked at {peak} MiB with --memory {MEMORY}MiB",
 )

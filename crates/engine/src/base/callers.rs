@@ -11,10 +11,19 @@
 //! Each gets more only while it holds less than a multiple of what is free. So the largest holder is the first
 //! to be refused, those that all want more converge on equal parts, and a newcomer finds room.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 const HELD_PER_FREE: u64 = 8;
+/// With the way there and back, a later refusal would take over 2 s.
+const LATEST_REFUSAL: Duration = Duration::from_millis(1750);
+
+/// Whether a request that came at that moment may still be refused for want of room. Otherwise it must wait.
+pub fn may_be_refused(since: Instant) -> bool {
+    since.elapsed() <= LATEST_REFUSAL
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Caller {
@@ -32,13 +41,13 @@ impl Caller {
         Caller { origin: 0, name }
     }
 
-    /// Runs a query that this caller has been waiting for `since` then.
-    pub fn asks<F: Future>(self, since: Instant, query: F) -> impl Future<Output = F::Output> {
+    /// Runs a request that this caller has been waiting for `since` then.
+    pub fn asks<F: Future>(self, since: Instant, query: F) -> impl Future<Output = F::Output> + use<F> {
         ASKING.scope((self, since), query)
     }
 
-    /// Whose query this task runs, and since when.
-    pub(crate) fn asking() -> (Caller, Instant) {
+    /// Whose request this task runs, and since when.
+    pub fn asking() -> (Caller, Instant) {
         ASKING.try_get().unwrap_or_else(|_| (Caller::default(), Instant::now()))
     }
 }

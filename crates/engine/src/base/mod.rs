@@ -6,6 +6,7 @@ mod callers;
 pub mod chunks;
 mod clock;
 mod containment;
+mod effort;
 pub mod fault;
 mod flights;
 pub mod id;
@@ -23,8 +24,9 @@ pub mod wire;
 
 pub use backoff::Backoff;
 pub use budget::{Budget, Reservation};
-pub use callers::{Caller, Holdings};
+pub use callers::{Caller, Holdings, may_be_refused};
 pub use containment::{contained, is_contained, run_contained};
+pub use effort::Overdue;
 pub use flights::{Flights, Refresher};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub(crate) use settings::Shares;

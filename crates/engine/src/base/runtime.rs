@@ -18,7 +18,7 @@ use tokio::sync::SetOnce;
 
 use super::clock::Clock;
 use super::metrics::Metrics;
-use super::{Rank, Stage, containment};
+use super::{Rank, Stage, containment, effort};
 
 #[derive(Clone)]
 pub struct Environment {
@@ -137,7 +137,7 @@ impl Runtime {
 
     /// Starts a task that ends when its handle is dropped.
     pub fn spawn_child<T: Send>(&self, task: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
-        let (task, handle) = containment::inherited(task).remote_handle();
+        let (task, handle) = containment::inherited(effort::inherited(task)).remote_handle();
         self.spawn(task);
         handle
     }
@@ -172,6 +172,7 @@ impl Runtime {
             return ready(job()).left_future();
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
+        let job = effort::inherited_by(job);
         let job = containment::inherited_by(move || {
             if !sender.is_closed() {
                 drop(sender.send(job()));

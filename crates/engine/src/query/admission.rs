@@ -2,33 +2,25 @@
 //!
 //! A query learns what it costs only as it runs. So it starts at once, and while it stays light it waits for
 //! nothing: the server's cap on queries in flight bounds those. Once it proves heavy it needs a place in a
-//! [`Lane`]. It gets one within [`PATIENCE`] of its start or is refused, having done little. With a place it
-//! is never refused again, so a full node finishes as much as a busy one. A few that prove heavy only when
-//! the time for a refusal has passed get their patience afresh.
+//! [`Lane`], and waits for one. Its [`Standing`] says whether it is refused meanwhile, having done little. With a
+//! place it never is, so a full node finishes as much as a busy one.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use rootline_protocol::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
-use tokio::time::{Instant, sleep_until};
+use rootline_protocol::Error;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::places::{Place, Places};
-use crate::base::Caller;
+use super::standing::Standing;
 
-/// With the way there and back, a refusal takes under 2 s.
-const PATIENCE: Duration = Duration::from_millis(1500);
-/// What a query still waits that has spent its patience on a slow store.
-const LEAST_WAIT: Duration = Duration::from_millis(200);
-/// Past this age a refusal is late.
-const LATEST_REFUSAL: Duration = Duration::from_millis(1750);
-/// So many late queries get their patience afresh.
-const LATE_WAITERS: usize = 16;
+/// For each place, one caller may have so many queries without one that are too old to be refused.
+const LATE_PER_PLACE: u64 = 4;
 /// A light query holds no more than this...
 const LIGHT_MEMORY_BYTES: usize = 128 << 10;
 /// ...and works through no more than this, which takes a few milliseconds.
@@ -39,12 +31,13 @@ const PLACES_PER_TURN: u64 = 8;
 
 /// Places for one sort of heavy work, which callers share. Each comes with memory.
 pub struct Lane {
-    work: &'static str,
+    pub work: &'static str,
     places: Arc<Places>,
     place_bytes: usize,
     /// For work that has outgrown its place.
     turns: Arc<Semaphore>,
-    late: Semaphore,
+    /// Counts the queries that may need a place, and can no longer be refused.
+    pub late: Arc<Places>,
 }
 
 impl Lane {
@@ -57,19 +50,20 @@ impl Lane {
             places: Places::new(places),
             place_bytes,
             turns,
-            late: Semaphore::new(LATE_WAITERS),
+            late: Places::new(LATE_PER_PLACE * places),
         })
     }
 
+    pub fn is_full(&self) -> bool {
+        self.places.has_queue()
+    }
+
     pub fn admission(self: &Arc<Self>) -> Admission {
-        let (caller, began) = Caller::asking();
         Admission {
             lane: self.clone(),
-            caller,
-            began,
+            standing: Standing::current_in(self),
             worked: 0.into(),
             is_admitted: false.into(),
-            refusal: SetOnce::new(),
             place: Mutex::default(),
         }
     }
@@ -78,15 +72,12 @@ impl Lane {
 /// A place, or the wait for one. Any part of the query can end the wait, since the one that began it may not be polled.
 type Coming = Shared<BoxFuture<'static, Arc<Place>>>;
 
-/// One query's standing in a lane. Dropping it frees the place.
+/// What one query has of a lane. Dropping it frees the place.
 pub struct Admission {
     lane: Arc<Lane>,
-    caller: Caller,
-    began: Instant,
+    pub standing: Arc<Standing>,
     worked: AtomicUsize,
     is_admitted: AtomicBool,
-    /// It ends the waits of all the query's parts.
-    refusal: SetOnce<Error>,
     /// Its place, and then perhaps its turn.
     place: Mutex<(Option<Coming>, Option<OwnedSemaphorePermit>)>,
 }
@@ -102,56 +93,50 @@ impl Admission {
     }
 
     /// To be called before the query holds this much in all.
-    pub async fn hold(&self, bytes: usize) -> Result<()> {
-        if bytes > LIGHT_MEMORY_BYTES { self.enter().await } else { Ok(()) }
+    pub async fn hold(&self, bytes: usize) {
+        if bytes > LIGHT_MEMORY_BYTES {
+            self.enter().await;
+        }
     }
 
     /// To be called before the query works through this many more bytes.
-    pub async fn work(&self, bytes: usize) -> Result<()> {
+    pub async fn work(&self, bytes: usize) {
         if self.worked.fetch_add(bytes, Relaxed) + bytes > LIGHT_WORK_BYTES {
-            self.enter().await
-        } else {
-            Ok(())
+            self.enter().await;
         }
     }
 
-    /// Waits for memory that queries share. It may be refused only if it has been given nothing yet.
-    pub async fn queue_for<T>(&self, what: &str, turn: impl Future<Output = T>) -> Result<T> {
-        let deadline = (self.began + PATIENCE).max(Instant::now() + LEAST_WAIT);
-        let refuse = async {
-            let is_late = deadline > self.began + LATEST_REFUSAL && !self.is_admitted.load(Relaxed);
-            let seat = is_late.then(|| self.lane.late.try_acquire().ok()).flatten();
-            sleep_until(if seat.is_some() { Instant::now() + PATIENCE } else { deadline }).await;
-            drop(seat);
-            if !self.is_admitted.load(Relaxed) {
-                _ = self.refusal.set(no_room(what));
+    /// Waits for memory that queries share. It may be refused meanwhile only if it has been given nothing yet.
+    pub async fn queue_for<T>(&self, what: &'static str, turn: impl Future<Output = T>) -> T {
+        let (mut turn, mut waiting) = (pin!(turn), None);
+        let poll = std::future::poll_fn(|context| {
+            let polled = turn.as_mut().poll(context);
+            if polled.is_pending() && !self.is_admitted() {
+                waiting.get_or_insert_with(|| self.standing.wait(what));
             }
-            self.refusal.wait().await
-        };
-        tokio::select! {
-            biased;
-            given = turn => Ok(given),
-            refusal = self.refusal.wait() => Err(refusal.clone()),
-            refusal = refuse => Err(refusal.clone()),
-        }
+            polled
+        });
+        poll.await
     }
 
     /// The same for what it is never refused after.
-    pub async fn wait_for<T>(&self, what: &str, turn: impl Future<Output = T>) -> Result<T> {
-        self.queue_for(what, turn).await.inspect(|_| self.never_refuse())
+    pub async fn wait_for<T>(&self, what: &'static str, turn: impl Future<Output = T>) -> T {
+        let given = self.queue_for(what, turn).await;
+        self.never_refuse();
+        given
     }
 
     pub fn never_refuse(&self) {
         self.is_admitted.store(true, Relaxed);
+        self.standing.never_refuse();
     }
 
     /// To be called once by work that proves larger than its place. It is not refused, but only a few run
     /// at once: more would finish no sooner, and would take every thread.
-    pub async fn outgrow(&self) -> Result<()> {
-        self.enter().await?;
+    pub async fn outgrow(&self) {
+        self.enter().await;
         let turn = self.lane.turns.clone().acquire_owned().await;
         self.place.lock().1 = Some(turn.expect("a lane is never closed"));
-        Ok(())
     }
 
     /// Frees the place early, and says whether there was one.
@@ -159,13 +144,13 @@ impl Admission {
         std::mem::take(&mut *self.place.lock()).0.is_some_and(|place| place.peek().is_some())
     }
 
-    async fn enter(&self) -> Result<()> {
+    async fn enter(&self) {
         let ask = || {
-            let (places, caller) = (self.lane.places.clone(), self.caller);
+            let (places, caller) = (self.lane.places.clone(), self.standing.caller);
             async move { Arc::new(places.take(caller).await) }.boxed().shared()
         };
         let place = self.place.lock().0.get_or_insert_with(ask).clone();
-        self.wait_for(self.lane.work, place).await.map(drop).inspect_err(|_| self.place.lock().0 = None)
+        self.wait_for(self.lane.work, place).await;
     }
 }
 
@@ -175,79 +160,126 @@ pub fn no_room(what: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use rootline_protocol::Code;
+    use std::time::Duration;
 
+    use futures::future::{join_all, pending};
+    use rootline_protocol::{Code, Result};
+    use tokio::time::{Instant, sleep};
+
+    use super::super::standing::{PATIENCE, in_time};
     use super::*;
+    use crate::base::Caller;
+
+    /// Works lightly for `light`, and then with a place for `heavy`. Gives how it ended, and when.
+    async fn ask(
+        lane: &Arc<Lane>,
+        caller: Caller,
+        [light, heavy]: [Duration; 2],
+    ) -> (Option<Code>, Duration) {
+        let query = || async {
+            let admission = lane.admission();
+            sleep(light).await;
+            admission.hold(if heavy.is_zero() { 0 } else { usize::MAX }).await;
+            sleep(heavy).await;
+            Ok(())
+        };
+        let began = Instant::now();
+        let outcome = caller.asks(began, in_time(&Arc::new(Semaphore::new(1)), query)).await;
+        (outcome.err().map(|error| error.code), began.elapsed())
+    }
+
+    const REFUSED: (Option<Code>, Duration) = (Some(Code::Overloaded), PATIENCE);
+    const NOW: Duration = Duration::ZERO;
+    const LONG: Duration = Duration::from_secs(15);
 
     #[tokio::test(start_paused = true)]
     async fn a_full_lane_refuses_only_new_heavy_work_and_does_so_in_time() {
         let lane = Lane::new("scans", 1 << 30, 2);
-        let [first, second, light, late] = std::array::from_fn(|_| lane.admission());
-        first.work(LIGHT_WORK_BYTES + 1).await.unwrap();
-        second.hold(LIGHT_MEMORY_BYTES + 1).await.unwrap();
+        let [first, second] = std::array::from_fn(|_| lane.admission());
+        first.work(LIGHT_WORK_BYTES + 1).await;
+        second.hold(LIGHT_MEMORY_BYTES + 1).await;
 
-        let began = Instant::now();
-        light.hold(LIGHT_MEMORY_BYTES).await.unwrap();
-        light.work(LIGHT_WORK_BYTES).await.unwrap();
-        first.work(1 << 40).await.unwrap();
-        assert_eq!(began.elapsed(), Duration::ZERO);
-        assert_eq!(light.work(1).await.unwrap_err().code, Code::Overloaded);
+        let (began, turn) = (Instant::now(), Arc::new(Semaphore::new(1)));
+        first.work(1 << 40).await;
+        let light = || async {
+            let light = lane.admission();
+            light.hold(LIGHT_MEMORY_BYTES).await;
+            light.work(LIGHT_WORK_BYTES).await;
+            assert_eq!(began.elapsed(), Duration::ZERO);
+            light.work(1).await;
+            Ok(())
+        };
+        assert_eq!(in_time(&turn, light).await.unwrap_err().code, Code::Overloaded);
         assert_eq!(began.elapsed(), PATIENCE);
 
-        let slow = || tokio::time::sleep(10 * PATIENCE);
-        assert!(late.wait_for("replies", slow()).await.is_err());
-        assert!(first.wait_for("replies", slow()).await.is_ok());
+        let wait = async |bytes| {
+            let admission = lane.admission();
+            admission.hold(bytes).await;
+            admission.wait_for("replies", sleep(LONG)).await;
+            Ok(())
+        };
+        assert!(in_time(&turn, || wait(0)).await.is_err());
         drop(second);
-        late.hold(1 << 20).await.unwrap();
+        assert!(in_time(&turn, || wait(1 << 20)).await.is_ok());
 
-        first.outgrow().await.unwrap();
+        let late = lane.admission();
+        first.outgrow().await;
         let leave_later = async {
-            slow().await;
+            sleep(LONG).await;
             (first.leave().await, Instant::now())
         };
-        let ((had_place, left), turn) =
-            tokio::join!(leave_later, async { late.outgrow().await.map(|()| Instant::now()) });
-        assert!(had_place && turn == Ok(left));
+        let ((had_place, left), turn) = tokio::join!(leave_later, late.outgrow().map(|()| Instant::now()));
+        assert!(had_place && turn == left);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_part_that_is_not_polled_does_not_keep_the_others_from_their_place() {
         let lane = Lane::new("scans", 1 << 30, 2);
         let [first, second, third] = std::array::from_fn(|_| lane.admission());
-        tokio::try_join!(first.enter(), second.enter()).unwrap();
+        tokio::join!(first.enter(), second.enter());
         let mut forgotten = Box::pin(third.enter());
         assert!((&mut forgotten).now_or_never().is_none());
         drop(first);
-        assert_eq!(third.enter().now_or_never(), Some(Ok(())));
+        assert_eq!(third.enter().now_or_never(), Some(()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_greedy_caller_leaves_a_place_and_a_wait_for_memory_ends_in_time() {
         let lane = Lane::new("scans", 1 << 30, 16);
-        let enter = |caller: Caller| {
-            caller.asks(Instant::now(), async {
-                let admission = lane.admission();
-                admission.hold(usize::MAX).await.map(|()| admission)
-            })
+        let callers = (0..40).map(Caller::named).chain([Caller { origin: 1, name: 40 }]);
+        let ends = join_all(callers.map(|caller| ask(&lane, caller, [NOW, LONG]))).await;
+        assert_eq!(ends, [&[(None, LONG); 18][..], &[REFUSED; 22], &[(None, LONG)]].concat());
+
+        let (began, turn) = (Instant::now(), Arc::new(Semaphore::new(1)));
+        let light = || async {
+            let light = lane.admission();
+            light.queue_for("scans", async {}).await;
+            light.queue_for("scans", pending::<Result<()>>()).await
         };
-        let greedy = futures::future::join_all((0..40).map(|name| enter(Caller::named(name)))).await;
-        assert_eq!(greedy.iter().flatten().count(), 18);
-        let _other = enter(Caller { origin: 1, name: 40 }).await.unwrap();
-
-        let (light, began) = (lane.admission(), Instant::now());
-        light.queue_for("scans", async {}).await.unwrap();
-        assert!(light.queue_for("scans", std::future::pending::<()>()).await.is_err());
+        assert!(in_time(&turn, light).await.is_err());
         assert_eq!(began.elapsed(), PATIENCE);
-        assert!(light.hold(usize::MAX).await.is_err());
-        assert_eq!(began.elapsed(), PATIENCE, "another part of a refused query waits");
+    }
 
-        let late = Vec::from_iter((0..40).map(|_| lane.admission()));
-        tokio::time::sleep(LATEST_REFUSAL).await;
-        let waits = late.iter().map(|late| tokio::time::timeout(PATIENCE / 2, late.hold(usize::MAX)));
-        assert_eq!(
-            futures::future::join_all(waits).await.iter().filter(|wait| wait.is_err()).count(),
-            LATE_WAITERS
-        );
-        assert!(late[0].hold(usize::MAX).await.is_err(), "a late query waits without end");
+    #[tokio::test(start_paused = true)]
+    async fn queries_that_prove_heavy_late_are_answered_or_refused_in_time_and_do_not_pile_up() {
+        let (lane, [light, heavy]) = (Lane::new("scans", 1 << 30, 2), [3, 1].map(Duration::from_secs));
+        let ask_after = async |seconds: f64, caller, times| {
+            sleep(Duration::from_secs_f64(seconds)).await;
+            ask(&lane, caller, times).await
+        };
+        let flood = (0..1000).map(|at| ask_after(f64::from(at) / 10.0, Caller::named(0), [light, heavy]));
+        let (flood, polite) = tokio::join!(join_all(flood), ask_after(50.0, Caller::named(1), [light, NOW]));
+        let (refused, answered): (Vec<_>, Vec<_>) = flood.into_iter().partition(|end| end.0.is_some());
+        assert!(refused.iter().all(|&end| end == REFUSED), "{refused:?}");
+        assert!(answered.len() >= 190 && answered.iter().all(|end| end.1 < 25 * heavy), "{answered:?}");
+        assert_eq!(polite, (None, light));
+
+        let slow_store = join_all((0..1000).map(|_| ask(&lane, Caller::named(0), [LONG, NOW]))).await;
+        assert_eq!(slow_store, [(None, LONG); 1000]);
+
+        let early = join_all((0..3).map(|_| ask_after(0.5, Caller::named(0), [NOW, LONG])));
+        let burst = join_all((0..100).map(|_| ask(&lane, Caller::named(0), [light, heavy])));
+        let (_, burst) = tokio::join!(early, burst);
+        assert_eq!(burst.iter().filter(|&&end| end == REFUSED).count(), 92);
     }
 }

@@ -36,7 +36,7 @@ impl Allowance {
     /// one. Several paths at once get `too_large` for more than one each.
     pub async fn room_for_heads(&self, heads: usize) -> Result<usize> {
         let Some(admission) = &self.admission else { return Ok(usize::MAX) };
-        admission.hold(usize::MAX).await?;
+        admission.hold(usize::MAX).await;
         match self.paths > 1 && heads > 1 {
             true => Err(Code::TooLarge.error("too many large heads at once")),
             false => Ok(admission.most_bytes()),
@@ -46,7 +46,7 @@ impl Allowance {
     /// Makes room for this much in all. `too_large` never reaches a client: it says to resolve fewer depths.
     pub async fn expect(&self, bytes: usize) -> Result<()> {
         let Some(admission) = &self.admission else { return Ok(()) };
-        admission.hold(bytes * self.paths).await?;
+        admission.hold(bytes * self.paths).await;
         match self.is_capped && bytes * self.paths > admission.most_bytes() {
             true => Err(Code::TooLarge.error("too many pieces at once")),
             false => Ok(()),

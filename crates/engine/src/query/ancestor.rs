@@ -49,7 +49,7 @@ pub async fn common_ancestor(
         deepest => return deepest,
     }
     // The paths have too many pieces to hold, so first close in on where they part.
-    paths.admission.outgrow().await?;
+    paths.admission.outgrow().await;
     let (mut depths, safe) = (start..end, Allowance::safe_depths(&paths.admission, paths.in_flight()));
     loop {
         if depths.len() <= safe as usize {

@@ -66,7 +66,7 @@ async fn nodes_with(
         return Ok(None);
     }
     let at_once = likely.len().min(admission.most_bytes() / BLOCK_BYTES).clamp(1, FEW_ROWS);
-    admission.hold(size_of_val(&likely[..]) + at_once * BLOCK_BYTES).await?;
+    admission.hold(size_of_val(&likely[..]) + at_once * BLOCK_BYTES).await;
     ids.extend(match likely.len() <= FEW_ROWS {
         true => checked(tree, key, &likely, at_once, trace).await?,
         false => survey.those_with_key(key, likely).await?,
@@ -123,7 +123,7 @@ async fn named_by(
             ids.extend(rows.iter().map(|&[_, _, id]| id));
             let Some(&[_, _, last]) = rows.get(limit - 1).filter(|_| ids.len() <= most) else { break };
             limit = many_rows.min(8 * limit);
-            admission.hold(size_of_val(&ids[..]) + FILES * limit * size_of::<Row>()).await?;
+            admission.hold(size_of_val(&ids[..]) + FILES * limit * size_of::<Row>()).await;
             tokio::task::yield_now().await;
             rows = partition.rows(&term.rows_from(last + 1), limit, trace).await?;
         }

@@ -61,7 +61,7 @@ pub(super) async fn unknown_in(
         }
         let range = &Term::kind(tree.salt, kind).rows_from(0);
         for some in untallied.chunks(PARTITIONS_IN_FLIGHT) {
-            admission.work(some.len() * LOOKUP_BYTES).await?;
+            admission.work(some.len() * LOOKUP_BYTES).await;
             let look =
                 async |view: &&Arc<View>| tree.partition(view.key.number).rows(range, 1, &trace.fork()).await;
             if !try_join_all(some.iter().map(look)).await?.concat().is_empty() {
@@ -91,7 +91,7 @@ pub(super) async fn count(
 ) -> Result<(Vec<Arc<View>>, KindCounts)> {
     let (mut _memory, mut in_flight) = (None, COUNTS_IN_FLIGHT);
     if !views.iter().all(|view| view.tallies_have_all_kinds()) {
-        admission.hold(admission.most_bytes()).await?;
+        admission.hold(admission.most_bytes()).await;
         let most: u64 = views.iter().map(|view| view.most_kinds()).sum();
         let list_bytes = most.min(limits::LISTED_KINDS as u64) * LISTED_KIND_BYTES;
         let bytes = (COUNTS_IN_FLIGHT as u64 + 1) * list_bytes;
@@ -131,7 +131,7 @@ async fn suggest(
         let (steps, mut near) = (kind.len() * known_bytes, Vec::new());
         if let Some(left) = steps_left.checked_sub(steps) {
             steps_left = left;
-            admission.work(steps * STEP_BYTES).await?;
+            admission.work(steps * STEP_BYTES).await;
             let (kind, known) = (kind.clone(), known.clone());
             near = queries.runtime.compute(steps * STEP_BYTES, move || nearest(&kind, &known)).await;
         }

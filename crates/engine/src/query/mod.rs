@@ -8,6 +8,7 @@
 //! The questions `across` a tree scan a snapshot of it.
 //!
 //! Heavy queries of every sort pass `admission` to one of two sets of `pools`, and take the memory for their reads through `read_ahead`.
+//! Their `standing` says when they are refused.
 
 pub mod across;
 mod admission;
@@ -33,15 +34,19 @@ mod resolve;
 mod segments;
 mod select;
 mod span;
+mod standing;
 mod step;
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::BoxFuture;
 pub use path::PathReply;
-use rootline_protocol::EventFilter;
+use rootline_protocol::{Code, Error, EventFilter, Result};
+use tokio::sync::Semaphore;
 
 use self::pools::Pools;
-use crate::base::{Budget, Runtime, Shares};
+use crate::base::{Budget, Overdue, Runtime, Shares};
 use crate::levels::Spans;
 use crate::lsm::Storage;
 use crate::store::Cache;
@@ -62,6 +67,8 @@ pub struct Queries {
     /// How much of one reply may be in segments, which it holds outside the budgets.
     segment_bytes: usize,
     surveys: across::Surveys,
+    large_answer_turn: Arc<Semaphore>,
+    deadline: Duration,
 }
 
 impl Queries {
@@ -75,7 +82,21 @@ impl Queries {
             lent: Arc::new(Budget::new(shares.replies * 10 / 100)),
             segment_bytes: shares.replies as usize / 256,
             surveys: across::Surveys::new(shares.surveys),
+            large_answer_turn: Arc::new(Semaphore::new(1)),
+            deadline: storage.settings.query_deadline,
         })
+    }
+
+    /// Every query runs through this, which refuses it if there is no room or no more time for it.
+    pub(crate) async fn run<'a, T>(&self, query: impl Fn() -> BoxFuture<'a, Result<T>>) -> Result<T> {
+        let answer = standing::in_time(&self.large_answer_turn, query);
+        self.runtime.within(self.deadline, answer).await.map_err(|overdue| match overdue {
+            Overdue::HeldUp => Error::overloaded("the query is taking too long"),
+            Overdue::ByItself => Code::TooLarge.error(format!(
+                "the query has had this node to itself for {} s, and needs longer; narrow it, simplify its regular expression, or ask a node with more cores",
+                self.deadline.as_secs()
+            )),
+        })?
     }
 
     fn pools(&self, filter: &EventFilter) -> &Arc<Pools> {

@@ -99,7 +99,7 @@ pub async fn fold<T: Send + 'static>(
 ) -> Result<T> {
     let lane = &queries.pools(&query.filter).scans;
     let (question, plan) = prove(queries, lane, tree, leaf, query, Format::Arrow, trace).await?;
-    question.admission.work(plan.steps.iter().map(Step::decoded_bytes).sum()).await?;
+    question.admission.work(plan.steps.iter().map(Step::decoded_bytes).sum()).await;
     let (mut pipeline, mut folded) =
         (Pipeline::new(&question, plan.steps), start(question.leaf.link.depth + 1));
     while let Some(part) = pipeline.first_part().await? {

@@ -41,7 +41,7 @@ impl Pipeline {
     pub async fn preload(&mut self, longest: Duration) -> Result<bool> {
         let (deadline, mut loaded) = (Instant::now() + longest, Vec::new());
         self.recall_first().await?;
-        let mut loads = self.loads().await?;
+        let mut loads = self.loads().await;
         loop {
             let next = tokio::select! {
                 biased;
@@ -55,7 +55,7 @@ impl Pipeline {
                     let position = std::mem::take(&mut loaded).len();
                     drop((loads, room));
                     self.resolve_again(position).await?;
-                    loads = self.loads().await?;
+                    loads = self.loads().await;
                 }
                 Some(next) => loaded.push(next),
                 None => break,
@@ -73,7 +73,7 @@ impl Pipeline {
         while !self.steps.is_empty() {
             if self.parts.is_none() {
                 self.recall_first().await?;
-                let loads = self.loads().await?;
+                let loads = self.loads().await;
                 self.parts = Some(self.encode(loads));
             }
             match self.parts.as_mut().expect("just made").try_next().await? {
@@ -135,16 +135,16 @@ impl Pipeline {
         Ok(())
     }
 
-    /// Refuses a query that is not admitted yet, if it gets no memory in time.
-    async fn loads(&mut self) -> Result<BoxStream<'static, Result<Loaded>>> {
+    /// A query that is not admitted yet may be refused while it waits here for memory.
+    async fn loads(&mut self) -> BoxStream<'static, Result<Loaded>> {
         let is_known = |step: &&Step| !matches!(step.source, Source::Forgotten { .. });
         let steps: Vec<Step> = self.steps.iter().take_while(is_known).cloned().collect();
         let (question, read_ahead) = (self.question.clone(), self.read_ahead.clone());
         let mut reads = stream::iter(steps)
             .then(move |step| load::prepare(question.clone(), read_ahead.clone(), step))
             .boxed();
-        let first = self.question.admission.wait_for("replies", reads.next()).await?;
-        Ok(stream::iter(first).chain(reads).buffered(LOADS_AHEAD).boxed())
+        let first = self.question.admission.wait_for("replies", reads.next()).await;
+        stream::iter(first).chain(reads).buffered(LOADS_AHEAD).boxed()
     }
 
     fn encode(&self, loads: BoxStream<'static, Result<Loaded>>) -> BoxStream<'static, Result<Option<Part>>> {

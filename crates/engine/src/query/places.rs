@@ -34,6 +34,18 @@ impl Places {
         place.await.expect("one that waits keeps its turn")
     }
 
+    pub fn try_take(self: &Arc<Self>, caller: Caller) -> Option<Place> {
+        let holdings = &mut self.0.lock().holdings;
+        holdings.has_room(caller, 0, 1).then(|| {
+            holdings.change(caller, 0, 1);
+            Place { places: self.clone(), caller }
+        })
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.0.lock().waiting.iter().any(|(_, sender)| !sender.is_closed())
+    }
+
     fn give_out(self: &Arc<Self>) {
         while let Some((caller, sender)) = self.next() {
             _ = sender.send(Place { places: self.clone(), caller });

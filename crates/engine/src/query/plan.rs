@@ -46,7 +46,7 @@ pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Re
         let allowance = Allowance::new(&question.admission, 1, depths.len());
         let pieces = match question.path(&allowance).resolve(depths.clone(), &question.trace).await {
             Err(error) if error.code == Code::TooLarge && longest == LONGEST_STRETCH => {
-                question.admission.outgrow().await?;
+                question.admission.outgrow().await;
                 longest = Allowance::safe_depths(&question.admission, 1).min(LONGEST_STRETCH - 1);
                 continue;
             }

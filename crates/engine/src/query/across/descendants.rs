@@ -99,7 +99,7 @@ fn heads(survey: &Survey, sources: Sources) -> impl futures::Stream<Item = Resul
     let read = move |blocks: FileBlocks| {
         let admission = survey.admission.clone();
         survey.queries.runtime.spawn_child(async move {
-            admission.work(blocks.head_bytes()).await?;
+            admission.work(blocks.head_bytes()).await;
             Result::<_>::Ok(stream::iter(blocks.heads().await?).map(|block| Ok(block.head)))
         })
     };
@@ -163,7 +163,7 @@ async fn forks_in_logs(survey: &Survey, views: &[Arc<View>]) -> Result<Option<Ve
         let places = head.topology.places().ok_or_else(|| broken_links(head.ids().start))?;
         let parents = head.ids().zip(places).filter_map(|(id, (_, parent))| Some((parent?, id)));
         forks.extend(parents.filter(|&(parent, id)| parent + 1 != id));
-        survey.admission.hold(size_of_val(&forks[..])).await?;
+        survey.admission.hold(size_of_val(&forks[..])).await;
         if size_of_val(&forks[..]) > survey.admission.most_bytes() {
             return Ok(None);
         }

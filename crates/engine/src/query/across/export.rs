@@ -115,7 +115,7 @@ pub async fn export(
     query: &ExportQuery,
     format: Format,
 ) -> Result<Chunks> {
-    let survey = Survey::stream(queries, tree.clone(), &EventFilter::default()).await?;
+    let survey = Survey::stream(queries, tree.clone(), &EventFilter::default()).await;
     let (ahead, trace) = (survey.parts_ahead(format), &Trace::default());
     let whole = async |cut: Cut, views: Vec<Arc<View>>, under, nodes| {
         let regions = cut.regions_since(&Cut::default(), &tree);

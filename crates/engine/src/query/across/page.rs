@@ -34,7 +34,7 @@ impl Least {
         let least = self.clone();
         let mut reads = self.scan.run(sources, READS_IN_FLIGHT, move |hits| ready(Ok(least.add(hits))));
         while let Some(bytes) = reads.try_next().await? {
-            self.scan.survey.admission.hold(bytes).await?;
+            self.scan.survey.admission.hold(bytes).await;
         }
         Ok(())
     }

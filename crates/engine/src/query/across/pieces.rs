@@ -93,12 +93,9 @@ impl Survey {
         selector: &Arc<Selector>,
     ) -> Outcome<Rows> {
         let bytes = span.head.decoded_bytes(&selector.filter, selector.keys);
-        self.admission.work(bytes).await?;
-        let _memory = if bytes > FREE_BYTES {
-            Some(self.reserve(&self.pools.encoding, 2 * bytes).await?)
-        } else {
-            None
-        };
+        self.admission.work(bytes).await;
+        let _memory =
+            if bytes > FREE_BYTES { Some(self.reserve(&self.pools.encoding, 2 * bytes).await) } else { None };
         let frames = SpanNeeds::of(span, selector).read(&self.queries, &self.tree, &Trace::default()).await?;
         let (span, for_job) = (span.clone(), selector.clone());
         let select = move || {
@@ -135,9 +132,9 @@ impl Survey {
         while let Some(id) = ids.nth(payloads.len() as u32) {
             let head = self.head(id).await?;
             let bytes = StoredBlock::decoded_bytes(&head, wants);
-            self.admission.work(bytes).await?;
+            self.admission.work(bytes).await;
             let _memory = if bytes > FREE_BYTES {
-                Some(self.reserve(&self.pools.encoding, 2 * bytes).await?)
+                Some(self.reserve(&self.pools.encoding, 2 * bytes).await)
             } else {
                 None
             };

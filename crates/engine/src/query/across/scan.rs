@@ -118,7 +118,7 @@ impl Scan {
             let scan = for_heads.clone();
             async move {
                 let bytes = excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes);
-                let (room, runtime) = (scan.survey.room_to_read(2 * bytes).await?, scan.runtime());
+                let (room, runtime) = (scan.survey.room_to_read(2 * bytes).await, scan.runtime());
                 Ok(runtime.spawn_child(scan.groups_of(blocks, excerpts, room)))
             }
         };
@@ -155,7 +155,7 @@ impl Scan {
         if blocks.wanted.first().is_none_or(|(_, ids)| ids.start >= self.end.load(Relaxed)) {
             return Ok(Vec::new());
         }
-        self.survey.admission.work(excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes)).await?;
+        self.survey.admission.work(excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes)).await;
         if let Some(excerpts) = excerpts {
             let (kinds, extents): (Vec<_>, _) = excerpts.into_iter().unzip();
             match blocks.frames(extents).await {
@@ -230,7 +230,7 @@ impl Scan {
     {
         // A stream's few reads fit in its place, so it holds no shared memory while it waits for the store.
         let read_first = if self.survey.is_stream { Some(self.read(&group).await?) } else { None };
-        let mut memory = self.survey.room_to_decode(COPIES * self.bytes_of(&group)).await?;
+        let mut memory = self.survey.room_to_decode(COPIES * self.bytes_of(&group)).await;
         let (blocks, _room) = (group.blocks.clone(), group.room.clone());
         let hits = self.hits(group, read_first).await?;
         let held = hits.iter().map(|hits| 2 * hits.rows.memory_bytes() as u64).sum();

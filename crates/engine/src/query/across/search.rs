@@ -73,7 +73,7 @@ pub async fn search(
         {
             break;
         }
-        survey.admission.hold(batch * candidate_bytes).await?;
+        survey.admission.hold(batch * candidate_bytes).await;
         let ids = candidates.first(cursor.next_id, batch).await?;
         began.get_or_insert_with(Instant::now);
         let (blocks, end) = candidates.blocks(&ids, cursor.next_id).await?;

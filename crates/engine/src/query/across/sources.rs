@@ -146,7 +146,7 @@ impl Candidates {
         let term_bytes = SCAN_BYTES * (view.tail.len() + view.manifest.runs.len() + ARCHIVE_FILES);
         let at_once = (self.admission.most_bytes() / BANKS_IN_FLIGHT / term_bytes)
             .clamp(FEW_TERMS, self.terms.len().max(FEW_TERMS));
-        self.admission.hold(if are_many { at_once * term_bytes } else { 0 }).await?;
+        self.admission.hold(if are_many { at_once * term_bytes } else { 0 }).await;
         let (found, long_scans) = (&Mutex::new(Vec::new()), &Semaphore::new(FEW_TERMS));
         let (region, ids) = (&region, &ids);
         let scan = move |term: Term, most| async move {

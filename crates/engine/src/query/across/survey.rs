@@ -16,7 +16,7 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::lsm::View;
 use crate::query::Queries;
-use crate::query::admission::{Admission, no_room};
+use crate::query::admission::Admission;
 use crate::query::kinds::unknown_in;
 use crate::query::pools::Pools;
 use crate::query::read_ahead::{ReadAhead, Room};
@@ -34,7 +34,7 @@ const PATH_BYTES: usize = 24 << 10;
 const MOST_PATHS: usize = 256;
 
 pub struct Surveys {
-    /// For what grows with an answer. Nobody waits for it.
+    /// For what grows with an answer. Nobody waits for it, and one more answer may be made outside it.
     kept: Budget,
     /// For what questions have looked up. Those that find no room do without.
     recalled: Budget,
@@ -76,10 +76,10 @@ impl Survey {
     }
 
     /// For one whose reply is sent as it is made. It takes a place now, since it cannot be refused once it has begun.
-    pub async fn stream(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter) -> Result<Arc<Self>> {
+    pub async fn stream(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter) -> Arc<Self> {
         let survey = Survey::begin(queries, tree, filter, true);
-        survey.admission.hold(usize::MAX).await?;
-        Ok(survey)
+        survey.admission.hold(usize::MAX).await;
+        survey
     }
 
     /// The same for one that may be light. It must call [`Self::begin_to_send`].
@@ -88,8 +88,9 @@ impl Survey {
     }
 
     /// The last moment to refuse a reply of so many bytes.
-    pub async fn begin_to_send(&self, bytes: usize) -> Result<()> {
-        self.admission.hold(bytes).await.map(|()| self.admission.never_refuse())
+    pub async fn begin_to_send(&self, bytes: usize) {
+        self.admission.hold(bytes).await;
+        self.admission.never_refuse();
     }
 
     fn begin(queries: &Arc<Queries>, tree: Arc<Tree>, filter: &EventFilter, is_stream: bool) -> Arc<Self> {
@@ -117,31 +118,31 @@ impl Survey {
     }
 
     /// Only a question with a place holds memory that others wait for. One without may yet wait for their place.
-    pub async fn room_to_read(&self, bytes: usize) -> Result<Room> {
+    pub async fn room_to_read(&self, bytes: usize) -> Room {
         if !self.admission.is_admitted()
             && let Some(room) = unconstrained(self.light_reads.room(bytes)).now_or_never()
         {
-            return Ok(room);
+            return room;
         }
-        self.admission.hold(usize::MAX).await?;
-        Ok(self.read_ahead.room(bytes).await)
+        self.admission.hold(usize::MAX).await;
+        self.read_ahead.room(bytes).await
     }
 
     /// The same holds here.
-    pub async fn room_to_decode(&self, bytes: usize) -> Result<Option<Reservation>> {
-        self.admission.work(bytes).await?;
+    pub async fn room_to_decode(&self, bytes: usize) -> Option<Reservation> {
+        self.admission.work(bytes).await;
         if bytes <= FREE_BYTES {
-            return Ok(None);
+            return None;
         } else if !self.admission.is_admitted()
             && let Some(memory) = self.queries.lent.try_reserve(bytes as u64)
         {
-            return Ok(Some(memory));
+            return Some(memory);
         }
-        self.admission.hold(usize::MAX).await?;
-        Ok(Some(self.pools.decoding.reserve(bytes as u64).await))
+        self.admission.hold(usize::MAX).await;
+        Some(self.pools.decoding.reserve(bytes as u64).await)
     }
 
-    pub async fn reserve(&self, budget: &Budget, bytes: usize) -> Result<Reservation> {
+    pub async fn reserve(&self, budget: &Budget, bytes: usize) -> Reservation {
         self.admission.queue_for("scans", budget.reserve(bytes as u64)).await
     }
 
@@ -153,13 +154,13 @@ impl Survey {
             return Err(Code::TooLarge.error(format!("the answer needs over this node's {most} MiB; {cure}")));
         }
         let steps = (kept.0 + bytes) / KEPT_STEP_BYTES - kept.0 / KEPT_STEP_BYTES;
-        if steps > 0 {
+        if steps > 0 && !self.admission.standing.has_large_answer_turn() {
             let reserve = || budget.try_reserve((steps * KEPT_STEP_BYTES) as u64);
             let more = reserve().or_else(|| {
                 self.censuses.lock().clear();
                 reserve()
             });
-            kept.1.push(more.ok_or_else(|| no_room("large answers"))?);
+            kept.1.push(more.ok_or_else(|| self.admission.standing.crowded_out())?);
         }
         kept.0 += bytes;
         Ok(())
@@ -205,7 +206,8 @@ impl Survey {
         let _turn = self.head_turns.acquire().await;
         let head = Box::pin(self.tree.head(id, &Trace::default())).await?.ok_or_else(|| broken_links(id))?;
         self.keep_head(&head);
-        self.admission.work(head.memory_bytes()).await.map(|()| head)
+        self.admission.work(head.memory_bytes()).await;
+        Ok(head)
     }
 
     pub async fn unknown_kinds(

@@ -49,7 +49,7 @@ pub async fn union(
         Leaves::Ids(ids) if ids.len() <= FEW_PATHS => {
             Survey::small_stream(queries, tree.clone(), &query.path.filter)
         }
-        _ => Survey::stream(queries, tree.clone(), &query.path.filter).await?,
+        _ => Survey::stream(queries, tree.clone(), &query.path.filter).await,
     };
     tree.renew_manifests(&Trace::default());
     let leaves = match &query.leaves {
@@ -71,7 +71,7 @@ pub async fn union(
     let work = distinct.iter().map(|piece| piece.depths.len()).sum();
     let pieces = queries.runtime.compute(work, move || disjoint(distinct)).await?;
 
-    survey.begin_to_send(pieces.iter().map(|piece| weight(piece, &selector)).sum()).await?;
+    survey.begin_to_send(pieces.iter().map(|piece| weight(piece, &selector)).sum()).await;
 
     let parts = chunks::by_weight(&pieces, PART_BYTES, |piece| weight(piece, &selector))
         .into_iter()
@@ -85,7 +85,7 @@ pub async fn union(
         let make = move || encode(for_part.clone(), pieces.clone(), selector.clone(), format);
         runtime.spawn_child(async move {
             let now = async {
-                let _memory = survey.room_to_decode(2 * bytes).await?;
+                let _memory = survey.room_to_decode(2 * bytes).await;
                 make().await
             };
             survey.part((bytes, format), now, make.clone()).await
