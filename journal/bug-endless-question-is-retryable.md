@@ -15,4 +15,4 @@ had a core, and of the node's CPU time that was its own. From two thirds on it g
 
 **What is left.** The error comes only after 120 s. A question that is endless for its reads from the store, or shares its node with another such, still gets 429.
 
-**Tests.** `only_work_that_had_the_node_to_itself_is_overdue_by_itself`, and by hand the script `endless_question_is_retryable`.
+**Tests.** `only_work_that_had_the_node_to_itself_is_overdue_by_itself`, and by hand the script `endless_question_is_retryable`. It passed with two cores of its own, and got 429 on a machine with a load of 50.

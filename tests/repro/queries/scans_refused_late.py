@@ -5,6 +5,8 @@ over its --memory. Every call gets an answer or a refusal within 60 s. Only the 
 they have a fork for each of 27% of its nodes, and 13,000 forks fill the 2.6% of --memory that api.md allows.
 """
 
+# By hand: it times refusals, and a query node yields its cores to every other process.
+
 import random
 
 from rig import *
