@@ -12,8 +12,7 @@ nothing. A slot is acknowledged at least 3 ms after its stamp, which is more tha
 
 **Not taken.** Finding the edge of the store's second takes many writes, is no finer than a write, and does not join several stores. Telling every owner of each commit would make appends wait for the slowest node.
 
-**What it rests on.** The quickest heartbeat takes less time than a commit. When the coordinator's clock has drifted out of the store's second, or the store's is set back, the time steps at the next probe,
-and appends around that step may be misordered. So may those around a restart of all nodes with wrong clocks that takes under two seconds.
+**What it rests on.** The quickest heartbeat takes less time than a commit. [Steps of the time](bug-newest-around-a-step-of-the-clock.md) were fixed later.
 
 **Cost.** An append takes at least 3 ms, which shows only on a local store. Heartbeats and their answers have one more field.
 

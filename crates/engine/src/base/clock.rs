@@ -1,5 +1,11 @@
-//! The cluster's time. The store's stamps set it to within a second, and all members follow their coordinator's.
+//! The cluster's time, by which `newest` in counts orders the commits of all partitions.
+//!
+//! A node that starts has a guess, from the store's stamp and the roster. Once a member has shared its time or stamped
+//! a slot with it, it **keeps** it: the coordinator takes the latest time that any member keeps, and all follow the
+//! coordinator. So the time never steps back. Where it is ahead of the store's, it runs a little slower. After a step
+//! forward, acknowledgements wait until the other members have that time too.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,6 +15,12 @@ use tokio::time::Instant;
 const STAMP_PRECISION: Duration = Duration::from_secs(1);
 /// For so long after the coordinator's word, the store's coarser one is not taken.
 const FOLLOWS_FOR: Duration = Duration::from_secs(60);
+/// A clock that is ahead loses this part of the time that passes, which is 0.2 ms between two heartbeats.
+const SLOWING: u32 = 1000;
+/// A member that is less far ahead of the coordinator has only missed some of that slowing.
+const SLOWED_AT_MOST: Duration = Duration::from_millis(50);
+/// A step reaches the coordinator with one heartbeat, and the other members with the next.
+const STEP_SPREADS_IN: Duration = Duration::from_millis(600);
 
 /// Runs on the monotonic clock, from a moment whose time is known.
 pub struct Clock(Mutex<Setting>);
@@ -16,61 +28,125 @@ pub struct Clock(Mutex<Setting>);
 struct Setting {
     moment: Instant,
     time: Duration,
-    /// Other members have this time too.
-    is_shared: bool,
+    /// How far it is ahead of the store's.
+    excess: Duration,
+    standing: Standing,
     followed: Option<Instant>,
+    /// The steps forward that may still be spreading: until when, and their sizes.
+    steps: VecDeque<(Instant, Duration)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Guessed,
+    /// A guess that is no earlier than the time of the members, if any still live.
+    Resumed,
+    Kept,
 }
 
 impl Setting {
-    /// Moves as little as it must to lie from `earliest` to `doubt` after that.
-    fn correct(&mut self, earliest: Duration, doubt: Duration) {
-        let now = Instant::now();
-        self.time = (self.time + (now - self.moment)).clamp(earliest, earliest + doubt);
-        self.moment = now;
+    fn now(&mut self) -> Duration {
+        let passed = self.moment.elapsed();
+        let lost = self.excess.min(passed / SLOWING);
+        (self.moment, self.time, self.excess) =
+            (self.moment + passed, self.time + passed - lost, self.excess - lost);
+        while self.steps.pop_front_if(|(until, _)| *until <= self.moment).is_some() {}
+        self.time
     }
 
-    fn time(&self) -> Duration {
-        self.time + self.moment.elapsed()
+    fn reach(&mut self, time: Duration) {
+        let step = time.saturating_sub(self.now());
+        if !step.is_zero() {
+            self.time = time;
+            self.steps.push_back((self.moment + STEP_SPREADS_IN, step));
+        }
+    }
+
+    fn keep(&mut self) -> Duration {
+        let time = self.now();
+        if std::mem::replace(&mut self.standing, Standing::Kept) == Standing::Resumed {
+            self.steps.push_back((self.moment + STEP_SPREADS_IN, STEP_SPREADS_IN));
+        }
+        time
+    }
+
+    /// Another member has had `time` a moment ago.
+    fn learn(&mut self, time: Duration) {
+        if self.standing == Standing::Kept {
+            return self.reach(time);
+        }
+        (self.moment, self.time, self.standing) = (Instant::now(), time, Standing::Kept);
     }
 }
 
 impl Clock {
     pub fn new(guess_ms: u64) -> Self {
-        let time = Duration::from_millis(guess_ms);
-        Clock(Mutex::new(Setting { moment: Instant::now(), time, is_shared: false, followed: None }))
+        Clock(Mutex::new(Setting {
+            moment: Instant::now(),
+            time: Duration::from_millis(guess_ms),
+            excess: Duration::ZERO,
+            standing: Standing::Guessed,
+            followed: None,
+            steps: VecDeque::new(),
+        }))
     }
 
     pub fn unix_ms(&self) -> u64 {
-        self.0.lock().time().as_millis() as u64
+        self.0.lock().now().as_millis() as u64
+    }
+
+    /// A slot's time, and how long it takes at most until no member's is earlier.
+    pub fn stamp(&self) -> (u64, Duration) {
+        let mut setting = self.0.lock();
+        let time = setting.keep();
+        let spreading = setting.steps.back().map_or(Duration::ZERO, |&(until, _)| until - setting.moment);
+        (time.as_millis() as u64, spreading.min(setting.steps.iter().map(|&(_, size)| size).sum()))
     }
 
     /// With the store's stamp on an object written after `since`.
     pub fn agree_with(&self, stamp_ms: u64, since: Instant) {
-        let mut setting = self.0.lock();
-        if setting.followed.is_none_or(|followed| followed.elapsed() > FOLLOWS_FOR) {
-            setting.correct(Duration::from_millis(stamp_ms), STAMP_PRECISION + since.elapsed());
+        let (mut setting, earliest) = (self.0.lock(), Duration::from_millis(stamp_ms));
+        let (time, latest) = (setting.now(), earliest + STAMP_PRECISION + since.elapsed());
+        if setting.standing == Standing::Guessed {
+            setting.time = time.clamp(earliest, latest);
+        } else if setting.followed.is_none_or(|followed| followed.elapsed() > FOLLOWS_FOR) {
+            setting.reach(earliest);
+            setting.excess = time.saturating_sub(latest);
         }
     }
 
-    /// For a heartbeat: the time since 1970, if other members have it too.
-    pub fn shared_time(&self) -> Option<Duration> {
-        Some(self.0.lock()).filter(|setting| setting.is_shared).map(|setting| setting.time())
+    /// For a node that starts, in a cluster whose time may have come to `floor_ms`. Says how far that moves it.
+    pub fn resume(&self, floor_ms: u64) -> Duration {
+        let mut setting = self.0.lock();
+        let step = Duration::from_millis(floor_ms).saturating_sub(setting.now());
+        (setting.time, setting.standing) = (setting.time + step, Standing::Resumed);
+        step
     }
 
-    /// The coordinator's answer to a heartbeat. One that has only just started first takes over the members' time.
-    pub fn lead(&self, shared: Option<Duration>) -> Duration {
+    /// For a heartbeat: the time since 1970, unless it is only a guess.
+    pub fn kept_time(&self) -> Option<Duration> {
+        Some(self.0.lock()).filter(|setting| setting.standing == Standing::Kept).map(|mut kept| kept.now())
+    }
+
+    /// The coordinator's answer to a heartbeat that brought the time which its member keeps.
+    pub fn lead(&self, kept: Option<Duration>) -> Duration {
         let mut setting = self.0.lock();
-        if let (false, Some(time)) = (std::mem::replace(&mut setting.is_shared, true), shared) {
-            setting.correct(time, Duration::ZERO);
+        let now = setting.now();
+        if let Some(time) = kept.filter(|&time| setting.excess.is_zero() || time > now + SLOWED_AT_MOST) {
+            setting.learn(time);
         }
-        setting.time()
+        setting.keep()
     }
 
     /// The coordinator has read `time` after `since`. The quickest such exchange bounds how far the two are apart.
     pub fn follow(&self, time: Duration, since: Instant) {
         let mut setting = self.0.lock();
-        setting.correct(time, since.elapsed());
-        (setting.is_shared, setting.followed) = (true, Some(Instant::now()));
+        setting.learn(time);
+        let ahead = setting.time.saturating_sub(time + since.elapsed());
+        if ahead <= SLOWED_AT_MOST {
+            setting.time -= ahead;
+        }
+        (setting.excess, setting.followed) = (Duration::ZERO, Some(Instant::now()));
     }
 }
 
@@ -103,17 +179,68 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn no_slow_heartbeat_stamp_or_new_coordinator_moves_a_shared_time() {
+    async fn no_slow_heartbeat_stamp_or_new_coordinator_moves_a_kept_time() {
         let (coordinator, member) = (Clock::new(STORE_MS), Clock::new(STORE_MS + 900));
         member.follow(coordinator.lead(None), Instant::now());
-        let (sent, time) = (Instant::now(), coordinator.lead(member.shared_time()));
+        let (sent, time) = (Instant::now(), coordinator.lead(member.kept_time()));
         advance(Duration::from_secs(3)).await;
         member.follow(time, sent);
         member.agree_with(STORE_MS + 4000, Instant::now());
         assert_eq!(member.unix_ms(), coordinator.unix_ms());
 
         let successor = Clock::new(STORE_MS + 3500);
-        member.follow(successor.lead(member.shared_time()), Instant::now());
+        member.follow(successor.lead(member.kept_time()), Instant::now());
         assert_eq!([member.unix_ms(), successor.unix_ms()], [coordinator.unix_ms(); 2]);
+    }
+
+    fn beat(member: &Clock, coordinator: &Clock) {
+        member.follow(coordinator.lead(member.kept_time()), Instant::now());
+    }
+
+    /// Each in turn stamps a slot and acknowledges it, while the others beat. Gives how long that took.
+    async fn assert_in_order(clocks: &[&Clock], mut last: u64, rounds: usize) -> Duration {
+        let (began, mut beaten) = (Instant::now(), Instant::now());
+        for clock in clocks.iter().cycle().take(rounds * clocks.len()) {
+            let (stamp, wait) = clock.stamp();
+            assert!(stamp > last, "{} ms too early after {:?}", last - stamp, began.elapsed());
+            last = stamp;
+            for _ in 0..3 + wait.as_millis() {
+                advance(Duration::from_millis(1)).await;
+                if beaten.elapsed() >= Duration::from_millis(200) {
+                    clocks[1..].iter().for_each(|member| beat(member, clocks[0]));
+                    beaten = Instant::now();
+                }
+            }
+        }
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stamps_stay_in_order_when_the_stores_clock_steps_either_way() {
+        for step_ms in [-86_400_000, -1100, 20, 1500, 86_400_000] {
+            let (coordinator, member) = (Clock::new(STORE_MS), Clock::new(STORE_MS));
+            beat(&member, &coordinator);
+            let (last, _) = member.stamp();
+            advance(Duration::from_millis(3)).await;
+            coordinator.agree_with(STORE_MS.saturating_add_signed(step_ms), Instant::now());
+            let took = assert_in_order(&[&coordinator, &member], last, 20_000).await;
+            assert!(took < Duration::from_millis(121_500), "{took:?}");
+            let error = coordinator.unix_ms() as i64 - (STORE_MS as i64 + took.as_millis() as i64 + step_ms);
+            assert!((0..=1003).contains(&error) || step_ms < -1100, "{error} after {step_ms}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stamps_stay_in_order_when_a_new_coordinator_hears_a_new_member_first() {
+        for guess_ms in [STORE_MS - 900, STORE_MS + 900] {
+            let [old, coordinator, new] = [STORE_MS, guess_ms, guess_ms].map(Clock::new);
+            let (last, _) = old.stamp();
+            advance(Duration::from_millis(3)).await;
+            for clock in [&coordinator, &new] {
+                clock.resume(STORE_MS + 100);
+            }
+            beat(&new, &coordinator);
+            assert_in_order(&[&coordinator, &new, &old], last, 200).await;
+        }
     }
 }

@@ -188,7 +188,7 @@ impl Runtime {
         receiver.map(|result| result.expect("a compute job panicked")).right_future()
     }
 
-    /// The cluster's time, which is the store's to within a second or two. No saved node depends on it.
+    /// The cluster's time, which never steps back, and is otherwise near the store's. No saved node depends on it.
     pub fn unix_ms(&self) -> u64 {
         self.clock.unix_ms()
     }

@@ -103,7 +103,7 @@ pub struct Nudge {
 
 #[derive(Serialize, Deserialize)]
 pub enum Liveness {
-    /// From a member that knows this `version` of the roster, and the cluster's `time` if it has ever learnt it.
+    /// From a member that knows this `version` of the roster, and the cluster's `time` if it keeps one.
     Heartbeat { from: Member, version: u64, report: Report, time: Option<Duration> },
     /// Are you at this address?
     Probe,

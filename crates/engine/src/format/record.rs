@@ -16,13 +16,17 @@ pub trait Record: Serialize + DeserializeOwned {
     }
 
     fn encode_as(&self, version: u16) -> Bytes {
-        let header = [&Self::MAGIC[..], &version.to_le_bytes()].concat();
-        frame(postcard::to_extend(self, header).expect("records are plain data")).into()
+        framed(Self::MAGIC, version, self)
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?).ok()
     }
+}
+
+pub(super) fn framed(magic: [u8; 4], version: u16, value: &impl Serialize) -> Bytes {
+    let header = [&magic[..], &version.to_le_bytes()].concat();
+    frame(postcard::to_extend(value, header).expect("records are plain data")).into()
 }
 
 /// A record that is replaced with If-Match. An ETag is a hash of the content, so each version carries a

@@ -7,7 +7,7 @@ use rootline_protocol::Role;
 use serde::{Deserialize, Serialize};
 
 use super::names::PartitionKey;
-use super::record::{Record, Versioned};
+use super::record::{Record, Versioned, framed};
 use super::{VERSION, after_header};
 use crate::base::wire::unframe;
 
@@ -38,6 +38,9 @@ pub struct StoredRoster {
     /// Nodes of 0.4.0 or earlier keep it. They cannot read any other, so none of them starts after the upgrade.
     #[serde(skip)]
     pub is_of_old_release: bool,
+    /// The cluster's time. It follows the rest in the store alone, where releases that lack it pass it over.
+    #[serde(skip)]
+    pub written_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,14 +71,18 @@ impl Record for StoredRoster {
     const VERSION: u16 = 5;
 
     fn encode(&self) -> Bytes {
-        self.encode_as(if self.is_of_old_release { VERSION } else { Self::VERSION })
+        let version = if self.is_of_old_release { VERSION } else { Self::VERSION };
+        self.written_ms
+            .map_or_else(|| self.encode_as(version), |ms| framed(Self::MAGIC, version, &(self, ms)))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        let roster = postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok()?;
+        let (roster, rest) =
+            postcard::take_from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok()?;
         Some(StoredRoster {
             is_of_old_release: after_header(record, Self::MAGIC, VERSION).is_some(),
+            written_ms: if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) },
             ..roster
         })
     }

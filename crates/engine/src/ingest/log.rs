@@ -390,16 +390,17 @@ impl Log {
         }
         let nodes = tally.nodes();
         let (number, turn) = self.state.lock().next_slot();
+        let (written_ms, spreading) = storage.runtime.clock.stamp();
         let header = SlotHeader {
             number,
             kind: SlotKind::Commit,
             streams: 0,
-            written_ms: storage.runtime.unix_ms(),
+            written_ms,
             tally,
             epoch: self.epoch,
             voucher: Some(storage.witness.voucher()),
         };
-        let earliest = Instant::now() + LEAST_COMMIT;
+        let earliest = Instant::now() + LEAST_COMMIT + spreading;
         let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
         let assemble = move || {
             let mut writer = FileWriter::default();

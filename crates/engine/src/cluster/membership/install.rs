@@ -13,7 +13,7 @@ use crate::cluster::Roster;
 use crate::cluster::coordinator::Coordinator;
 use crate::cluster::messages::Liveness;
 use crate::cluster::pulse::Pulse;
-use crate::cluster::timing::SLOW_WINDOW;
+use crate::cluster::timing::{HEARTBEAT, RENEWAL, SLOW_WINDOW};
 use crate::format::names::ROSTER;
 use crate::format::roster::{MemberId, StoredRoster};
 
@@ -26,14 +26,30 @@ const UNSEEN_ROSTERS: u64 = 1 << 32;
 /// A partition's former owners are known for so many changes.
 const KEPT_ROSTERS: usize = 16;
 
+/// Quick restarts may put the cluster's time some seconds ahead of the store's.
+const NOTABLY_AHEAD: Duration = Duration::from_secs(60);
+
 impl Membership {
     pub(super) async fn read_roster(&self) -> Result<()> {
         let known = self.state.lock().stored.version;
         self.install_from_store(known, self.store.load_roster().await?).await
     }
 
+    /// For a node that starts: goes on from the cluster's time, whatever the store's clock shows by now.
+    pub(super) fn resume_time(&self) {
+        let Some(written_ms) = self.state.lock().stored.written_ms else { return };
+        let ahead = self.runtime().clock.resume(written_ms + (RENEWAL + HEARTBEAT).as_millis() as u64);
+        if ahead > NOTABLY_AHEAD {
+            tracing::warn!(
+                ?ahead,
+                "the cluster's time is ahead of the store's clock; to set it back, stop every node and delete {ROSTER}"
+            );
+        }
+    }
+
     /// Writes `next` unless the roster that it was made from has been replaced.
     pub(super) async fn write_roster(&self, next: StoredRoster) -> Result<()> {
+        let next = StoredRoster { written_ms: Some(self.runtime().unix_ms()), ..next };
         self.install_from_store(next.version, self.store.replace_roster(next).await?).await
     }
 
@@ -49,7 +65,8 @@ impl Membership {
             self.witness.note_deleted_roster()?;
             self.witness.confirm(Duration::ZERO, &Trace::default()).await?;
             tracing::warn!("something has deleted the roster; writing it again");
-            let again = StoredRoster { version: last.version + UNSEEN_ROSTERS, ..last };
+            let (version, written_ms) = (last.version + UNSEEN_ROSTERS, Some(self.runtime().unix_ms()));
+            let again = StoredRoster { version, written_ms, ..last };
             found = self.store.supersede_roster(found.version, again).await?;
         }
         self.install(&mut self.state.lock(), found);

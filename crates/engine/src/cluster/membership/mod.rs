@@ -83,6 +83,7 @@ impl Membership {
             client_called: false.into(),
         });
         membership.read_roster().await?;
+        membership.resume_time();
         if membership.state.lock().stored.coordinator.is_none() {
             membership.stand().await?;
         }
@@ -249,7 +250,7 @@ impl Membership {
     }
 
     async fn send_heartbeat(self: Arc<Self>, to: Member, version: u64, report: Report) {
-        let time = self.runtime().clock.shared_time();
+        let time = self.runtime().clock.kept_time();
         let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report, time };
         let sent = Instant::now();
         let reply = self.messenger.ask_directly(&to, heartbeat, SLOW_WINDOW).await;
