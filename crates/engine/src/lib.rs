@@ -40,7 +40,7 @@ mod verify;
 pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};
 pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
-    run_contained,
+    may_be_refused, run_contained,
 };
 pub use cluster::{Address, wait_for_old_query_nodes};
 pub use format::inspect::inspect;

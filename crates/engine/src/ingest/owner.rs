@@ -25,9 +25,8 @@ use super::parents::{Parents, outside_parents};
 use super::room::Room;
 use super::slow::{Change, SlowChanges};
 use super::stream::{Stream, Turn, Waited};
-use crate::base::Trace;
 use crate::base::fault::broken_links;
-use crate::base::id;
+use crate::base::{Caller, Trace, id};
 use crate::catalog::{Tree, fence, note_name, unknown_tree};
 use crate::cluster::Tail;
 use crate::format::file::{Item, SlotKind};
@@ -204,9 +203,10 @@ impl Owner {
     /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.
     async fn try_append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
+        let (_, since) = Caller::asking();
         self.check_stream_limit(batch).await?;
         self.check_backlog().await?;
-        let memory = room.reserve(batch)?;
+        let memory = room.reserve(batch, since).await?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (own, committed) = outside_parents(batch, stream.committed());
@@ -221,12 +221,18 @@ impl Owner {
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);
-        let while_early = |waited| {
-            memory = None;
-            room.place_to_wait(waited)
+        let (mut turn, memory) = loop {
+            let while_early = |waited| {
+                memory = None;
+                room.place_to_wait(waited, since)
+            };
+            let turn = self.wait_for_turn(&stream, batch.first_id, while_early).await?;
+            if let Some(memory) = memory.take().or_else(|| room.try_reserve(batch)) {
+                break (turn, memory);
+            }
+            drop(turn);
+            memory = Some(room.reserve(batch, since).await?);
         };
-        let mut turn = self.wait_for_turn(&stream, batch.first_id, while_early).await?;
-        let memory = memory.map_or_else(|| room.reserve(batch), Ok)?;
         let saved = batch.first_id..turn.next_id.clamp(batch.first_id, batch.end_id());
         if turn.sealed && saved.end < batch.end_id() {
             return Err(

@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use super::build::memory_bytes;
-use crate::base::{Budget, Reservation};
+use crate::base::{Budget, Reservation, may_be_refused};
 
 /// One early batch may wait for each of these bytes of the budget past its first 24 MiB, and one stream's
 /// always may. So at the default `--memory` each of 4,000 writers can have one.
@@ -18,8 +18,14 @@ const BYTES_PER_EARLY_BATCH: u64 = 160 << 10;
 /// probably behind a refused one.
 pub const REORDERING: Duration = Duration::from_millis(250);
 
+/// The budget is this many times the memory for late batches.
+const BUDGET_PER_LATE: u64 = 8;
+
 pub struct Room {
     budget: Budget,
+    /// What an owner's batches wait for once it is too late to refuse them. Forwarded ones never hold it, or two
+    /// nodes could wait for each other.
+    late: Budget,
     /// A refused batch strands those sent behind it. Were all to wait, they would fill the node, and keep out
     /// the retries that they wait for.
     early: Semaphore,
@@ -30,6 +36,7 @@ impl Room {
     pub fn new(budget: Budget) -> Self {
         let early = (budget.bytes().saturating_sub(24 << 20) / BYTES_PER_EARLY_BATCH) as usize;
         Room {
+            late: Budget::new(budget.bytes() / BUDGET_PER_LATE),
             budget,
             early: Semaphore::new(early.max(rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT)),
             last_refusal: Mutex::default(),
@@ -37,8 +44,30 @@ impl Room {
     }
 
     /// For the batch, and for what is made of it: its blocks, or the message that forwards it.
-    pub fn reserve(&self, batch: &Batch) -> Result<Reservation> {
-        self.budget.try_reserve(2 * memory_bytes(batch)).ok_or_else(too_many_appends)
+    pub fn try_reserve(&self, batch: &Batch) -> Option<Reservation> {
+        self.budget.try_reserve(2 * memory_bytes(batch))
+    }
+
+    /// For the owner of a batch whose client has waited `since` then. It must not hold the stream's turn.
+    pub async fn reserve(&self, batch: &Batch, since: Instant) -> Result<Reservation> {
+        self.reserve_or_wait_for(&self.late, batch, since).await
+    }
+
+    pub async fn reserve_to_forward(&self, batch: &Batch, since: Instant) -> Result<Reservation> {
+        self.reserve_or_wait_for(&self.budget, batch, since).await
+    }
+
+    async fn reserve_or_wait_for(
+        &self,
+        budget: &Budget,
+        batch: &Batch,
+        since: Instant,
+    ) -> Result<Reservation> {
+        match self.try_reserve(batch) {
+            Some(memory) => Ok(memory),
+            None if may_be_refused(since) => Err(too_many_appends()),
+            None => Ok(budget.reserve(2 * memory_bytes(batch)).await),
+        }
     }
 
     pub fn note_refusal(&self) {
@@ -46,16 +75,39 @@ impl Room {
     }
 
     /// For a batch that has `waited` so long for earlier ones.
-    pub fn place_to_wait(&self, waited: Duration) -> Result<SemaphorePermit<'_>> {
-        if waited >= REORDERING
+    pub fn place_to_wait(&self, waited: Duration, since: Instant) -> Result<Option<SemaphorePermit<'_>>> {
+        if !may_be_refused(since) {
+            return Ok(self.early.try_acquire().ok());
+        } else if waited >= REORDERING
             && self.last_refusal.lock().is_some_and(|at| at.elapsed() < waited + 4 * REORDERING)
         {
             return Err(too_many_appends());
         }
-        self.early.try_acquire().map_err(|_| too_many_appends())
+        self.early.try_acquire().map(Some).map_err(|_| too_many_appends())
     }
 }
 
 fn too_many_appends() -> Error {
     Error::overloaded("this node has too many appends in flight")
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_finds_no_room_is_refused_in_time_or_waits_and_no_forwarded_one_keeps_it_out() {
+    use futures::FutureExt;
+    let mut batch = Batch { first_id: 1, parents: vec![None], payloads: Default::default() };
+    batch.payloads.push(Some("key"), []);
+    let (room, since) = (Room::new(Budget::new(1)), Instant::now());
+    let forwarded = room.reserve_to_forward(&batch, since).await.unwrap();
+    room.note_refusal();
+    assert!(room.reserve(&batch, since).await.is_err() && room.place_to_wait(REORDERING, since).is_err());
+
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    room.note_refusal();
+    assert!(room.place_to_wait(REORDERING, since).is_ok());
+    let first = room.reserve(&batch, since).await.unwrap();
+    let (mut second, mut next) =
+        (room.reserve(&batch, since).boxed(), room.reserve_to_forward(&batch, since).boxed());
+    assert!((&mut second).now_or_never().is_none() && (&mut next).now_or_never().is_none());
+    drop((first, forwarded));
+    assert!(second.await.is_ok() && next.await.is_ok());
 }

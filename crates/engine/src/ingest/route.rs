@@ -7,7 +7,7 @@ use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, timeout};
 
 use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of};
-use crate::base::Backoff;
+use crate::base::{Backoff, Caller};
 use crate::catalog::Tree;
 use crate::cluster::{Command, Reply, Request, Roster};
 use crate::format::roster::Member;
@@ -68,7 +68,10 @@ impl Ingest {
     }
 
     async fn forward(&self, tree: &Tree, owner: &Member, command: &Command) -> Result<(NodeId, u64)> {
-        let _copy = if let Command::Append(batch) = command { Some(self.room.reserve(batch)?) } else { None };
+        let _copy = match command {
+            Command::Append(batch) => Some(self.room.reserve_to_forward(batch, Caller::asking().1).await?),
+            _ => None,
+        };
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
         let reply = match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await {
             Err(error) if error.code == Code::Unavailable => {

@@ -10,7 +10,7 @@ use rootline_protocol::{
     Batch, Error, Format, Result, declared_size, decode_arriving_json, decode_batch, decoded_size, limits,
 };
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::arrival::Arrival;
 use super::door::Door;
@@ -59,10 +59,9 @@ impl Bodies {
         if let Ok(batch) = prompt { batch } else { batch.await }
     }
 
-    /// For an append that another node has received, or the opening of a stream. Each takes its turn as if it came
-    /// from a caller of its own, since one node forwards for many.
-    pub async fn wait_for_cpu(&self, bytes: usize) -> Result<()> {
-        self.door.enter(Caller { origin: rand::random(), name: 0 }, bytes).await.map(drop)
+    /// For an append that another node has received `since` then, or the opening of a stream.
+    pub async fn wait_for_cpu(&self, caller: Caller, since: Instant, bytes: usize) -> Result<()> {
+        self.door.enter_after(since, caller, bytes).await.map(drop)
     }
 
     async fn receive_and_decode(

@@ -7,12 +7,14 @@
 //!
 //! The time that a commit takes plays no part. After a third of its wait, an append stays only if those that stayed
 //! before it can enter in the other two thirds, at the pace that it has seen. So most refusals come early.
+//! One of a few callers that has no other append waiting always stays, since its turn is near.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rootline_engine::may_be_refused;
 use rootline_protocol::{Error, Result};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -85,21 +87,37 @@ impl Door {
     }
 
     pub async fn enter(self: &Arc<Self>, caller: Caller, body_bytes: usize) -> Result<Ticket> {
+        self.enter_after(Instant::now(), caller, body_bytes).await
+    }
+
+    /// For one that has been on its way `since` then. It waits for what is left, unless it is too late for a refusal.
+    pub async fn enter_after(
+        self: &Arc<Self>,
+        since: Instant,
+        caller: Caller,
+        body_bytes: usize,
+    ) -> Result<Ticket> {
         let (bytes, (sender, mut ticket)) = (self.cost(body_bytes), oneshot::channel());
-        let entered_before = {
+        let (entered_before, is_next) = {
             let state = &mut *self.state.lock();
+            let are_few = state.waiting.len() < ALWAYS_STAYING;
             let queue = state.waiting.entry(caller).or_default();
             let callers = state.callers.entry(caller.origin).or_default();
             state.turns.extend(callers.is_empty().then_some(caller.origin));
             callers.extend(queue.is_empty().then_some(caller));
+            let is_next = are_few && queue.iter().rev().all(|(_, sender)| sender.is_closed());
             queue.push_back((bytes, sender));
             self.let_in(state);
-            state.entered
+            (state.entered, is_next)
         };
-        let (first, rest) = (self.longest_wait / 3, self.longest_wait * 2 / 3);
+        let left = self.longest_wait.saturating_sub(since.elapsed());
+        if left.is_zero() && !may_be_refused(since) {
+            return Ok(ticket.await.expect("one that waits keeps its turn"));
+        }
+        let (first, rest) = (left / 3, left * 2 / 3);
         let unspent = match timeout(first, &mut ticket).await {
             Ok(Ok(ticket)) => return Ok(ticket),
-            _ => match self.stay(bytes, entered_before) {
+            _ => match self.stay(bytes, entered_before, is_next) {
                 None => rest,
                 Some(_staying) => match timeout(rest, ticket).await {
                     Ok(Ok(ticket)) => return Ok(ticket),
@@ -114,11 +132,11 @@ impl Door {
         Err(refusal)
     }
 
-    fn stay(&self, bytes: usize, entered_before: usize) -> Option<Staying<'_>> {
+    fn stay(&self, bytes: usize, entered_before: usize, is_next: bool) -> Option<Staying<'_>> {
         let state = &mut *self.state.lock();
         // Less than twice, since the pace varies.
         let room = (state.entered - entered_before) * 3 / 2;
-        (state.staying < room.max(ALWAYS_STAYING * self.bytes)).then(|| {
+        (is_next || state.staying < room.max(ALWAYS_STAYING * self.bytes)).then(|| {
             state.staying += bytes;
             Staying { door: self, bytes }
         })
@@ -263,6 +281,30 @@ mod tests {
         let let_in_others = async { door.state.lock().entered += 40 * door.bytes };
         let (while_moving, ()) = tokio::join!(waits(), let_in_others);
         assert_eq!((count(&while_moving, 2000), count(&while_moving, 3000)), (40, 60));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_light_caller_is_not_refused_early_for_a_greedy_ones_queue() {
+        let (door, began) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
+        let _ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
+        let callers = [GREEDY; 50].into_iter().chain([POLITE]);
+        let wait = |caller| door.enter(caller, usize::MAX).map(|_| began.elapsed().as_millis());
+        assert_eq!(join_all(callers.map(wait)).await[49..], [500, 1500]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_forwarded_append_is_refused_in_time_or_not_at_all() {
+        let (door, since) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
+        let ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1200)).await;
+        assert!(door.enter_after(since, POLITE, 0).await.is_err());
+        assert_eq!(since.elapsed(), Duration::from_millis(1500));
+
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let mut late = door.enter_after(since, POLITE, 0).boxed();
+        assert!(timeout(Duration::from_secs(60), &mut late).await.is_err());
+        drop(ticket);
+        assert!(late.await.is_ok());
     }
 
     #[tokio::test]

@@ -4,6 +4,7 @@
 mod arrival;
 mod bodies;
 mod door;
+pub mod forwarded;
 mod patterns;
 mod pool;
 

@@ -15,6 +15,7 @@ use super::call::Call;
 use super::openapi::{ArrowStream, TreeName};
 use super::refusal::Reply;
 use super::trees::Done;
+use crate::admission::Caller;
 use crate::tokens::Right;
 
 /// Opens a stream: one writer's range of node ids
@@ -31,10 +32,12 @@ use crate::tokens::Right;
 )]
 pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
     let node = call.node(Right::Append)?;
-    call.app.bodies.wait_for_cpu(0).await?;
+    // It does not queue behind its caller's appends.
+    let opener = Caller { name: !call.caller().name, ..call.caller() };
+    call.app.bodies.wait_for_cpu(opener, call.since, 0).await?;
     let opened = match query_string::parse_stream_name(call.query())? {
-        Some(name) => node.open_named_stream(call.tree()?, &name).await?,
-        None => node.open_stream(call.tree()?).await?,
+        Some(name) => opener.asks(call.since, node.open_named_stream(call.tree()?, &name)).await?,
+        None => opener.asks(call.since, node.open_stream(call.tree()?)).await?,
     };
     let receipt = receipt(call.tree()?, opened.tree, opened.value..opened.value);
     Ok(([(headers::ROUTE, opened.owner), receipt], Json(StreamOpened { first_id: Id(opened.value) })))
@@ -77,7 +80,7 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
         .await
         .inspect_err(|error| node.note_refusal(error))?;
     let ids = batch.first_id..batch.end_id();
-    let saved = node.append(tree, batch).await?;
+    let saved = call.command(node.append(tree, batch)).await?;
     Ok(([(headers::ROUTE, saved.owner), receipt(tree, saved.tree, ids)], Json(Done {})))
 }
 
@@ -93,7 +96,8 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
 pub async fn seal(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, first_id) = (call.node(Right::Append)?, call.tree()?, call.id("first_id")?);
     query_string::parse_nothing(call.query())?;
-    let (next_id, incarnation) = tokio::try_join!(node.seal(tree, first_id), node.incarnation(tree))?;
+    let (next_id, incarnation) =
+        tokio::try_join!(call.command(node.seal(tree, first_id)), node.incarnation(tree))?;
     Ok(([receipt(tree, incarnation, first_id..next_id)], Json(StreamSealed { next_id: Id(next_id) })))
 }
 

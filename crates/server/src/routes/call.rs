@@ -10,6 +10,7 @@ use rootline_engine::Node;
 use rootline_protocol::{
     Code, Error, Format, NodeId, Result, headers, parse_id, query_string, validate_tree_name,
 };
+use tokio::time::Instant;
 
 use super::{Refusal, origin};
 use crate::admission::{Caller, PATTERN_TURNS, Permit, caller};
@@ -26,6 +27,7 @@ pub struct Call {
     path: Option<RawPathParams>,
     client: Option<ClientAddress>,
     place: Place,
+    pub since: Instant,
 }
 
 impl FromRequestParts<Arc<App>> for Call {
@@ -40,6 +42,7 @@ impl FromRequestParts<Arc<App>> for Call {
             uri: parts.uri.clone(),
             client: parts.extensions.get().copied(),
             place: parts.extensions.remove().unwrap_or_default(),
+            since: Instant::now(),
         })
     }
 }
@@ -81,6 +84,11 @@ impl Call {
         // A node without tokens takes any, so there they are only names.
         let proven = token.filter(|_| !self.app.tokens.read().is_open());
         caller((proven, address), (token, name, address.filter(|_| name.is_none())))
+    }
+
+    /// Runs a writer's command, which takes its caller and its age along if it is forwarded.
+    pub fn command<F: Future>(&self, command: F) -> impl Future<Output = F::Output> + use<F> {
+        self.caller().asks(self.since, command)
     }
 
     /// A place among the node's queries, if the caller has room for one more.

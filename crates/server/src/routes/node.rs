@@ -9,7 +9,7 @@ use rootline_protocol::{ClusterStatus, Code, query_string};
 
 use super::call::Call;
 use super::refusal::Reply;
-use crate::admission::caller;
+use crate::admission::{caller, forwarded};
 use crate::telemetry::exposition::as_prometheus_text;
 use crate::tokens::Right;
 
@@ -49,11 +49,12 @@ pub async fn cluster_status(call: Call) -> Reply<Json<ClusterStatus>> {
 
 pub async fn answer_peer(call: Call, body: Body) -> Reply<Bytes> {
     let node = call.node(Right::Cluster)?;
+    let (sender, since) = forwarded::sender(call.query());
     let (request, _permit) = call.app.bodies.receive_peer_call(body).await?;
     let bytes = request.len();
     let turn = async {
         call.take_place(caller("forwarded", "forwarded"))?;
-        call.app.bodies.wait_for_cpu(bytes).await
+        call.app.bodies.wait_for_cpu(sender, since, bytes).await
     };
-    Ok(node.answer_peer_in_turn(request, turn).await)
+    Ok(sender.asks(since, node.answer_peer_in_turn(request, turn)).await)
 }

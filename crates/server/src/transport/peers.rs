@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::is_exposed;
 use super::lines::{CONNECT_TIMEOUT, Lines};
-use crate::admission::{Pool, PoolMetrics, caller};
+use crate::admission::{Pool, PoolMetrics, caller, forwarded};
 use crate::reread::Live;
 use crate::telemetry::logs::Throttle;
 use crate::{Limits, TlsArgs, Tokens};
@@ -127,8 +127,8 @@ impl HttpPeers {
         ports.entry(url.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(PORTS))).clone()
     }
 
-    async fn exchange(&self, url: &str, request: Bytes, is_urgent: bool) -> Result<Bytes> {
-        let cause = match self.post(url, PEER_ROUTE, request, is_urgent).await {
+    async fn exchange(&self, url: &str, route: &str, request: Bytes, is_urgent: bool) -> Result<Bytes> {
+        let cause = match self.post(url, route, request, is_urgent).await {
             Ok((StatusCode::OK, answer)) => {
                 self.verdicts.lock()[0] = Some(Instant::now());
                 return Ok(answer);
@@ -149,7 +149,13 @@ impl HttpPeers {
         Err(Error::unavailable(format!("the call to the node at {url} failed: {cause}")))
     }
 
-    async fn call_within(&self, files: &Arc<Pool>, url: &str, request: Bytes) -> Result<Bytes> {
+    async fn call_within(
+        &self,
+        files: &Arc<Pool>,
+        url: &str,
+        route: String,
+        request: Bytes,
+    ) -> Result<Bytes> {
         let crowded = || Error::overloaded(format!("too many calls to the node at {url} are unanswered"));
         let port = self.ports_for(url).try_acquire_owned().map_err(|_| crowded())?;
         let file = files.admit(caller(url, url), 1).map_err(|_| crowded())?;
@@ -161,7 +167,7 @@ impl HttpPeers {
                 sleep(lingering).await;
             };
             tokio::select! {
-                answer = Box::pin(peers.exchange(&url, request, false)) => return drop(sender.send(answer)),
+                answer = Box::pin(peers.exchange(&url, &route, request, false)) => return drop(sender.send(answer)),
                 () = given_up => {}
             }
             drop(file);
@@ -175,16 +181,17 @@ impl HttpPeers {
 #[async_trait]
 impl Peers for HttpPeers {
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        self.call_within(&self.calls, url, request).await
+        self.call_within(&self.calls, url, PEER_ROUTE.into(), request).await
     }
 
     async fn forward(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        self.call_within(&self.forwards, url, request).await
+        let route = format!("{PEER_ROUTE}?{}", forwarded::describe_sender());
+        self.call_within(&self.forwards, url, route, request).await
     }
 
     /// There are a few a second, so they need no count.
     async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        self.exchange(url, request, true).await
+        self.exchange(url, PEER_ROUTE, request, true).await
     }
 }
 
