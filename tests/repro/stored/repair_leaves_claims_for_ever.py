@@ -8,7 +8,6 @@ Cause: `publish` in levels/builder.rs puts off each list that its job could not 
 Expected: the levels' manifest has no claim.
 --control stops the compact node for the repair."""
 
-# Open: A repair beside a builder that is trying missing lists leaves claims in the levels' manifest for ever.
 # By hand: the windows take two minutes, and it is a race.
 
 from rig_arrow import chain, settle

@@ -88,7 +88,16 @@ impl Retries {
 pub fn note(manifest: &mut LevelsManifest, done: &Work, left: impl IntoIterator<Item = Work>) {
     let is_tried = |claim: &mut Claim<Work>| claim.holder == NOBODY && covers(done, &claim.work);
     let tries = manifest.jobs.claims.extract_if(.., is_tried).map(|claim| claim.token + 1).max().unwrap_or(0);
-    left.into_iter().for_each(|work| manifest.jobs.claim(tries, NOBODY, work));
+    // A repair may have dropped a list meanwhile, and no job would ever try that.
+    let is_dropped = |work: &Work| match work {
+        Work::Lists { level, files } => {
+            !manifest.levels[*level].waiting.iter().any(|list| files.contains(&list.file))
+        }
+        _ => false,
+    };
+    left.into_iter()
+        .filter(|work| !is_dropped(work))
+        .for_each(|work| manifest.jobs.claim(tries, NOBODY, work));
 }
 
 /// The manifest as it would be had nothing been put off.
