@@ -8,7 +8,6 @@ in the swap that abandons it, before any other work (levels/builder.rs, `next`).
 Expected: the middle level gains spans from the 30th to the 90th second after the restart.
 --control damages no file. CORES sets the compact node's cores."""
 
-# Open: Beside a damaged file, a small compact node builds no upper levels for five minutes after each restart.
 # By hand: it waits out the builders' patience of five minutes.
 
 from rig_arrow import NONE, ids, put, signed
