@@ -4,12 +4,13 @@
 - **Showed as** a sound copy that was `corrupt` until that record was deleted by hand.
 - **Cause.** The record is conditional on the one before, which a copy from just before the slot has too.
 - **Fix.** An owner whose log rests keeps its last slot, looks for it after the acknowledgement, and puts it back if the record is there without it. Then it stops. The append is kept.
-  `verify --repair` lowers a record that is at most two slots ahead, if none of those is there and its writer's witness has not risen since.
+- **Undone.** `verify --repair` at first lowered a record that was at most two slots ahead, if its writer's witness had not risen since. The fix's tester showed that any clean stop within 4 s of a commit looks the same.
+  With that slot lost, the alert's own advice gave up acknowledged nodes, their ids were used again, and a child got the wrong parent (`repair_gives_up_acknowledged_nodes`). The proof below says as much: only the operator can know.
 - **Why not take the record back.** The slot was acknowledged by then, and something else may have deleted it. To put it back is right in both cases.
 - **Why only the last slot.** An earlier one may be the [footing](bug-commit-outlives-its-parent.md) of a slot that has landed in the copy too.
-- **Cost.** One read after a commit that no other follows, beside the reply. No round is added. `verify --repair` can now also give up an acknowledged slot that was deleted, if its owner ended within 4 s of it. It says that those appends are lost.
+- **Cost.** One read after a commit that no other follows, beside the reply. No round is added.
 - **A test that it moved.** The new read shifts the simulation's histories, and `most_of_the_nodes_take_over_within_3_s_…` then failed in two of its eight. Of 48 seeds, 14 miss its 3 s without this fix and 16 with it. So it keeps its limit, and is now a known issue.
-- **Left** (`record_outlives_its_writer_in_a_restore`): a writer that ends, or has written on. The tree is `corrupt` until the repair.
+- **Left** (`record_outlives_its_writer_in_a_restore`): a writer that ends, or has written on. The tree is `corrupt` until the record is deleted.
 - **Proof, for a writer that ends.** Let the record be the last write before the acknowledgement. In one history it lands, the client is answered, the writer ends, and the slot is deleted. In the other it lands in a copy from just before the slot, and the writer ends.
   The stores are equal, and the first must give an error. They differ only if a third write comes between the slot and the record, and the record is conditional on it. That is a further round for every acknowledgement.
-- **Tests.** `an_owner_whose_record_a_restore_overtakes_puts_its_slot_back`, `a_repair_lowers_an_overtaken_record_whose_writer_has_ended`, `a_repair_leaves_the_record_of_a_last_slot_that_its_writer_has_outlived`; the script.
+- **Tests.** `an_owner_whose_record_a_restore_overtakes_puts_its_slot_back`, `an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted`, `a_repair_leaves_the_record_of_a_lost_last_slot`; the script.

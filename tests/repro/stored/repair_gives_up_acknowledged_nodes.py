@@ -9,7 +9,6 @@ The store never went back here, and a child in another partition proves that. Th
 Expected: the repair names the slot as damaged and leaves the gap, so that putting it back mends the tree, as in 0.5.0.
 --control lets the writer live for 6 s more."""
 
-# Open: `verify --repair` gives up acknowledged appends whose slot was lost, if their writer was stopped within seconds, and the slot cannot be put back afterwards.
 
 from rig_store import *
 

@@ -229,6 +229,7 @@ impl Visit<'_> {
             && Instant::now() + settings.collection_grace < due
             && policy::has_only_garbage(&self.partition.known(), settings)
         {
+            self.compactor.note_waiting(self.tree, self.partition.key, None);
             self.has_news = self.compactor.chores.take_requests(chore);
             sleep(settings.merge_interval / 2 * u32::from(!self.has_news)).await;
         }

@@ -62,13 +62,14 @@ impl Partition {
     }
 
     /// Ends the log at its hole, if a restore can have left what follows that. Those slots move out of the log's
-    /// folder, or the record of its end is lowered. Returns what it has done.
+    /// folder. Returns what it has done.
     pub async fn set_strays_aside(self: &Arc<Self>, trace: &Trace) -> Result<Vec<String>> {
         let (doubtful, recorded) = self.past_the_view(MOST_STRAYS as usize + 1, trace).await?;
         let end = self.prove_up_to_a_hole(trace).await?.end();
-        if recorded > end {
-            return self.lower_overtaken_record(end, &doubtful, trace).await.map(Vec::from_iter);
-        } else if doubtful.len() > MOST_STRAYS as usize || doubtful.iter().any(|&number| number < end) {
+        if recorded > end
+            || doubtful.len() > MOST_STRAYS as usize
+            || doubtful.iter().any(|&number| number < end)
+        {
             return Ok(Vec::new());
         }
         let (store, mut done) = (&self.storage.store, Vec::new());
@@ -85,42 +86,10 @@ impl Partition {
         Ok(done)
     }
 
-    /// For a record past the log's `end` that can have reached a copy from just before its slots. Then those are few,
-    /// none is there, only its writer's last strays follow, and that writer has stopped before it raised its witness.
-    async fn lower_overtaken_record(&self, end: u64, later: &[u64], trace: &Trace) -> Result<Option<String>> {
-        let (store, path) = (&self.storage.store, self.key.log_end());
-        let found: LogEnd = store.load(&path, trace).await?;
-        if !(end + 1..=end + MOST_STRAYS).contains(&found.end)
-            || later.len() > MOST_STRAYS as usize
-            || !self.storage.witness.has_stayed_at(found.voucher, trace).await?
-        {
-            return Ok(None);
-        }
-        for &number in later {
-            let epoch = self.read_slot(number, trace).await?.map(|read| read.slot.header.epoch);
-            if number < found.end || epoch != Some(found.epoch) {
-                return Ok(None);
-            }
-        }
-        let lower = |stored: &mut LogEnd| {
-            if *stored == found {
-                stored.end = end;
-            }
-            Ok(())
-        };
-        Ok((store.swap(&path, lower).await?.end == end).then(|| {
-            let first = self.key.slot(end).path();
-            format!(
-                "the log ends before {first}, and the appends from there on are lost: {path} was {} ahead",
-                found.end - end
-            )
-        }))
-    }
-
     pub fn hole_at(&self, number: u64) -> Error {
         Code::Corrupt.error(format!(
-            "{}. Put it back. To give up the appends from there on, as after a restore, run \
-             `rootline verify --repair`. If that leaves the gap, delete {} first",
+            "{}. Put it back. To give up the appends from there on, as after a restore, delete {} and run \
+             `rootline verify --repair`",
             Fault::Missing(self.key.slot(number).path().into()),
             self.key.log_end()
         ))

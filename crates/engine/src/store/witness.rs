@@ -153,11 +153,6 @@ impl Witness {
         Ok(self.counts_of(witness, trace).await?.iter().all(|found| (1..count).contains(&found.count)))
     }
 
-    /// Whether another node has raised its count no further than this. One in use does so within seconds.
-    pub async fn has_stayed_at(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
-        Ok(count > 0 && self.counts_of(witness, trace).await?.iter().all(|found| found.count == count))
-    }
-
     async fn counts_of(&self, id: u64, trace: &Trace) -> Result<Vec<Count>> {
         let paths = paths_of(id, self.paths.len());
         try_join_all(paths.iter().map(|path| self.store.load(path, trace))).await

@@ -313,13 +313,14 @@ fn an_owner_whose_record_a_restore_overtakes_puts_its_slot_back() {
 }
 
 #[test]
-fn a_repair_lowers_an_overtaken_record_whose_writer_has_ended() {
+fn an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted() {
     story(|world| async move {
         let (tree, _) = overtake_a_record(&world, true).await;
         *tree.cluster.excuses_corrupt.lock() = true;
         assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
         let found = tree.cluster.repair("main").await.unwrap();
-        assert!(found.problems.is_empty() && found.repairs[0].contains("are lost"), "{found:?}");
+        assert!(found.problems[0].contains("/ends/") && found.repairs.is_empty(), "{found:?}");
+        world.stored(Object::LogEnd).iter().for_each(|record| world.store.bucket.lock().delete(record));
         *tree.cluster.excuses_corrupt.lock() = false;
         Pen::start(&tree, 5).await;
         tree.cluster.add(Role::Compact).await;
@@ -328,11 +329,10 @@ fn a_repair_lowers_an_overtaken_record_whose_writer_has_ended() {
 }
 
 #[test]
-fn a_repair_leaves_the_record_of_a_last_slot_that_its_writer_has_outlived() {
+fn a_repair_leaves_the_record_of_a_lost_last_slot() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 0]).await;
         Pen::start(&tree, 5).await;
-        wait(5.0).await;
         cluster.kill("ingest-0");
         let last = world.commits().pop().unwrap();
         world.store.bucket.lock().delete(&last);

@@ -1,0 +1,14 @@
+# An idle tree raised the alerts for lagging merges
+
+- **Found by** the tester of [the replica's lag](bug-delete-overtaken-by-a-failover.md), which caused it.
+- **Showed as** both lag metrics rising for 15 minutes on a tree that was fully merged. The tests' lag of 12 s hid it.
+- **Cause.** A keeper notes what waits before it publishes a merge, and relied on its next turn to note it again. It now rested instead.
+- **Fix.** A keeper that rests notes that nothing waits.
+- **Test.** The script `idle_tree_raises_the_lag_alerts`.
+
+## Two more of that tester's finds, still open
+
+No fix was tried for either.
+
+- `short_outages_keep_garbage_for_good`: the wait is timed in a visit's memory, and a failed turn ends the visit. The sightings should outlive it, or the manifest should hold their time.
+- `idle_tree_polls_for_the_lag`: only a keeper rests. An owner that merges for want of a compact node reads once a second until its garbage is due.
