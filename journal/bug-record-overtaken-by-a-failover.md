@@ -5,7 +5,7 @@
 - **Cause.** The record is conditional on the one before, which a copy from just before the slot has too.
 - **Fix.** An owner whose log rests keeps its last slot, looks for it after the acknowledgement, and puts it back if the record is there without it. Then it stops. The append is kept.
 - **Undone.** `verify --repair` at first lowered a record that was at most two slots ahead, if its writer's witness had not risen since. The fix's tester showed that any clean stop within 4 s of a commit looks the same.
-  With that slot lost, the alert's own advice gave up acknowledged nodes, their ids were used again, and a child got the wrong parent (`repair_gives_up_acknowledged_nodes`). The proof below says as much: only the operator can know.
+  With that slot lost, the alert's own advice gave up acknowledged nodes, their ids were used again, and a child got the wrong parent (`repair_gives_up_acknowledged_nodes`, `repair_calls_a_shortened_log_sound`). The proof below says as much: only the operator can know.
 - **Why not take the record back.** The slot was acknowledged by then, and something else may have deleted it. To put it back is right in both cases.
 - **Why only the last slot.** An earlier one may be the [footing](bug-commit-outlives-its-parent.md) of a slot that has landed in the copy too.
 - **Cost.** One read after a commit that no other follows, beside the reply. No round is added.

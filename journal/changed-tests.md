@@ -52,3 +52,14 @@ A tester found `an_unlisted_root_has_its_key_as_written` as strict on what its n
 | `delete_overtaken_by_a_restore`, `text_exports_are_misread` | A smaller tree fails outright; piped exports are read too | stricter | More is demanded of the same runs |
 | `test_a_follower_lists_the_latest_of_a_flood` | It wants the last 300 ids, not a note that some were skipped | stricter | The old test held the page to its bug |
 | `keys_with_one_hash_are_told_apart`, `the_digest_never_changes`, `a_restore_under_the_write_of_a_quiet_owner_…`, the tests of tokens, TLS, shutdown, outlines and the retention recipe | More cases or assertions | stricter | The old ones stay |
+
+## Since 0.5.0
+
+A tester who did not write the change gave each verdict.
+
+| test | change | verdict |
+|---|---|---|
+| Four tests of `test_known_issues.py`; `test_notes.py` | Moved and widened; the `Pool` case is an expected failure again | as strict |
+| `workload/losses.rs`, `merging.rs`, the builder's script | No repair of the levels; a check is back; no lag is allowed | stricter |
+| `built_past_damage` | It sets the patience to zero | The assertions are the same, but its two stories no longer run the builder as shipped |
+| `damaged_drops.rs`, `killed_backup_lacks_records_of_copies`, `import_spellings.rs` | The name's copy is damaged too; exact counts; another refused index | as strict |
