@@ -10,7 +10,6 @@ time even if it is before the stamp of the slot before (ingest/log.rs), and coun
 Expected: the child. --control restarts everything with the clock as it was.
 """
 
-
 from datetime import timedelta
 from email.utils import format_datetime, parsedate_to_datetime
 

@@ -9,7 +9,6 @@ with no further turn, so the entry stays, and both gauges rise for 15 minutes.
 Expected: both gauges are 0 once the tree's description shows no lag, as in 0.5.0.
 --control keeps the lag of 12 s that `rootline up` sets."""
 
-
 from rig import *
 
 c = Cluster(*SMALL, "--memory", "512MiB")

@@ -8,7 +8,6 @@ Cause: lsm/holes.rs, lower_overtaken_record, takes a writer that has ended for e
 Expected: the repair names the slot as damaged and exits with 1, as in 0.5.0.
 --control lets the owner raise its witness before the slot is deleted."""
 
-
 from rig_store import *
 
 
