@@ -10,3 +10,4 @@
 - **Cost.** An emptying that takes the witnesses first is noticed when it reaches the roster, or a tree that the node uses. In the order of the keys nothing changes. A node that has outlived a lost witness no longer outlives a lost roster.
 - **Tests.** `lost_witnesses_are_written_again_and_stop_nobody`, `nodes_that_have_seen_both_their_witness_and_the_roster_go_stop`; the script `lost_witness_stops_its_node`.
 - **Left.** With several stores a lost witness still stops its node: the roster is in one of them, and says nothing of the others. So it does during an election, and in a node without a seat.
+- **It also mends** the core tester's `store_clock_jump_ends_idle_nodes`. After a jump of the store's clock by a week, a starting node still deletes idle nodes' witnesses, but they write them again.

@@ -1,6 +1,7 @@
 """A throwaway local cluster for the scripts beside this file. ROOTLINE names the program."""
 
 import atexit
+import glob
 import http.client
 import json
 import os
@@ -56,6 +57,14 @@ def must(url, method, path, body=None, headers=None, patience=90):
         time.sleep(0.1)
 
 
+def is_stopped(pid):
+    try:
+        threads = [open(path).read() for path in glob.glob(f"/proc/{pid}/task/*/stat")]
+    except OSError:
+        return False
+    return all(stat.rsplit(")")[-1].split()[0] in "TZ" for stat in threads)
+
+
 class Cluster:
     """`rootline up --port 0` in a temporary folder. Processes are named like query0 and store0."""
 
@@ -88,7 +97,9 @@ class Cluster:
             try:
                 os.kill(self.procs[name]["pid"], number)
             except ProcessLookupError:
-                pass
+                return
+            if number == signal.SIGSTOP:  # A thread may finish its write first.
+                wait_for(lambda: is_stopped(self.procs[name]["pid"]), 10, pause=0.002)
 
     def alive(self, name):
         try:
@@ -203,12 +214,12 @@ def metric(c, name, key):
     return sum(float(l.split()[-1]) for l in text.splitlines() if l.startswith((key + " ", key + "{")))
 
 
-def wait_for(holds, seconds):
+def wait_for(holds, seconds, pause=0.5):
     end = time.time() + seconds
     while not holds():
         if time.time() > end:
             return False
-        time.sleep(0.5)
+        time.sleep(pause)
     return True
 
 

@@ -17,9 +17,8 @@ must(url, "PUT", "/v1/trees/t")
 process = c.mine["ingest0"]
 if "--control" not in sys.argv:
     process.terminate()
-for key in objects(store, "cluster/") | objects(store, "witness"):
-    if "witness" in key:
-        call(store, "DELETE", "/rootline/" + key)
+for key in objects(store):
+    call(store, "DELETE", "/rootline/" + key)
 while process.poll() is None:
     call(url, "GET", "/v1/trees/t")
     time.sleep(0.5)

@@ -8,7 +8,6 @@ Cause: engine/src/store/witness.rs, `delete_ended`, goes by the objects' times a
 Expected: the query node answers. --control moves the clock by one day.
 """
 
-# Open: After the store's clock has jumped forward by a week, a starting node deletes the witnesses of idle nodes, which then exit.
 # Needs: faketime
 
 from rig_store import *

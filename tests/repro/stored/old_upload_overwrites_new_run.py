@@ -27,7 +27,9 @@ def chain(text, nodes):
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
 for name in ["ingest0", "query0", "compact0"]:
     c.stop(name)
+c.signal("store0", signal.SIGSTOP)
 shutil.copytree(folder, c.dir + "/copy")
+c.signal("store0", signal.SIGCONT)
 c.start("ingest0")
 
 # The store answers this node's uploads with 500 for a moment. All else passes.
