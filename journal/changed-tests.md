@@ -63,3 +63,8 @@ A tester who did not write the change gave each verdict.
 | `workload/losses.rs`, `merging.rs`, the builder's script | No repair of the levels; a check is back; no lag is allowed | stricter |
 | `built_past_damage` | It sets the patience to zero | The assertions are the same, but its two stories no longer run the builder as shipped |
 | `damaged_drops.rs`, `killed_backup_lacks_records_of_copies`, `import_spellings.rs` | The name's copy is damaged too; exact counts; another refused index | as strict |
+| `workload/losses.rs`, putting an object back | It overwrites a write that was sent before the loss | slightly looser, [with reason](bug-late-write-in-a-lost-objects-place.md) |
+| The model's `preceded_by`; `format_v4`; the tests of admission | A memo; moved; rewritten for the new rule | as strict. Nothing bounds a late query's wait if no place ever comes free |
+| `scans_refused_late`, `node_larger_than_memory` | More assertions | stricter, but the first now runs only by hand |
+| The reproductions' rig, the recorder, `clouds.rs` | `--replica-lag 12` | as strict, but they do not run the default of 900 |
+| The simulation's settings | No replica's lag, but in `overtaken.rs` | **looser in effect**: no swept seed runs the collector as shipped, and [three tests of cost fail with it](bug-delete-overtaken-by-a-failover.md) |
