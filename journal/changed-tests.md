@@ -68,3 +68,6 @@ A tester who did not write the change gave each verdict.
 | `scans_refused_late`, `node_larger_than_memory` | More assertions | stricter, but the first now runs only by hand |
 | The reproductions' rig, the recorder, `clouds.rs` | `--replica-lag 12` | as strict, but they do not run the default of 900 |
 | The simulation's settings | No replica's lag, but in `overtaken.rs` | **looser in effect**: no swept seed runs the collector as shipped, and [three tests of cost fail with it](bug-delete-overtaken-by-a-failover.md) |
+| `lost_store_during_drain_exits_with_0` | It deletes every object, since a lost witness alone is written again | the same assertion, on a larger fault |
+| The rig's SIGSTOP, `old_upload_overwrites_new_run` | A store is copied only once it is still | as strict |
+| `no_delete_harms_a_replica_whose_lag_is_allowed`, `record_outlives_its_writer_in_a_restore` | No case with a drop; the record is deleted by hand | **weaker**. Both were new, and follow the undoing of part of their fix |
