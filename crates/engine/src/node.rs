@@ -368,6 +368,7 @@ impl Node {
                 Ok(Reply::Done)
             }
             Request::Liveness(message) => self.0.membership.answer(message),
+            Request::Trial { bytes } => self.0.membership.stand_trial(bytes).await,
             Request::Relay { url, call } => self.0.membership.messenger.relay(&url, call).await,
         }
     }

@@ -10,8 +10,6 @@ any one of its random keys works, and half of them lie in the store that it stil
 Expected: the partition moves, and the batch is saved. --control cuts it off from both stores, which is noticed.
 """
 
-# Open: An ingest node that is cut off from one of several stores keeps its partitions beside sound peers, and their appends fail.
-
 from rig_store import *
 
 folder = tempfile.mkdtemp(prefix="data-", dir=os.environ.get("WORK"))

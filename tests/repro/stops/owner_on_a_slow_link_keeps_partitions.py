@@ -9,8 +9,6 @@ once beside the commit. A commit that has been on its way for a long time is no 
 Expected: the partition moves, and the batch is saved within seconds. --control cuts the link to 1 byte a second, which is noticed.
 """
 
-# Open: An ingest node whose link to the store is very slow keeps its partitions beside sound peers, and its appends wait for minutes.
-
 from rig import *
 
 c = Cluster("--ingest", "3", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

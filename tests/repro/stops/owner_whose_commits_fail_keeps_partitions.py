@@ -10,8 +10,6 @@ were given up are no part of what the node reports (cluster/membership/store_che
 Expected: the partition moves, and the batch is saved. --control fails the small uploads too, which is noticed.
 """
 
-# Open: An ingest node whose commits all fail while tiny writes pass keeps its partitions beside sound peers, and their appends fail.
-
 from rig_store import *
 
 c = Cluster("--ingest", "3", "--query", "1", "--compact", "1", *INSTANT, "--memory", "256MiB")

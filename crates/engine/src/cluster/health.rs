@@ -16,7 +16,7 @@ use super::timing::{LATE_AFTER, PROMPT, SILENT_AFTER, STORE_CHECK};
 /// A member is slow if it is prompt less often than this percentage of how often its peers are.
 pub const LEAST_PROMPTNESS: u32 = 60;
 /// A silence, or a wait for the store, must be this many times as long as its peers'.
-const WORSE: u32 = 3;
+pub const WORSE: u32 = 3;
 /// A member that waits this long for the store, beside a peer that does not, has lost it.
 const STORE_LOST_AFTER: Duration = STORE_CHECK.saturating_mul(2);
 /// A process that uses this share of its cores has no room: the kernel needs the rest.

@@ -59,6 +59,10 @@ pub enum Request {
         nudge: Nudge,
         load: usize,
     },
+    /// From an owner whose commit has stalled, to a peer: how long do so many bytes take you?
+    Trial {
+        bytes: usize,
+    },
 }
 
 /// What an owner has committed lately.
@@ -138,6 +142,7 @@ pub enum Plan {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct StoreCheck {
     /// The longer of the last test and the one that is running; zero if there has been none lately.
+    /// Or for how long the member has known in another way that its peers would do its work better.
     pub wait: Duration,
     /// One has just ended, and none is running.
     pub is_final: bool,
@@ -167,6 +172,8 @@ pub enum Reply {
     /// To a probe, and as "yes" to a poll.
     Member(Member),
     Tail(Tail),
+    /// To a trial.
+    Took(Duration),
 }
 
 impl Record for Call {

@@ -3,20 +3,28 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{join_all, ready};
+use futures::stream::{FuturesUnordered, pending};
+use futures::{StreamExt, TryFutureExt};
 use object_store::PutMode;
 use object_store::path::Path;
 use rootline_protocol::{Code, Error, Result};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Class, Request, Store};
 use crate::base::Trace;
-use crate::format::names::{PROBES, ROSTER};
+use crate::format::names::{PROBES, ROSTER, stripe_of};
 use crate::format::record::{Beat, Record};
 use crate::format::roster::StoredRoster;
 
 const LONGEST_PROBE: Duration = Duration::from_secs(10);
 /// Longer than the roster of several hundred nodes, since a link may spare short replies.
 const LONG_PROBE_BYTES: usize = 64 << 10;
+/// A trial looks at up to so many keys in a store, and tries again after so long.
+const TRIAL_KEYS: usize = 8;
+const NEXT_TRY: Duration = Duration::from_millis(150);
+/// An upload that was given up has landed by then, if it ever does.
+const LANDED_AFTER: Duration = Duration::from_secs(20);
 
 impl Store {
     pub async fn load_roster(&self) -> Result<StoredRoster> {
@@ -69,7 +77,7 @@ impl Store {
 
     /// If it can, whether it has read what it wrote.
     async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Option<bool> {
-        let path = Path::from(format!("{PROBES}/{:016x}", self.runtime().random()));
+        let path = self.scratch_key();
         let check = async {
             let write = || self.clone().put(path.clone(), probe.clone(), PutMode::Create);
             self.write(Class::Liveness, &path, 0, write).await?;
@@ -82,5 +90,59 @@ impl Store {
         let store = self.clone();
         self.runtime().spawn(async move { store.delete(&[path]).await });
         is_right
+    }
+
+    /// Waits until a request that is no job's stalls. Returns the bytes of the largest commit that has, or 0.
+    pub async fn next_stall(&self) -> usize {
+        self.0.traffic.stalls.next().await
+    }
+
+    pub fn uploads_in_flight(&self) -> u32 {
+        self.0.traffic.uploads_in_flight()
+    }
+
+    /// What it takes this node to upload `bytes` to each of its `stores`, if that is within the `limit`.
+    /// It waits in no queue, and has no copies.
+    pub async fn time_trial(self, stores: usize, bytes: usize, limit: Duration) -> Option<Duration> {
+        let (began, bytes) = (Instant::now(), Bytes::from(vec![0; bytes]));
+        let uploads = (0..stores).map(|stripe| self.uploads_by(began + limit, stripe, stores, &bytes));
+        join_all(uploads).await.into_iter().all(|is_done| is_done).then(|| began.elapsed())
+    }
+
+    async fn uploads_by(&self, deadline: Instant, stripe: usize, stores: usize, bytes: &Bytes) -> bool {
+        let Ok(path) = timeout_at(deadline, self.quick_key_in(stripe, stores)).await else { return false };
+        let upload = async {
+            while self.clone().put(path.clone(), bytes.clone(), PutMode::Create).await.is_err() {
+                sleep(NEXT_TRY).await;
+            }
+        };
+        let is_done = timeout_at(deadline, upload).await.is_ok();
+        self.0.traffic.pacer.note_write(&path);
+        let store = self.clone();
+        self.runtime().spawn(async move {
+            sleep(LANDED_AFTER * (!is_done).into()).await;
+            store.delete(&[path]).await
+        });
+        is_done
+    }
+
+    /// The first that answers a read. Any one key may be on a busy part of the store.
+    async fn quick_key_in(&self, stripe: usize, stores: usize) -> Path {
+        let keys = std::iter::repeat_with(|| self.scratch_key());
+        let mut keys = keys.filter(|key| stripe_of(key, stores) == stripe).take(TRIAL_KEYS);
+        let mut reads = FuturesUnordered::new();
+        loop {
+            if let Some(key) = keys.next() {
+                reads.push(self.clone().get(key.clone(), None, Trace::default()).map_ok(move |_| key));
+            }
+            let mut answered = reads.by_ref().filter_map(|read| ready(read.ok())).chain(pending());
+            if let Ok(Some(key)) = timeout(NEXT_TRY, answered.next()).await {
+                return key;
+            }
+        }
+    }
+
+    fn scratch_key(&self) -> Path {
+        format!("{PROBES}/{:016x}", self.runtime().random()).into()
     }
 }

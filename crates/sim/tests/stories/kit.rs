@@ -99,7 +99,7 @@ pub fn keep_in_the_dark(world: &World, node: &str) -> Trap {
 
 /// Writes one stream, as a chain.
 pub struct Pen {
-    tree: Arc<Tree>,
+    pub tree: Arc<Tree>,
     pub stream: NodeId,
     /// The parent of the next node.
     pub tip: Option<NodeId>,

@@ -7,6 +7,7 @@ mod install;
 mod lead;
 mod state;
 mod store_check;
+mod trial;
 mod twins;
 
 use std::sync::Arc;
@@ -89,6 +90,9 @@ impl Membership {
         }
         runtime.spawn(membership.clone().keep_beating());
         runtime.spawn(membership.clone().keep_checking_store());
+        if role == Role::Ingest {
+            runtime.spawn(membership.clone().keep_holding_trials());
+        }
         Ok(membership)
     }
 
@@ -194,6 +198,18 @@ impl Membership {
         self.store.runtime()
     }
 
+    /// Up to so many at random, of those that have a seat and are `wanted`. Those that serve come first.
+    fn some_others(&self, count: usize, wanted: impl Fn(&Member) -> bool) -> Vec<Member> {
+        let state = self.state.lock();
+        let seats = state.stored.seats.iter();
+        seats
+            .filter(|seat| seat.member.url != self.me.url && wanted(&seat.member))
+            .sorted_by_cached_key(|seat| (!seat.is_serving, self.runtime().random()))
+            .take(count)
+            .map(|seat| seat.member.clone())
+            .collect()
+    }
+
     async fn shares_store_with(&self, id: MemberId) -> Result<bool> {
         let is_known = id == self.me.id || self.state.lock().stored.seat(id).is_some();
         Ok(is_known || self.gate.finds_witness_of(id).await?)
@@ -219,8 +235,8 @@ impl Membership {
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
         }
-        let report = Report { store: state.store_checks.report(), plan: state.plan, busy, load };
-        if report.store.wait > STORE_CHECK {
+        let report = Report { store: state.store_report(), plan: state.plan, busy, load };
+        if state.store_checks.report().wait > STORE_CHECK {
             state.troubled = Some(Instant::now());
         }
         if state.coordinator.is_some() {

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::store_check::StoreChecks;
 use crate::cluster::coordinator::{Coordinator, suspend};
 use crate::cluster::health::LEAST_PROMPTNESS;
-use crate::cluster::messages::{Plan, Report};
+use crate::cluster::messages::{Plan, Report, StoreCheck};
 use crate::cluster::pulse::Pulse;
 use crate::cluster::timing::{SILENT_AFTER, SLOW_WINDOW};
 use crate::format::roster::{MemberId, StoredRoster};
@@ -30,6 +30,8 @@ pub struct State {
     pub has_had_seat: bool,
     pub plan: Plan,
     pub store_checks: StoreChecks,
+    /// Since when its peers have passed the `trial`s that it fails.
+    pub outdone: Option<Instant>,
     /// When this node last stood still, or did not reach the store.
     pub troubled: Option<Instant>,
     pub last_client: Option<Instant>,
@@ -50,6 +52,7 @@ impl State {
             has_had_seat: false,
             plan: Plan::Stay,
             store_checks: StoreChecks::default(),
+            outdone: None,
             troubled: None,
             last_client: None,
             twin_rosters: 0,
@@ -69,6 +72,19 @@ impl State {
         self.troubled.is_none_or(|troubled| troubled.elapsed() > SLOW_WINDOW)
     }
 
+    /// A node that has found itself unfit for its work says that it has waited since then.
+    pub fn store_report(&self) -> StoreCheck {
+        let check = self.store_checks.report();
+        StoreCheck {
+            wait: check.wait.max(self.unfit_since().map_or(Duration::ZERO, |since| since.elapsed())),
+            ..check
+        }
+    }
+
+    fn unfit_since(&self) -> Option<Instant> {
+        self.outdone
+    }
+
     pub fn has_left(&self, me: MemberId) -> bool {
         self.plan != Plan::Stay && self.stored.seat(me).is_none()
     }
@@ -82,8 +98,8 @@ impl State {
     }
 
     pub fn doubts_coordinator(&self, patience: Duration) -> bool {
-        let waits_alone =
-            self.report.as_ref().is_some_and(|report| self.store_checks.beats(report.store.wait));
+        let waits_alone = self.unfit_since().is_none()
+            && self.report.as_ref().is_some_and(|report| self.store_checks.beats(report.store.wait));
         let is_slow = waits_alone || self.pulse.promptness() < LEAST_PROMPTNESS;
         self.pulse.silence() > patience || (self.is_sound() && is_slow)
     }

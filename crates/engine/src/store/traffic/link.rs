@@ -33,6 +33,8 @@ const LEAST_FOR_LOOKUPS: usize = 1 << 20;
 const LARGE_BYTES: usize = 64 << 10;
 /// What the slowest link moves in a second. Nothing shows that a write is moving, so its size must.
 pub const LARGE_WRITE_BYTES: usize = 4 << 10;
+/// About what TCP sends in its first round.
+const SHARE_BYTES: usize = 16 << 10;
 
 pub struct Link {
     state: Mutex<State>,
@@ -52,6 +54,8 @@ struct State {
     /// When the last large lookup began that did not queue.
     quick_lookup: Option<Instant>,
     in_flight: [usize; CLASSES],
+    /// The same for all classes, where each transfer counts for up to `SHARE_BYTES`.
+    sharing: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +82,7 @@ impl Default for Link {
             latency: Duration::ZERO,
             quick_lookup: None,
             in_flight: [0; CLASSES],
+            sharing: 0,
         };
         Link { state: Mutex::new(state), turns: Default::default(), freed: Notify::new() }
     }
@@ -98,8 +103,15 @@ impl Link {
             true => Some(self.wait_for_room(class).await),
             false => None,
         };
-        self.state.lock().in_flight[class as usize] += bytes;
+        let mut state = self.state.lock();
+        state.in_flight[class as usize] += bytes;
+        state.sharing += bytes.min(SHARE_BYTES);
         Transfer { link: self, class, bytes }
+    }
+
+    /// How many transfers share it, of which the small count in part.
+    pub fn shares(&self) -> u32 {
+        self.state.lock().sharing.div_ceil(SHARE_BYTES) as u32
     }
 
     pub fn is_full(&self) -> bool {
@@ -179,7 +191,10 @@ impl Transfer<'_> {
 
 impl Drop for Transfer<'_> {
     fn drop(&mut self) {
-        self.link.state.lock().in_flight[self.class as usize] -= self.bytes;
+        let mut state = self.link.state.lock();
+        state.in_flight[self.class as usize] -= self.bytes;
+        state.sharing -= self.bytes.min(SHARE_BYTES);
+        drop(state);
         self.link.freed.notify_waiters();
     }
 }

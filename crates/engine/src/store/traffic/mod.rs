@@ -17,6 +17,7 @@ mod arrival;
 mod copies;
 mod link;
 mod pace;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -38,6 +39,7 @@ use pace::Pacer;
 pub use pace::REWRITE_INTERVAL;
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result, Role};
+use stalls::Stalls;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use window::{NARROWEST, Window};
 
@@ -127,6 +129,7 @@ struct Lane {
 pub struct Traffic {
     pub runtime: Runtime,
     pub pacer: Pacer,
+    pub stalls: Stalls,
     deadline: Duration,
     /// Both of these are for reads, then for writes.
     lanes: [[Lane; 2]; CLASSES],
@@ -168,6 +171,7 @@ impl Traffic {
         Traffic {
             runtime,
             pacer,
+            stalls: Stalls::default(),
             deadline,
             lanes,
             links: Default::default(),
@@ -180,6 +184,11 @@ impl Traffic {
     /// So many `nodes` use so many `stores`.
     pub fn share(&self, stores: usize, nodes: usize) {
         self.places_when_crowded.store((CROWDED_PLACES * stores / nodes.max(1)).max(NARROWEST), Relaxed);
+    }
+
+    /// How many uploads may share the link now, with their copies.
+    pub fn uploads_in_flight(&self) -> u32 {
+        2 * self.links[1].shares()
     }
 
     /// Waits until no read of the class is queueing.
@@ -298,7 +307,10 @@ impl Traffic {
                     if !std::mem::replace(&mut is_noted, true) {
                         copies.note_request(bytes, true);
                     }
-                    metrics.store_stalls.inc_by((Instant::now() >= stalled).into());
+                    if Instant::now() >= stalled {
+                        metrics.store_stalls.inc();
+                        self.stalls.note(class, bytes);
+                    }
                     let copy_due = copied + least_patience(sent, copied);
                     if std::mem::take(&mut needs_retry) {
                         drop(place);

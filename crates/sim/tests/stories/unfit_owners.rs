@@ -1,0 +1,129 @@
+//! An owner answers its probes and can write a few bytes, and yet its peers would do its work better. Each story
+//! strikes the coordinator, which is `ingest-0`, and in another telling an ordinary member.
+
+use std::sync::Arc;
+
+use rootline_engine::{Settings, stripe_of};
+use rootline_protocol::Role;
+use rootline_sim::world::{Mishap, World};
+use tokio::time::Instant;
+
+use crate::kit::*;
+
+/// One of three ingest nodes is its `owner`.
+async fn pen_at(world: &Arc<World>, owner: &str) -> Pen {
+    let (_, tree) = scene_with(world, [3, 1, 1], Settings::for_memory(1 << 30)).await;
+    tree.grow_to(3).await;
+    tree.describe("query-0").await.unwrap();
+    wait(5.0).await;
+    loop {
+        let mut pen = Pen::open(&tree, "query-0").await;
+        pen.write(1).await;
+        if pen.owner == owner {
+            return pen;
+        }
+    }
+}
+
+fn for_each_victim<F: Future<Output = ()>>(
+    stores: usize,
+    tell: impl Fn(Arc<World>, Pen, &'static str) -> F + Sync,
+) {
+    for victim in ["ingest-0", "ingest-1"] {
+        let tell = &tell;
+        story(|world| async move {
+            *world.store.stripes.lock() = Some(stores);
+            tell(world.clone(), pen_at(&world, victim).await, victim).await
+        });
+    }
+}
+
+/// Appends so many bytes, which do not compress, and returns the seconds that it took.
+async fn write_noise(pen: &mut Pen, bytes: usize) -> f64 {
+    let noise = Vec::from_iter((0..bytes).map(|_| pen.tree.world().dice.roll(0..=u8::MAX)));
+    let began = Instant::now();
+    pen.write_alike(1, None, &noise).await;
+    began.elapsed().as_secs_f64()
+}
+
+async fn assert_stays_away(pen: &mut Pen, victim: &str) {
+    for _ in 0..30 {
+        assert_ne!(pen.owner, victim);
+        wait(1.0).await;
+        pen.write(1).await;
+    }
+}
+
+async fn assert_given_back(pen: &mut Pen, victim: &str) {
+    wait(10.0).await;
+    pen.write(1).await;
+    assert_eq!(pen.owner, victim);
+    assert_intact(&pen.tree).await;
+}
+
+#[test]
+fn an_owner_on_a_slow_link_loses_its_partitions() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        world.network.links.limit(victim, Some(40_000));
+        // A node's link is for its calls too, so the batch comes straight from its client.
+        pen.via = victim.into();
+        let batch = async { write_noise(&mut pen, 1 << 20).await };
+        let watch = async {
+            wait(5.0).await;
+            let members = world.network.listener("query-0").unwrap().1.cluster_status().members;
+            assert!(members.iter().all(|member| member.url != victim));
+            world.network.links.limit(victim, Some(400_000));
+        };
+        tokio::join!(biased; batch, watch);
+        pen.via = "query-0".into();
+        assert_stays_away(&mut pen, victim).await;
+        world.network.links.limit(victim, None);
+        assert_given_back(&mut pen, victim).await;
+    });
+}
+
+#[test]
+fn an_owner_that_has_lost_one_of_several_stores_loses_its_partitions() {
+    for_each_victim(3, |world, mut pen, victim| async move {
+        let cut = world.store.trap_all(Mishap::Error, move |request| {
+            request.is_from(victim) && stripe_of(&request.key, 3) == 1
+        });
+        wait(1.0).await;
+        let took = write_noise(&mut pen, 10).await;
+        assert!(took < 6.0, "{took}");
+        assert_stays_away(&mut pen, victim).await;
+        cut.release();
+        assert_given_back(&mut pen, victim).await;
+    });
+}
+
+#[test]
+fn a_store_that_all_have_lost_moves_nothing() {
+    for_each_victim(3, |world, mut pen, victim| async move {
+        let cut = world.store.trap_all(Mishap::Error, |request| stripe_of(&request.key, 3) == 1);
+        let mend = async {
+            wait(30.0).await;
+            cut.release();
+        };
+        wait(1.0).await;
+        tokio::join!(biased; pen.write(1), mend);
+        assert_eq!(pen.owner, victim);
+    });
+}
+
+#[test]
+fn a_busy_owner_keeps_its_partitions_beside_idle_peers_whose_links_are_as_slow() {
+    for bytes_per_s in [300_000, 1_500_000] {
+        for_each_victim(1, |world, mut pen, victim| async move {
+            for node in pen.tree.cluster.named(|role| role == Role::Ingest) {
+                world.network.links.limit(&node, Some(bytes_per_s));
+            }
+            let fences_before = fences(&world);
+            pen.via = victim.into();
+            for _ in 0..8 {
+                write_noise(&mut pen, 2 << 20).await;
+                assert_eq!((&pen.owner[..], fences(&world)), (victim, fences_before));
+            }
+        });
+    }
+}
