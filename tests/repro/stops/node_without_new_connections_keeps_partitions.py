@@ -11,8 +11,6 @@ What the others find out (`Way::None` in cluster/messenger.rs) reaches no coordi
 Expected: its partitions move, and the append is saved. --control also breaks the open connections.
 """
 
-# Open: An ingest node that takes no new connection, as behind a firewall's new rule, keeps its partitions, and their appends fail.
-
 import contextlib
 import socket
 

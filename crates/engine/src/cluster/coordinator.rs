@@ -222,16 +222,18 @@ impl Coordinator {
         matches!(self.of(member).health, Health::Slow | Health::WithoutStore)
     }
 
-    /// A new life takes over the strikes of its address, and serves at once unless it has restarted before.
+    /// A new life takes over the strikes of its address, and serves at once if it is well and has not restarted before.
     fn seat_newcomers(&self, roster: &mut StoredRoster) {
-        for Watch { member, pulse, .. } in self.watches.values() {
+        for Watch { member, pulse, health, .. } in self.watches.values() {
             let earlier = roster.seats.iter().find(|seat| seat.member.url == member.url);
             let is_taken = earlier.is_some_and(|seat| seat.member == *member || self.answers(&seat.member));
             let is_heard = pulse.has_answered && self.answers(member);
             let is_heir = earlier.is_some_and(|seat| self.inherits(roster, member, &seat.member));
             if (is_heard || is_heir) && !self.is_leaving(roster, member) && !is_taken {
                 let strikes = earlier.map_or(0, |seat| seat.strikes.saturating_add(seat.is_serving.into()));
-                let is_serving = is_heard && strikes.saturating_sub(usual_strikes(roster, member)) <= 1;
+                let is_serving = is_heard
+                    && *health == Health::Well
+                    && strikes.saturating_sub(usual_strikes(roster, member)) <= 1;
                 roster.seats.retain(|seat| seat.member.url != member.url);
                 roster.seats.push(Seat { member: member.clone(), is_serving, strikes });
             }

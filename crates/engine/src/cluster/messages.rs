@@ -63,6 +63,8 @@ pub enum Request {
     Trial {
         bytes: usize,
     },
+    /// To any member: can you make a new connection to me?
+    CallBack,
 }
 
 /// What an owner has committed lately.
@@ -174,6 +176,8 @@ pub enum Reply {
     Tail(Tail),
     /// To a trial.
     Took(Duration),
+    /// To a request for a call back.
+    Reached(bool),
 }
 
 impl Record for Call {

@@ -61,6 +61,7 @@ enum Urgency {
     Forwarded,
     Usual,
     Liveness,
+    Afresh,
 }
 
 impl Messenger {
@@ -120,6 +121,17 @@ impl Messenger {
         decode(url, &self.send(&Way::Direct, url, call, Urgency::Liveness, patience).await?)
     }
 
+    /// The same on a new connection.
+    pub(super) async fn ask_afresh(
+        &self,
+        member: &Member,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Reply> {
+        let (url, call) = (&member.url, self.encode(Some(member.id), request));
+        decode(url, &self.send(&Way::Direct, url, call, Urgency::Afresh, patience).await?)
+    }
+
     /// Asks whichever life is at `url` whether it has lost `coordinator`. It may be of another cluster.
     pub(super) async fn poll(&self, url: &str, coordinator: MemberId) -> Result<Reply> {
         let call = self.encode(None, Request::Liveness(Liveness::Poll { coordinator }));
@@ -156,6 +168,7 @@ impl Messenger {
             Urgency::Forwarded => self.0.peers.forward(first_stop, call),
             Urgency::Usual => self.0.peers.call(first_stop, call),
             Urgency::Liveness => self.0.peers.call_urgently(first_stop, call),
+            Urgency::Afresh => self.0.peers.call_afresh(first_stop, call),
         };
         let reply = timeout(patience, call).await;
         let reply = reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??;

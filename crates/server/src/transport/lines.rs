@@ -26,7 +26,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Lines {
     connector: HttpsConnector<HttpConnector>,
-    /// Whoever calls keeps those in use below this.
+    /// Whoever calls keeps those in use below this. With 0, each call has a new line.
     most: usize,
     /// Each line holds a clone.
     open: Arc<()>,
@@ -78,7 +78,9 @@ impl Lines {
             match line.sender.try_send_request(request).await {
                 Ok(reply) => {
                     let (status, body) = (reply.status(), reply.collect().await?.to_bytes());
-                    self.idle.lock().entry(node).or_default().push_back((Instant::now(), line));
+                    if self.most > 0 {
+                        self.idle.lock().entry(node).or_default().push_back((Instant::now(), line));
+                    }
                     return Ok((status, body));
                 }
                 Err(mut failure) => {

@@ -40,10 +40,17 @@ const SMALL_BYTES: usize = 64 << 10;
 
 static FAILURES: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 
+enum Sort {
+    Usual,
+    /// With lines of their own, they always find one that is open.
+    Urgent,
+    Afresh,
+}
+
 #[derive(Clone)]
 pub struct HttpPeers {
-    /// For the usual calls, and for the urgent ones, which so always find a connection that is open.
-    lines: Live<[Arc<Lines>; 2]>,
+    /// For each `Sort` of call.
+    lines: Live<[Arc<Lines>; 3]>,
     most_lines: usize,
     forwards: Arc<Pool>,
     calls: Arc<Pool>,
@@ -84,9 +91,9 @@ impl HttpPeers {
         Ok(())
     }
 
-    fn lines(tls: &TlsArgs, most: usize) -> anyhow::Result<[Arc<Lines>; 2]> {
+    fn lines(tls: &TlsArgs, most: usize) -> anyhow::Result<[Arc<Lines>; 3]> {
         let config = tls.for_calling()?;
-        Ok([most, Limits::MOST_CALLS].map(|most| Lines::new(config.clone(), most)))
+        Ok([most, Limits::MOST_CALLS, 0].map(|most| Lines::new(config.clone(), most)))
     }
 
     /// Whether other nodes have lately refused this one's token, and none has accepted it.
@@ -97,7 +104,7 @@ impl HttpPeers {
     /// The body of a node's prompt 200 to a small call.
     pub async fn ask(&self, url: &str, route: &str, body: Bytes) -> Option<Bytes> {
         let _file = self.forwards.admit(caller(url, url), 1).ok()?;
-        let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, body, false)).await;
+        let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, body, Sort::Usual)).await;
         reply.ok()?.ok().and_then(|(status, body)| (status == StatusCode::OK).then_some(body))
     }
 
@@ -107,15 +114,14 @@ impl HttpPeers {
         url: &str,
         route: &str,
         body: Bytes,
-        is_urgent: bool,
+        sort: Sort,
     ) -> anyhow::Result<(StatusCode, Bytes)> {
         let route = Url::parse(&format!("{url}{route}"))?;
         ensure!(
             self.allow_plaintext || !is_exposed(&route),
             "it has no TLS, and this node was started without --allow-plaintext"
         );
-        let (lines, pass) =
-            (self.lines.read()[usize::from(is_urgent)].clone(), self.tokens.read().pass_for(url));
+        let (lines, pass) = (self.lines.read()[sort as usize].clone(), self.tokens.read().pass_for(url));
         lines.post(route.as_str().parse()?, pass, body).await
     }
 
@@ -127,8 +133,8 @@ impl HttpPeers {
         ports.entry(url.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(PORTS))).clone()
     }
 
-    async fn exchange(&self, url: &str, route: &str, request: Bytes, is_urgent: bool) -> Result<Bytes> {
-        let cause = match self.post(url, route, request, is_urgent).await {
+    async fn exchange(&self, url: &str, route: &str, request: Bytes, sort: Sort) -> Result<Bytes> {
+        let cause = match self.post(url, route, request, sort).await {
             Ok((StatusCode::OK, answer)) => {
                 self.verdicts.lock()[0] = Some(Instant::now());
                 return Ok(answer);
@@ -167,7 +173,7 @@ impl HttpPeers {
                 sleep(lingering).await;
             };
             tokio::select! {
-                answer = Box::pin(peers.exchange(&url, &route, request, false)) => return drop(sender.send(answer)),
+                answer = Box::pin(peers.exchange(&url, &route, request, Sort::Usual)) => return drop(sender.send(answer)),
                 () = given_up => {}
             }
             drop(file);
@@ -191,7 +197,15 @@ impl Peers for HttpPeers {
 
     /// There are a few a second, so they need no count.
     async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        self.exchange(url, PEER_ROUTE, request, true).await
+        self.exchange(url, PEER_ROUTE, request, Sort::Urgent).await
+    }
+
+    fn keeps_connections(&self) -> bool {
+        true
+    }
+
+    async fn call_afresh(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        self.exchange(url, PEER_ROUTE, request, Sort::Afresh).await
     }
 }
 

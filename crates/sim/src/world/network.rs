@@ -36,6 +36,10 @@ pub struct Network {
     cuts: Mutex<BTreeSet<(Arc<str>, Arc<str>)>>,
     /// Nodes that no other can call, as behind a firewall. Their own calls are answered.
     pub unreachable: Mutex<BTreeSet<String>>,
+    /// Nodes that take no new connection. Those that are open go on.
+    pub shut: Mutex<BTreeSet<String>>,
+    /// Connections are simulated only if this is set.
+    pub has_connections: Mutex<bool>,
     /// Added to each trip to or from a node.
     pub delays: Mutex<BTreeMap<String, Duration>>,
     /// Addresses that lead to any one of several nodes, as through a load balancer.
@@ -97,6 +101,17 @@ pub(super) struct PeerClient {
 
 #[async_trait]
 impl Peers for PeerClient {
+    fn keeps_connections(&self) -> bool {
+        *self.world.network.has_connections.lock()
+    }
+
+    async fn call_afresh(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        if self.world.network.shut.lock().contains(url) {
+            return std::future::pending().await;
+        }
+        self.call(url, request).await
+    }
+
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
         let (world, from) = (self.world.clone(), self.caller.clone());
         let to = world

@@ -47,8 +47,8 @@ async fn write_noise(pen: &mut Pen, bytes: usize) -> f64 {
 }
 
 async fn assert_stays_away(pen: &mut Pen, victim: &str) {
-    for _ in 0..30 {
-        assert_ne!(pen.owner, victim);
+    for second in 0..30 {
+        assert_ne!(pen.owner, victim, "after {second} s");
         wait(1.0).await;
         pen.write(1).await;
     }
@@ -123,6 +123,39 @@ fn a_busy_owner_keeps_its_partitions_beside_idle_peers_whose_links_are_as_slow()
             for _ in 0..8 {
                 write_noise(&mut pen, 2 << 20).await;
                 assert_eq!((&pen.owner[..], fences(&world)), (victim, fences_before));
+            }
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_takes_no_new_connection_loses_its_partitions() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        *world.network.has_connections.lock() = true;
+        world.network.shut.lock().insert(victim.into());
+        wait(5.0).await;
+        pen.write(1).await;
+        assert_stays_away(&mut pen, victim).await;
+        world.network.shut.lock().clear();
+        assert_given_back(&mut pen, victim).await;
+    });
+}
+
+#[test]
+fn new_connections_that_fail_everywhere_or_on_one_link_move_nothing() {
+    for is_everywhere in [true, false] {
+        story(|world| async move {
+            *world.network.has_connections.lock() = true;
+            let mut pen = pen_at(&world, "ingest-1").await;
+            if is_everywhere {
+                world.network.shut.lock().extend(pen.tree.cluster.named(|_| true));
+            } else {
+                world.network.cut("ingest-2", "ingest-1");
+            }
+            for _ in 0..30 {
+                wait(1.0).await;
+                pen.write(1).await;
+                assert_eq!(pen.owner, "ingest-1");
             }
         });
     }

@@ -2,6 +2,7 @@
 //! coordinator. While the coordinator is late it `campaign`s, and it `answer`s the same from the others.
 
 mod answer;
+mod call_back;
 mod campaign;
 mod install;
 mod lead;
@@ -92,6 +93,7 @@ impl Membership {
         runtime.spawn(membership.clone().keep_checking_store());
         if role == Role::Ingest {
             runtime.spawn(membership.clone().keep_holding_trials());
+            runtime.spawn(membership.clone().keep_asking_for_call_backs());
         }
         Ok(membership)
     }

@@ -32,6 +32,8 @@ pub struct State {
     pub store_checks: StoreChecks,
     /// Since when its peers have passed the `trial`s that it fails.
     pub outdone: Option<Instant>,
+    /// Since when others have failed to `call_back`.
+    pub shut: Option<Instant>,
     /// When this node last stood still, or did not reach the store.
     pub troubled: Option<Instant>,
     pub last_client: Option<Instant>,
@@ -53,6 +55,7 @@ impl State {
             plan: Plan::Stay,
             store_checks: StoreChecks::default(),
             outdone: None,
+            shut: None,
             troubled: None,
             last_client: None,
             twin_rosters: 0,
@@ -82,7 +85,7 @@ impl State {
     }
 
     fn unfit_since(&self) -> Option<Instant> {
-        self.outdone
+        self.outdone.into_iter().chain(self.shut).min()
     }
 
     pub fn has_left(&self, me: MemberId) -> bool {
