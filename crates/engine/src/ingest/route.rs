@@ -12,7 +12,7 @@ use crate::catalog::Tree;
 use crate::cluster::{Command, Reply, Request, Roster};
 use crate::format::roster::Member;
 
-/// A new roster ends a pause.
+/// A new roster ends a pause, and makes the next ones short again: the new owner may hear of it a moment later.
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_millis(400));
 /// A command that waits for an owner looks again at who that is with each new roster, and this often, since the
 /// tree may have grown. Few appends wait so long.
@@ -49,7 +49,9 @@ impl Ingest {
             }
             tree.doubt()?;
             let pause = retries.pause(&self.storage.runtime);
-            let _either_way = timeout(pause, self.membership.changed_from(&roster)).await;
+            if timeout(pause, self.membership.changed_from(&roster)).await.is_ok() {
+                retries = RETRIES;
+            }
         }
     }
 

@@ -141,6 +141,26 @@ fn appends_resume_within_a_second_and_a_half_of_a_kill() {
     });
 }
 
+/// In some histories an append reaches the new owner before the news of the death does, and is turned away.
+#[test]
+fn an_append_that_outruns_the_news_of_a_kill_is_soon_sent_again() {
+    stories(0..32, |world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        // So that the takeover itself takes little of the time.
+        world.store.faults.lock().latency_ms = 2;
+        writers.cluster.kill("ingest-0");
+        let news = async {
+            while serving(&writers.cluster, "query-0").await.contains(&"ingest-0".into()) {
+                wait(0.005).await;
+            }
+            Instant::now()
+        };
+        let appends = join_all(writers.pens.iter_mut().map(|pen| pen.write(1)));
+        let delay = tokio::join!(biased; news, appends).0.elapsed();
+        assert!(delay < Duration::from_millis(200), "appends resume {delay:?} after the news");
+    });
+}
+
 #[test]
 fn appends_resume_within_a_second_and_a_half_of_a_freeze() {
     for_each_victim(|_, mut writers, victim| async move {
