@@ -180,14 +180,26 @@ async fn abandon_opening(tree: &Tree) {
 fn an_abandoned_opening_goes_to_one_caller_and_to_none_after_a_restore() {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
-        Pen::start(&tree, 1).await;
+        let first = Pen::start(&tree, 1).await.stream;
+        // An owner numbers its streams in the order of their openings.
+        let opening = |pen: &Pen| (pen.stream - first) >> 32;
         abandon_opening(&tree).await;
         let commits = world.commits().len();
         let (mut one, mut other) =
             tokio::join!(biased; Pen::open(&tree, "ingest-0"), Pen::open(&tree, "ingest-0"));
-        assert!(one.stream < other.stream && world.commits().len() == commits + 1);
+        // Either of two callers at once may be served first.
+        assert!(matches!([&one, &other].map(opening), [1, 2] | [2, 1]));
+        assert_eq!(world.commits().len(), commits + 1);
         one.write(1).await;
         other.write(1).await;
+
+        // Of two in turn, the first gets it.
+        abandon_opening(&tree).await;
+        let commits = world.commits().len();
+        for (number, new_commits) in [(3, 0), (4, 1)] {
+            let pen = Pen::open(&tree, "ingest-0").await;
+            assert_eq!((opening(&pen), world.commits().len()), (number, commits + new_commits));
+        }
 
         let backup = Backup::of(&tree);
         abandon_opening(&tree).await;
