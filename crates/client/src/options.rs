@@ -16,6 +16,7 @@ pub struct Options {
     /// How long a live node may send nothing of a reply. A frozen node is left much sooner.
     pub timeout: Duration,
     /// The same for a query, if it is longer. A node may work on one for 120 s before it answers.
+    /// After `timeout` it is also sent on a new connection, which a balancer may give to another node.
     pub query_timeout: Duration,
 }
 

@@ -21,6 +21,8 @@ pub const ROUTE: HeaderName = HeaderName::from_static("rootline-route");
 pub const RECEIPT: HeaderName = HeaderName::from_static("rootline-receipt");
 /// On a request: the caller's name, for fair admission.
 pub const CALLER: HeaderName = HeaderName::from_static("rootline-caller");
+/// On a request: a random number that a question shares with its copies.
+pub const QUESTION: HeaderName = HeaderName::from_static("rootline-question");
 
 impl PathSummary {
     /// # Panics

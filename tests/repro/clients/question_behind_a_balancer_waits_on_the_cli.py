@@ -5,11 +5,9 @@ It is silent for 150 s, and then exits with 75. So does 0.5.0.
 Promise: F1 (a node that does not answer is left for another).
 Cause: crates/client/src/transport/node.rs probes on a connection of its own, which reaches the sound node. So the question waits out
 `query_timeout` at the frozen one, and by then the deadline is over.
-Expected: the answer within the deadline of 60 s.
+Expected: the answer within a minute.
 --control: the command is given both nodes' own addresses.
 """
-
-# Open: Behind a balancer, a question in Rust or on the command line can wait 150 s for one frozen node, and then fails.
 
 import contextlib
 import itertools

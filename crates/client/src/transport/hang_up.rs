@@ -8,26 +8,37 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::MapOk;
 use futures::task::AtomicWaker;
-use http::{Extensions, Request, Uri};
+use http::{Extensions, Request, Response, Uri};
+use http_body_util::Full;
+use hyper::body::Incoming;
 use hyper::rt::{Read, ReadBufCursor, Write};
-use hyper_util::client::legacy::connect::{CaptureConnection, Connected, Connection, capture_connection};
+use hyper_util::client::legacy::Error;
+use hyper_util::client::legacy::connect::{
+    CaptureConnection, Connect, Connected, Connection, capture_connection,
+};
 use tower_service::Service;
 
-/// Hangs up when it is dropped, unless the request was answered.
-pub(super) struct Unanswered(Option<CaptureConnection>);
+use super::connections::Pool;
 
-impl Unanswered {
-    pub fn new<B>(request: &mut Request<B>) -> Self {
-        Unanswered(Some(capture_connection(request)))
-    }
-
-    pub fn answered(mut self) {
-        self.0 = None;
-    }
+/// Hangs up if it is dropped before the reply has begun.
+pub(super) async fn ask<C>(
+    pool: &Pool<C>,
+    mut request: Request<Full<Bytes>>,
+) -> Result<Response<Incoming>, Error>
+where
+    Breakable<C>: Connect + Clone + Send + Sync + 'static,
+{
+    let mut unanswered = Unanswered(Some(capture_connection(&mut request)));
+    let response = pool.request(request).await?;
+    unanswered.0 = None;
+    Ok(response)
 }
+
+struct Unanswered(Option<CaptureConnection>);
 
 impl Drop for Unanswered {
     fn drop(&mut self) {
@@ -51,7 +62,7 @@ struct Switch {
     writer: AtomicWaker,
 }
 
-/// Makes connections that [`Unanswered`] can break.
+/// Makes connections that [`ask`] can break.
 #[derive(Clone)]
 pub(super) struct Breakable<C>(pub C);
 

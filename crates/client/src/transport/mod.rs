@@ -1,6 +1,7 @@
 //! Gets one request answered by some node of the cluster: choosing, waiting and retrying.
 
 mod connections;
+mod copy;
 mod hang_up;
 mod node;
 mod proof;
@@ -19,9 +20,10 @@ use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, query_stri
 use tokio::time::{Instant, sleep, timeout};
 
 use self::connections::Pool;
-use self::hang_up::Unanswered;
+use self::hang_up::ask;
 use self::node::Node;
 use self::proof::{Challenge, ProvingConnector, Standing};
+use self::reply::Haste;
 pub(crate) use self::reply::Reply;
 use self::routing::{Cluster, Router};
 use self::window::Window;
@@ -115,7 +117,7 @@ impl Transport {
         }
         let mut transport = Transport {
             pool: connections::pool(&cluster.connector),
-            proven_pool: connections::pool(&ProvingConnector(cluster.clone())),
+            proven_pool: connections::pool(&ProvingConnector::Members(cluster.clone())),
             router: Router::new(cluster).into(),
             window: Window::default(),
             headers: headers.into(),
@@ -132,7 +134,7 @@ impl Transport {
         let cluster = self.router.cluster.clone();
         Transport {
             pool: connections::pool(&cluster.connector),
-            proven_pool: connections::pool(&ProvingConnector(cluster.clone())),
+            proven_pool: connections::pool(&ProvingConnector::Members(cluster.clone())),
             router: Router::new(cluster).into(),
             window: Window::default(),
             ..self.clone()
@@ -155,6 +157,7 @@ impl Transport {
         F: Future<Output = Result<T>>,
     {
         let mut started = Instant::now();
+        let mut unused_haste = self.may_ask_twice(request).then(|| Haste::new(self.timeout));
         let (mut retries, place) = (0, request.first_id.map(|first_id| self.window.enter(first_id)));
         let held = || place.as_ref().filter(|place| place.is_held());
         loop {
@@ -168,7 +171,9 @@ impl Transport {
                 }
             }
             let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
-            let error = match async { read(self.send(&node, request).await?).await }.await {
+            let haste = unused_haste.clone();
+            let error = match async { read(Reply { haste, ..self.send(&node, request).await? }).await }.await
+            {
                 Err(error) if request.is_retried_after(&error) => error,
                 result => {
                     place.iter().filter(|_| result.is_ok()).for_each(|_| self.window.widen(sent.elapsed()));
@@ -178,6 +183,10 @@ impl Transport {
             // Another node would only forward an append to the same busy owner.
             if error.code == Code::Unavailable || (error.code == Code::Overloaded && !request.follows_hint) {
                 self.router.leave(&node);
+            }
+            // The retry stands in for the rest of that reply's wait.
+            if unused_haste.take_if(|haste| haste.has_cut_off()).is_some() {
+                started = Instant::now();
             }
             let pause = pause_before_retry(&error, retries);
             if started.elapsed() + pause >= self.deadline {
@@ -192,6 +201,11 @@ impl Transport {
             }
             retries += 1;
         }
+    }
+
+    /// Whether a request that meets `timeout` of silence is sent again, as the probes may reach another node.
+    fn may_ask_twice(&self, request: &Request) -> bool {
+        request.is_query && self.timeout < self.query_timeout && !self.deadline.is_zero()
     }
 
     /// Notes where a reply says that the stream's owner is. Calls go on as before while that is being proven.
@@ -227,18 +241,33 @@ impl Transport {
         }
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);
-        let unanswered = Unanswered::new(&mut sent);
-        let response = if node.is_given() { self.pool.request(sent) } else { self.proven_pool.request(sent) };
+        let copy = self.may_ask_twice(request).then(|| {
+            sent.headers_mut().insert(headers::QUESTION, rand::random::<u64>().into());
+            sent.clone()
+        });
+        let response = async {
+            let first = async {
+                match node.checked_pool().filter(|_| request.is_query) {
+                    Some(pool) => ask(&pool, sent).await,
+                    None if node.is_given() => ask(&self.pool, sent).await,
+                    None => ask(&self.proven_pool, sent).await,
+                }
+            };
+            let Some(copy) = copy else { return first.await };
+            tokio::select! {
+                response = first => response,
+                response = copy::answer(&self.router.cluster.connector, node, copy, self.timeout) => Ok(response),
+            }
+        };
         let (began, timeout) =
             (Instant::now(), if request.is_query { self.query_timeout } else { self.timeout });
         let response = reply::wait(node, timeout.saturating_add(upload), response).await?;
-        unanswered.answered();
         // Refusals are quick however busy the node is.
         if response.status() == StatusCode::OK {
             node.replied_in(began.elapsed());
         }
         let (head, body) = response.into_parts();
-        let reply = Reply { head, body, node: node.clone(), timeout };
+        let reply = Reply { head, body, node: node.clone(), timeout, haste: None };
         if reply.head.status == StatusCode::OK { Ok(reply) } else { Err(reply.into_error().await) }
     }
 }

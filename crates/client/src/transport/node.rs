@@ -14,23 +14,27 @@ use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::connections::Pool;
-use super::proof::{Challenge, Standing};
+use super::proof::{Challenge, ProvingConnector, Standing};
 
 const QUIET: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node whose replies take this long gets all of both. A quick one gets less, down to `LEAST_PATIENCE`.
 const SLOW_REPLY: Duration = Duration::from_millis(600);
 const LEAST_PATIENCE: f64 = 0.35;
+/// How long a balancer that has lost a question is expected to lose more.
+const DISTRUST: Duration = Duration::from_secs(300);
 
 pub(super) struct Node {
     /// Without a slash at the end.
     pub url: String,
-    health_url: Uri,
+    pub health_url: Uri,
     probes: Pool,
     /// Held while a probe runs.
     probing: tokio::sync::Mutex<()>,
     health: Mutex<Health>,
     pub standing: Mutex<Standing>,
+    /// Connections that have answered `/healthz` first, and until when questions take them.
+    checked: Mutex<Option<(Pool<ProvingConnector>, Instant)>>,
 }
 
 struct Health {
@@ -60,7 +64,7 @@ impl Node {
             next_recheck: None,
         };
         let (probing, health, standing) = (Default::default(), health.into(), standing.into());
-        Ok(Arc::new(Node { url, health_url, probes, probing, health, standing }))
+        Ok(Arc::new(Node { url, health_url, probes, probing, health, standing, checked: None.into() }))
     }
 
     pub fn is_given(&self) -> bool {
@@ -77,6 +81,19 @@ impl Node {
 
     pub fn takes_appends(self: &Arc<Self>) -> bool {
         if self.is_given() { self.is_up() } else { self.challenge().is_some() }
+    }
+
+    /// For the pool on which a [copy](super::copy) was answered.
+    pub fn use_checked_pool(&self, pool: Pool<ProvingConnector>) {
+        *self.checked.lock() = Some((pool, Instant::now() + DISTRUST));
+    }
+
+    pub fn checked_pool(&self) -> Option<Pool<ProvingConnector>> {
+        self.checked
+            .lock()
+            .as_ref()
+            .filter(|(_, until)| Instant::now() < *until)
+            .map(|(pool, _)| pool.clone())
     }
 
     pub fn uses_tls(&self) -> bool {

@@ -98,9 +98,14 @@ impl Challenge {
     }
 }
 
-/// Connects only to proven addresses.
+/// Makes only connections that have answered a challenge.
 #[derive(Clone)]
-pub(super) struct ProvingConnector(pub Arc<Cluster>);
+pub(super) enum ProvingConnector {
+    /// The one that has proven the address.
+    Members(Arc<Cluster>),
+    /// This `/healthz`, which any node that serves answers.
+    Healthy(Connector, Uri),
+}
 
 impl Service<Uri> for ProvingConnector {
     type Response = Stream;
@@ -112,7 +117,12 @@ impl Service<Uri> for ProvingConnector {
     }
 
     fn call(&mut self, origin: Uri) -> Self::Future {
-        let (challenge, connector) = (self.0.challenge_for(&origin), self.0.connector.clone());
+        let (challenge, connector) = match self.clone() {
+            Self::Members(cluster) => (cluster.challenge_for(&origin), cluster.connector.clone()),
+            Self::Healthy(connector, url) => {
+                (Some(Challenge { url, answer: "ok\n".into() }.into()), connector)
+            }
+        };
         // As text, so that a certificate that is refused here costs the hint and not the call.
         let retryable = |cause: Failure| cause.to_string().into();
         Box::pin(async move {

@@ -2,6 +2,8 @@
 
 use std::error::Error as StdError;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -11,6 +13,7 @@ use http::response::Parts;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use rootline_protocol::{Code, Error, Result};
+use tokio::time::Instant;
 
 use super::node::Node;
 
@@ -19,6 +22,24 @@ pub(crate) struct Reply {
     pub(super) body: Incoming,
     pub(super) node: Arc<Node>,
     pub(super) timeout: Duration,
+    pub(super) haste: Option<Arc<Haste>>,
+}
+
+/// Behind a balancer, only its silence shows that a node froze in the middle of a reply. A reply may also pause, so a
+/// call cuts only one off early.
+pub(super) struct Haste {
+    timeout: Duration,
+    has_cut_off: AtomicBool,
+}
+
+impl Haste {
+    pub fn new(timeout: Duration) -> Arc<Haste> {
+        Arc::new(Haste { timeout, has_cut_off: false.into() })
+    }
+
+    pub fn has_cut_off(&self) -> bool {
+        self.has_cut_off.load(Relaxed)
+    }
 }
 
 impl Reply {
@@ -29,7 +50,12 @@ impl Reply {
     /// The body's next bytes. A broken transfer is an error, never an early end. Trailers replace headers.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
         let next = async { self.body.frame().await.transpose() };
-        let Some(frame) = wait(&self.node, self.timeout, next).await? else { return Ok(None) };
+        let (began, timeout) =
+            (Instant::now(), self.haste.as_ref().map_or(self.timeout, |haste| haste.timeout));
+        let frame = wait(&self.node, timeout, next).await.inspect_err(|_| {
+            self.haste.iter().for_each(|haste| haste.has_cut_off.store(began.elapsed() >= timeout, Relaxed));
+        });
+        let Some(frame) = frame? else { return Ok(None) };
         self.head.headers.extend(frame.trailers_ref().cloned().unwrap_or_default());
         Ok(Some(frame.into_data().unwrap_or_default()))
     }

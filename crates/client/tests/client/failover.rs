@@ -1,12 +1,18 @@
 //! Retries, and the choice of node. No test here bounds a time from above; a wrong choice of node
 //! shows as a wrong count, or as an error once the deadline passes.
 
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::response::IntoResponse;
+use futures::{StreamExt, stream};
 use http::StatusCode;
 use rootline_client::protocol::{Code, Error, Format};
 use rootline_client::{Client, EncodedBatch, Options};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 
 use crate::mock::{BATCH, Mock, append, patient, refuse, refusing, saved};
 
@@ -112,9 +118,72 @@ async fn a_query_is_waited_for_longer_than_an_append() {
 }
 
 #[tokio::test]
+async fn a_question_that_a_balancer_gave_to_a_frozen_node_is_answered_by_another() {
+    let (frozen, sound) = (Mock::agreeable().await, Mock::agreeable().await);
+    frozen.freeze(true);
+    let turns = [frozen.address, sound.address].into_iter().cycle();
+    let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", balancer.local_addr().unwrap());
+    tokio::spawn(async move {
+        for address in turns {
+            let mut outer = balancer.accept().await.unwrap().0;
+            let mut inner = TcpStream::connect(address).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut outer, &mut inner).await });
+        }
+    });
+    let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
+    let client = Client::with_options(&url, options).unwrap();
+    assert_eq!(client.list_trees().await, Ok(Vec::new()));
+    assert_eq!(client.fork().list_trees().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_slow_question_outlasts_its_copies_which_carry_its_number() {
+    let refused = Arc::new(Semaphore::new(0));
+    let node = Mock::start(move |seen| {
+        let refused = refused.clone();
+        async move {
+            if seen.number > 0 {
+                refused.add_permits(1);
+                return refuse(Error::overloaded("it is being worked on"));
+            }
+            drop(refused.acquire_many(2).await);
+            saved(BATCH)
+        }
+    })
+    .await;
+    let options = Options {
+        timeout: Duration::from_millis(500),
+        deadline: Duration::from_millis(1),
+        ..Options::default()
+    };
+    assert_eq!(Client::with_options(&node.url, options).unwrap().list_trees().await, Ok(Vec::new()));
+    let numbers = Vec::from_iter(node.calls().iter().map(|seen| seen.headers["rootline-question"].clone()));
+    assert!(numbers.len() > 2 && numbers.iter().all(|number| *number == numbers[0]));
+}
+
+/// Probes are answered meanwhile, as they may be by another node behind a balancer.
+#[tokio::test]
+async fn a_reply_that_stands_still_is_asked_for_again_and_then_waited_for() {
+    let node = Mock::answering(|seen| {
+        let pause = Duration::from_secs(if seen.number == 0 { 3600 } else { 4 });
+        let rest = async move {
+            tokio::time::sleep(pause).await;
+            "[]}"
+        };
+        let chunks = stream::iter([r#"{"trees": "#]).chain(stream::once(rest));
+        Body::from_stream(chunks.map(Ok::<_, Infallible>)).into_response()
+    })
+    .await;
+    let options =
+        Options { timeout: Duration::from_secs(2), deadline: Duration::from_secs(2), ..Options::default() };
+    assert_eq!(Client::with_options(&node.url, options).unwrap().list_trees().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
 async fn an_append_that_is_given_up_sends_no_more() {
     const BYTES: usize = 64 << 20;
-    let frozen = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = patient(&format!("http://{}", frozen.local_addr().unwrap()));
     let batch = EncodedBatch { ids: BATCH, format: Format::Json, body: vec![0; BYTES].into() };
     let under_way = async {

@@ -60,7 +60,7 @@ impl Mock {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
             if request.uri() == "/healthz" {
-                return ok("");
+                return ok("ok\n");
             }
             let (head, body) = request.into_parts();
             let Ok(body) = axum::body::to_bytes(body, usize::MAX).await else { return ok("") };

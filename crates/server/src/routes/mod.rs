@@ -10,6 +10,7 @@ mod outline;
 mod proofs;
 mod queries;
 mod refusal;
+mod repeats;
 mod trees;
 mod web;
 
@@ -78,6 +79,7 @@ pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
     router
         .fallback(refusal::unknown_route)
         .method_not_allowed_fallback(refusal::wrong_method)
+        .layer(middleware::from_fn_with_state(repeats::Questions::default(), repeats::refuse))
         .layer(middleware::map_response(forbid_caching))
         .layer(middleware::from_fn_with_state(requests, observe))
         .with_state(app)

@@ -210,3 +210,19 @@ async fn slow_exports_keep_out_neither_another_caller_nor_a_small_union() {
     let union = rig.post("/v1/trees/t/paths").body(format!(r#"{{"ids": ["{root}"]}}"#));
     assert_eq!(id(&json(union.header("rootline-caller", "greedy")).await["nodes"][0]["id"]), root);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_question_is_refused_only_while_the_node_works_on_that() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let status = async |number| {
+        rig.get("/v1/trees").header("rootline-question", number).send().await.unwrap().status()
+    };
+    // Its body never comes.
+    let head =
+        "POST /v1/trees/t/paths HTTP/1.1\r\nHost: localhost\r\nRootline-Question: 7\r\nContent-Length: 9";
+    let first = rig.raw(&format!("{head}\r\nExpect: 100-continue\r\n\r\n")).await;
+    first.peek(&mut [0]).await.unwrap();
+    assert_eq!([status("7").await, status("8").await, status("8").await], [429, 200, 200]);
+    drop(first);
+    eventually("the copy is taken", async || status("7").await == 200).await;
+}
