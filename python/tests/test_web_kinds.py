@@ -146,6 +146,20 @@ def test_a_list_of_nodes_does_not_stay_under_a_count_of_none(
     expect(page.locator(".facts")).to_contain_text("1 node")
 
 
+def test_nodes_lists_a_new_kind_of_crash_that_comes_just_after_the_description(
+    page: Page, visit: Visit, tree: rootline.Tree
+) -> None:
+    def append_first(route: Route) -> None:
+        append(tree, ("panic", "just after"))
+        route.continue_()
+
+    append(tree, ("crash", "old"))
+    page.route(re.compile("since=now"), append_first, times=1)
+    visit(f"{tree.name}?kinds=crash&implied=crash&follow=1")
+    expect(page.locator(".results .body")).to_contain_text(["just after"])
+    expect(page.locator(".results .body")).to_have_count(2)
+
+
 def test_the_later_ending_in_a_name_counts_unless_it_is_denied(visit: Visit, tree: rootline.Tree) -> None:
     crashes = [
         "asserted",

@@ -126,6 +126,11 @@ class Search {
     return loadInto(this.#footer, "Searching…", async () => {
       // Only a last page has a token, so one is taken first. What both then find is shown once.
       await this.#arrivals.begin(found.kinds);
+      // A kind of crash that came before the token is not among the arrivals, so the list must know of it.
+      if (this.head.isOfAllCrashes && found.cursor === undefined) {
+        await this.describe();
+        found.kinds = this.filter.kinds;
+      }
       for (let requests = 0; requests < REQUESTS_PER_CLICK && found.cursor !== null && missing() > 0;) {
         const page = await this.#search({ limit: missing(), cursor: found.cursor }, found.kinds);
         found.nodes.push(...page.nodes.filter(({ id }) => !this.#arrivals.has(id)));
