@@ -6,10 +6,14 @@
 
 **Cause.** [The new wrapper](bug-early-exit-reference-loses-nodes.md) declined where there is no global lock, and needed `ctypes` to be imported at all.
 
-**Fix.** Function objects have the same layout without the lock, so it is used there too. Where it cannot be, every module's name for the function is replaced.
+**Fix.** Function objects have the same layout without the lock, so it is used there too. Where it cannot be, the function is replaced in modules' names, closures and default arguments, as in 0.5.0.
 
-**Cost.** Without the lock, a thread that calls `_exit` or `exec*` in the nanoseconds of the change could see half of it. **Still open:** without `ctypes`, a reference outside a module's names
-is missed. 0.5.0 also reached closures and default arguments there, by two scans of the heap; that second mechanism was not brought back.
+**Cost.** Without the lock, a thread that calls `_exit` or `exec*` in the nanoseconds of the change could see half of it. Without `ctypes`, the import scans the heap six times.
 
-**Tests.** The script `early_exit_without_the_global_lock_loses_nodes`, and `test_an_exit_that_was_imported_earlier_saves_in_a_python_without_ctypes`.
+**Still open:** without `ctypes`, `os._exit(work())` loses nodes if `work` first imports the client. The function is then already on the interpreter's stack, which Python code cannot change. It raises no audit
+event and runs no exit hook. Only a profile function would see the call, and that slows the whole program and has one slot. For the same reasons no one mechanism can replace both: the fallback misses this case, and
+changing the object needs `ctypes`.
+
+**Tests.** The script `early_exit_without_the_global_lock_loses_nodes`, `test_an_exit_that_was_imported_earlier_saves_in_a_python_without_ctypes` and
+`test_an_exit_that_a_function_took_earlier_saves_in_a_python_without_ctypes`.
 `test_an_exit_that_was_looked_up_earlier_saves_or_fails_without_ctypes` is expected to fail.

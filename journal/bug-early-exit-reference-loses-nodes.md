@@ -11,7 +11,7 @@ with 0 and without its nodes.
 that holds the wrapper. No callback of `ctypes` is involved, so exceptions pass as usual. The same goes for `execv` and `execve`.
 
 **Cost.** It leans on the layout of CPython's function objects, which is checked first, and was tried on 3.11 and 3.14. Where the check fails, or `ctypes` is missing,
-[only modules' names](bug-early-exit-in-other-pythons.md) are wrapped. The function's hash changes, so a set that held it before the import no longer finds it; `os.supports_fd` is mended.
+[only names, closures and default arguments](bug-early-exit-in-other-pythons.md) are wrapped. The function's hash changes, so a set that held it before the import no longer finds it; `os.supports_fd` is mended.
 
 **Tests.** `test_an_exit_that_was_looked_up_before_the_import_saves` and `test_the_functions_that_end_a_process_are_otherwise_as_they_were`.
 

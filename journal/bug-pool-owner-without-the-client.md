@@ -11,6 +11,7 @@ passes it on if that is a worker too. At the end the finalizer runs `notes.py`, 
 
 **Cost.** It leans on the arguments of the executor's worker function. **Still open:** under a `Pool`, a plain `Process` or another library's pool nothing is sent. The worker prints its loss and has
 the status 1, as before; `test_a_plain_workers_loss_fails_a_program_that_never_imports_the_client` is expected to fail. The same fix for `Pool` [made it hang](bug-pool-join-hangs.md), and was undone.
+Only a process can set its own status, and this one runs none of the client's code. A plain `Process` shares no channel with it but its status and signals, and a signal would cut off its work.
 
 **Test.** `test_a_workers_loss_fails_a_program_that_never_imports_the_client`, for three start methods.
 

@@ -71,6 +71,22 @@ def test_an_exit_that_was_imported_earlier_saves_in_a_python_without_ctypes(tree
     assert tree.describe().nodes == 1
 
 
+@pytest.mark.parametrize(
+    "leave",
+    [
+        "(lambda end: lambda: end(0))(os._exit)",
+        "lambda end=os._exit: end(0)",
+        "lambda *, end=os._exit: end(0)",
+        "lambda end=os.execv: end(sys.executable, ['python', '-c', ''])",
+    ],
+)
+def test_an_exit_that_a_function_took_earlier_saves_in_a_python_without_ctypes(
+    tree: Tree, proxy: Proxy, leave: str
+) -> None:
+    assert not has_failed(f"{WITHOUT_CTYPES}leave = {leave}; work(), leave()", proxy.url, tree)
+    assert tree.describe().nodes == 1
+
+
 def test_the_functions_that_end_a_process_are_otherwise_as_they_were(tree: Tree, proxy: Proxy) -> None:
     text = """
     import gc, inspect, pickle, weakref

@@ -24,6 +24,7 @@ from typing import Any
 
 from rootline import lookout, notes, workers
 from rootline.errors import BadRequest
+from rootline.references import replace_references
 
 CALLBACK_THREAD = "rootline-callbacks"
 #: Grows whenever a callback on such a thread returns, or appends while the process ends.
@@ -224,17 +225,10 @@ def _save_before(name: str) -> Callable[..., Any]:
 
         original = redirect(built_in, _saving_first)
     if not original:
-        _replace_in_modules(end, _saving_first(end))
+        replace_references(end, _saving_first)
     if can_take_fd:
         os.supports_fd.add(getattr(os, name))
     return original or end
-
-
-def _replace_in_modules(old: object, new: object) -> None:
-    for module in sys.modules.copy().values():
-        if issubclass(type(module), ModuleType):
-            names = object.__getattribute__(module, "__dict__")  # `vars` would load a lazy module.
-            names.update({name: new for name, value in names.copy().items() if value is old})
 
 
 def _before_queues_close() -> None:
