@@ -8,7 +8,10 @@
 
 **Fix.** A row that lacks an export's `parent` is refused. So is a last row without a line end, if it has an event and too few cells, or if an export's last cell is empty where it may have had a value.
 
-**Cost.** Such a row needs a line end. A cut inside the last cell of a row that has all its cells still looks like a whole file without one: the script `csv_cut_in_its_last_cell_is_imported` is marked as open.
+**Cost.** Such a row needs a line end.
+
+**What no fix can see.** A file that is cut inside an unquoted last cell has the same bytes as a whole file with a shorter cell and no last line end. RFC 4180 allows that file and 0.4.0 takes it,
+so to refuse one is to refuse the other. The script `csv_cut_in_its_last_cell_is_imported` is marked as open.
 
 **Tests.** `what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_not`; the script `cut_csv_row_becomes_a_root`.
 

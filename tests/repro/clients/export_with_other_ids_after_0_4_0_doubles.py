@@ -6,7 +6,6 @@ Expected: nothing is added.
 --control: the ids are the same.
 """
 
-# Open: An export that 0.4.0 imported is saved again from a file that has the same nodes under other ids.
 # Needs: PREVIOUS_ROOTLINE
 
 from rig import *

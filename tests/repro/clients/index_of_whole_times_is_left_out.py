@@ -6,8 +6,6 @@ Expected: the file is refused.
 --control: the time has a fraction.
 """
 
-# Open: `import` takes an unnamed index of whole times for row numbers and leaves it out, unless given `--columns time=`.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

@@ -6,8 +6,6 @@ Expected: two nodes, or the file is refused.
 --control: the ids have all their digits.
 """
 
-# Open: `import` merges the roots of an export whose only ids a spreadsheet has rounded to one.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

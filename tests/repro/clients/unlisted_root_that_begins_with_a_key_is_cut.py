@@ -8,8 +8,6 @@ Expected: the file is refused, or has three nodes.
 --control: the other node has another key.
 """
 
-# Open: With `--roots unlisted --first-parent`, a root `seed 1` without a row is taken for the node `seed`, if there is one.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

@@ -130,7 +130,7 @@ impl Nodes {
         progress: &Progress,
     ) -> Result<Vec<u32>> {
         let (mut parents, mut respelled) = (vec![NONE; self.count as usize], Sorter::new());
-        let mut were_misread = false;
+        let (mut were_misread, mut further_names) = (false, Sorter::new());
         self.find_parents(children, &mut parents, progress, |cell, child, place, origin| {
             let (first, is_one_name) =
                 (first_name(cell, options), origin == FROM_LIST && reading == Reading::Present);
@@ -149,11 +149,13 @@ impl Nodes {
             were_misread |= whole != former;
             let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());
             // A root without a row gets this key, so it needs to be certain.
-            let written = if reading == Reading::Present && written != cell && may_be_one_name(cell) {
-                IN_DOUBT
-            } else {
-                written
-            };
+            let is_in_doubt = reading == Reading::Present && written != cell && may_be_one_name(cell);
+            if is_in_doubt && options.roots == Some(Roots::Unlisted) {
+                for name in names_in(cell).skip(1) {
+                    further_names.push(&numbered(name, child.into()), &place.to_be_bytes())?;
+                }
+            }
+            let written = if is_in_doubt { IN_DOUBT } else { written };
             respelled
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
@@ -183,6 +185,7 @@ impl Nodes {
         })?;
         self.were_misread |= were_misread;
         self.add_unlisted(orphans, &mut parents)?;
+        self.check_are_nodes(further_names)?;
         if options.roots == Some(Roots::OwnParent) {
             (0..)
                 .zip(&mut parents)
@@ -198,7 +201,7 @@ impl Nodes {
         let mut current = None::<(Vec<u8>, String)>;
         loop {
             let next = orphans.take()?.map(|(link, written)| (unnumbered(link), written));
-            if let Some((_, key)) =
+            if let Some((root, key)) =
                 current.take_if(|(root, _)| next.is_none_or(|((parent, _), _)| parent != *root))
             {
                 ensure!(
@@ -208,7 +211,7 @@ impl Nodes {
                 );
                 let mut payload = Payloads::default();
                 payload.push(Some(key.as_str()), []);
-                unlisted.push(&[], payload.bytes_of(0..1))?;
+                unlisted.push(&root, payload.bytes_of(0..1))?;
                 (self.count, self.are_ranked) = (self.count + 1, false);
             }
             let Some(((parent, child), written)) = next else { break };
@@ -224,8 +227,31 @@ impl Nodes {
         Ok(())
     }
 
-    /// A walk along the nodes and the children side by side. `missing` gets a parent that is no node, with the
-    /// child, its place, and the text that follows the place in its record.
+    /// Where a root needs no row, `seed 1` may be one root. It is two parents only if `1` is a node too.
+    fn check_are_nodes(&self, mut names: Sorter) -> Result<()> {
+        for nodes in [&self.payloads].into_iter().chain(&self.unlisted) {
+            let sought = std::mem::replace(&mut names, Sorter::new());
+            look_up(
+                sought,
+                nodes,
+                |link, place, node| if node.is_some() { Ok(()) } else { names.push(link, place) },
+            )?;
+        }
+        let mut names = names.finish()?.read()?;
+        let Some((link, place)) = names.take()? else { return Ok(()) };
+        let (name, child) = unnumbered(link);
+        bail!(
+            "{} {}: the parent of {:?} may be several, of which {:?} is no node, or one root whose key has that in it; \
+             give that root a row, or leave only the first parent in the cell",
+            self.place,
+            u64::from_be_bytes(place.try_into()?),
+            self.name(child as u32)?,
+            name_text(name)?
+        )
+    }
+
+    /// `missing` gets a parent that is no node, with the child, its place, and the text that follows the place in its
+    /// record.
     fn find_parents(
         &self,
         children: Sorter,
@@ -233,22 +259,16 @@ impl Nodes {
         progress: &Progress,
         mut missing: impl FnMut(&str, u32, u64, &str) -> Result<()>,
     ) -> Result<()> {
-        let (mut children, mut nodes, mut number) = (children.finish()?.read()?, self.payloads.read()?, 0);
-        while let Some((link, value)) = children.take()? {
+        look_up(children, &self.payloads, |link, value, node| {
             let (parent, child) = unnumbered(link);
-            while nodes.peek().is_some_and(|(name, _)| name < parent) {
-                nodes.skip(1)?;
-                number += 1;
-            }
-            if nodes.peek().is_some_and(|(name, _)| name == parent) {
-                parents[child as usize] = number;
-            } else {
-                let (place, text) = value.split_first_chunk().context(DAMAGED)?;
-                missing(name_text(parent)?, child as u32, u64::from_be_bytes(*place), str::from_utf8(text)?)?;
-            }
             progress.step();
-        }
-        Ok(())
+            if let Some(number) = node {
+                parents[child as usize] = number;
+                return Ok(());
+            }
+            let (place, text) = value.split_first_chunk().context(DAMAGED)?;
+            missing(name_text(parent)?, child as u32, u64::from_be_bytes(*place), str::from_utf8(text)?)
+        })
     }
 
     /// Gives `visit` each payload, in the order of the nodes' numbers.
@@ -311,6 +331,24 @@ impl Nodes {
         nodes.skip(number)?;
         Ok(name_text(nodes.peek().context(DAMAGED)?.0)?.into())
     }
+}
+
+/// A walk along both side by side. `visit` gets each record of `names`, and the number of the node with that name.
+fn look_up(
+    names: Sorter,
+    nodes: &Records,
+    mut visit: impl FnMut(&[u8], &[u8], Option<u32>) -> Result<()>,
+) -> Result<()> {
+    let (mut names, mut nodes, mut number) = (names.finish()?.read()?, nodes.read()?, 0);
+    while let Some((link, value)) = names.take()? {
+        let sought = unnumbered(link).0;
+        while nodes.peek().is_some_and(|(name, _)| name < sought) {
+            nodes.skip(1)?;
+            number += 1;
+        }
+        visit(link, value, nodes.peek().is_some_and(|(name, _)| name == sought).then_some(number))?;
+    }
+    Ok(())
 }
 
 /// The rows in the order of the names that an earlier release read.

@@ -14,6 +14,7 @@ mod ranking;
 mod source;
 mod spelling;
 mod spill;
+mod twins;
 mod upload;
 
 pub use copy::{Paths, copy_into};

@@ -6,12 +6,13 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
 use rootline_client::Client;
 use rootline_protocol::{Code, Error, NodeId};
 
+use super::twins::has_twin;
 use super::{Plan, Progress};
 use crate::nodes::exists;
 
@@ -42,13 +43,9 @@ pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progres
     let first_id = stream_of(client, tree, plan.digest).await?;
     let (saved, mut others) =
         tokio::try_join!(saved_nodes(client, tree, first_id, plan.nodes), upload.nodes_with_first_key())?;
-    others.retain(|&id| id != first_id);
-    if saved == 0 {
-        for &other in &others {
-            if upload.is_whole_copy(other).await? {
-                return Ok(Uploaded { saved_before: plan.nodes, shares_keys: others.len() > 1 });
-            }
-        }
+    others.retain(|id| !(first_id..first_id + u64::from(plan.nodes)).contains(id));
+    if saved == 0 && has_twin(&upload, &others).await? {
+        return Ok(Uploaded { saved_before: plan.nodes, shares_keys: others.len() > 1 });
     }
     progress.begin("Sending", plan.nodes.into());
     progress.bar.set_position(saved.into());
@@ -87,33 +84,12 @@ pub(super) async fn saved_nodes(client: &Client, tree: &str, first_id: NodeId, n
 
 impl Upload<'_> {
     pub async fn nodes_with_first_key(&self) -> Result<Vec<NodeId>> {
-        let first = self.plan.batches(0, 0..1)?.next().context("the plan is empty")??;
-        let Some(key) = first.payloads.get(0).key() else { return Ok(Vec::new()) };
-        Ok(self.client.find_key(self.tree, key).await?)
-    }
-
-    /// Whether the first `count` ids from `first_id` on are saved.
-    async fn holds(&self, first_id: NodeId, count: u32) -> Result<bool> {
-        exists(self.client, self.tree, first_id + u64::from(count) - 1).await
-    }
-
-    /// Whether a stream without the name holds just these nodes, as after an import that is older than the names.
-    /// All the ids are saved already, so sending them adds nothing, and the server compares.
-    async fn is_whole_copy(&self, first_id: NodeId) -> Result<bool> {
-        let nodes = self.plan.nodes;
-        let is_inside_a_stream =
-            async || Ok::<_, anyhow::Error>(first_id > 0 && self.holds(first_id, 0).await?);
-        if !self.holds(first_id, nodes).await?
-            || self.holds(first_id, nodes + 1).await?
-            || is_inside_a_stream().await?
-        {
-            return Ok(false);
+        for batch in self.plan.batches(0, 0..self.plan.nodes)? {
+            if let Some(key) = batch?.payloads.iter().find_map(|payload| payload.key()) {
+                return Ok(self.client.find_key(self.tree, key).await?);
+            }
         }
-        self.progress.begin("Comparing", nodes.into());
-        match self.send(first_id, 0..nodes).await {
-            Err(error) if is_conflict(&error) => Ok(false),
-            sent => sent.map(|()| true),
-        }
+        Ok(Vec::new())
     }
 
     pub async fn send(&self, first_id: NodeId, positions: Range<u32>) -> Result<()> {

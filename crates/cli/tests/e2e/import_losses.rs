@@ -1,5 +1,7 @@
 //! `rootline import` saves every row as it was written, once, or refuses the file.
 
+use rootline_client::Client;
+use rootline_protocol::Batch;
 use serde_json::json;
 
 use crate::support::World;
@@ -179,4 +181,112 @@ async fn an_unlisted_root_with_several_spellings_is_one_root() {
     let path = imported(&world, file, &["--roots", "unlisted"]).await;
     assert_eq!(path, json!([["1", []], ["7", []], ["z", []]]));
     assert!(world.program().ok(&["import", "t", "file", "--roots", "unlisted"]).await.contains("6 nodes"));
+}
+
+#[tokio::test]
+async fn quotes_between_bars_are_not_dropped_unasked() {
+    let world = World::start().await;
+    let file = |rows: &str| format!("key|parent_key|kind|body\n{rows}\n");
+    let path = |body: &str| json!([["z", [["k", null, body]]]]);
+    for (rows, as_text) in
+        [("z||k|\"a\"", "\"a\""), ("z||k|\"a, b\"", "\"a, b\""), ("y||k|\"a\nz||k|5\"", "5\"")]
+    {
+        assert_refused(&world, file(rows), &[], &["line 2", "--quoting none"]).await;
+        assert_eq!(imported(&world, file(rows), &["--quoting", "none"]).await, path(as_text));
+    }
+    assert_eq!(imported(&world, file("z||k|\"a\""), &["--quoting", "double"]).await, path("a"));
+    for (cell, body) in
+        [("\"a|b\"", "a|b"), ("\"a\nb\"", "a\nb"), ("\"a\"\"\"", "a\""), (r"C:\tmp", r"C:\tmp")]
+    {
+        assert_eq!(imported(&world, file(&format!("z||k|{cell}")), &[]).await, path(body));
+    }
+    let all_quoted = "\"key\"|\"parent_key\"|\"kind\"|\"body\"\n\"z\"||\"k\"|\"a\"\n";
+    assert_eq!(imported(&world, all_quoted, &[]).await, path("a"));
+}
+
+#[tokio::test]
+async fn an_index_past_any_row_number_is_not_left_out() {
+    let world = World::start().await;
+    let file = |index: &str| format!(",{CSV}{index},z,,k,x\n");
+    for index in ["1799331600", "1799331600000000000", "1799331600.0", "-1799331600"] {
+        assert_refused(&world, file(index), &[], &["would be lost"]).await;
+    }
+    assert_refused(&world, r#"{"Unnamed: 0": 1799331600, "key": "z"}"#, &[], &["would be lost"]).await;
+    let path = |time: Option<i64>| json!([["z", [["k", time, "x"]]]]);
+    assert_eq!(imported(&world, file("999999999"), &[]).await, path(None));
+    assert_eq!(imported(&world, file("1799331600"), &["--columns", "skip="]).await, path(None));
+    assert_eq!(
+        imported(&world, file("1799331600"), &["--columns", "time="]).await,
+        path(Some(1_799_331_600))
+    );
+}
+
+#[tokio::test]
+async fn roots_that_may_have_been_rounded_to_one_id_are_refused() {
+    const HEADER: &str = "depth,id,parent,key,kind,body\n";
+    let world = World::start().await;
+    let row = |id: &str| format!("0,{id},,z,k,x\n");
+    for id in ["2253278781595470000", "22532787815954700"] {
+        assert_refused(&world, format!("{HEADER}{}", row(id).repeat(2)), &[], &["lost digits"]).await;
+        imported(&world, format!("{HEADER}{}", row(id)), &[]).await;
+        let as_exported = format!("\"{}\"\n", HEADER.trim().replace(',', "\",\""));
+        imported(&world, as_exported + &row(id).repeat(2), &[]).await;
+    }
+    for id in ["2253278781595470001", "100000"] {
+        imported(&world, format!("{HEADER}{}", row(id).repeat(2)), &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cell_is_several_parents_beside_unlisted_roots_only_if_each_is_a_node() {
+    let (world, options) = (World::start().await, &["--roots", "unlisted", "--first-parent"]);
+    for rows in ["seed,\nz,seed 1\n", "seed,\nz,seed x 1\nx,\n"] {
+        assert_refused(&world, format!("{CSV}{rows}"), options, &["line 3", "\"1\" is no node"]).await;
+    }
+    for rows in ["seed,\nx,\nz,seed x\n", "seed,\nx,root\ny,other\nz,seed root x other\n"] {
+        let path = imported(&world, format!("{CSV}{rows}"), options).await;
+        assert_eq!(path, json!([["seed", []], ["z", []]]));
+    }
+    let file = format!("{CSV}seed,\nseed 1,\nz,seed 1\n");
+    assert_eq!(imported(&world, file, options).await, json!([["seed 1", []], ["z", []]]));
+    let shallow = format!("{CSV}0c1f,\nz,0c1f 77ab\n");
+    assert_eq!(imported(&world, shallow, options).await, json!([["0c1f", []], ["z", []]]));
+}
+
+/// As 0.4.0 left an export: all in one stream, with siblings and roots in any order.
+#[tokio::test]
+async fn nodes_that_a_stream_has_in_another_order_are_not_saved_again() {
+    const MANY: u64 = 10_500;
+    let world = World::start().await;
+    let (client, program) = (Client::new(world.cluster.url()).unwrap(), world.program());
+    // Each node's parent and key. The twins 1 and 2 differ only in their children.
+    let few = |parent_of_b| {
+        vec![(None, ""), (Some(0), ""), (Some(0), ""), (Some(1), "a"), (Some(parent_of_b), "b"), (None, "")]
+    };
+    let keys = Vec::from_iter((0..MANY).map(|key| key.to_string()));
+    let many = |last| {
+        let child = |node: u64| (Some(node / 3), keys[node as usize].as_str());
+        Vec::from_iter([(None, "r")].into_iter().chain((0..MANY).map(child)).chain([(None, last)]))
+    };
+    let cases = [(few(2), few(1)), (many("s"), many("r"))];
+    for (number, (saved, other)) in cases.into_iter().enumerate() {
+        let tree = &format!("t{number}");
+        client.create_tree(tree, None).await.unwrap();
+        let first_id = client.open_stream(tree).await.unwrap();
+        let mut batch = Batch { first_id, ..Batch::default() };
+        for &(parent, key) in &saved {
+            batch.parents.push(parent.map(|parent| first_id + parent));
+            batch.payloads.push(Some(key).filter(|key| !key.is_empty()), []);
+        }
+        client.append(tree, &batch).await.unwrap();
+        for (nodes, says) in [(saved, "Nothing to add"), (other, "Imported")] {
+            let row = |(id, (parent, key)): (usize, (Option<u64>, &str))| {
+                format!("0,{id},{},{key}\n", parent.map(|parent| parent.to_string()).unwrap_or_default())
+            };
+            let rows = String::from_iter(nodes.into_iter().enumerate().map(row));
+            world.write("file", format!("depth,id,parent,key\n{rows}"));
+            let said = program.ok(&["import", tree, "file"]).await;
+            assert!(said.starts_with(says), "{tree}: {said}");
+        }
+    }
 }

@@ -139,10 +139,13 @@ fn once_skipped(names: &[&str], options: &Options) -> Result<Vec<Column>> {
         match options.columns.iter().find(|naming| is_same(&naming.1, name)) {
             Some(Naming(None, _)) => skipped.extend(meaning(name, options)),
             // Beside a namesake, those releases refused it.
-            Some(Naming(first, other)) => ensure!(
-                *first == meaning(name, options)
+            Some(Naming(Some(first), other)) => ensure!(
+                Some(*first) == meaning(name, options)
                     || names.iter().filter(|other| is_same(other, name)).count() > 1,
-                "the column {name:?} fits two items of --columns; put its own before that of {other:?}"
+                "the column {name:?} fits two items of --columns, and up to 0.5.0 it was taken for the {first}; to \
+                 find or continue such an import, give only {first}={name}, and for a new one put its own item before \
+                 that of {other:?}",
+                first = first.name()
             ),
             None => {}
         }
@@ -188,10 +191,12 @@ fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options)
 }
 
 pub fn check_row_number(name: &str, cell: &str, options: &Options) -> Result<()> {
+    /// No data frame has so many rows, and times since 1970 have been larger since 2001.
+    const MOST_ROWS: f64 = 1e9;
     let text = cell.trim();
     let is_missing = text.is_empty() || is_null_word(text) || options.null.as_deref() == Some(cell);
     ensure!(
-        is_missing || text.parse().is_ok_and(|number: f64| number.fract() == 0.0),
+        is_missing || text.parse().is_ok_and(|number: f64| number.fract() == 0.0 && number.abs() < MOST_ROWS),
         would_be_lost(&[name])
     );
     Ok(())

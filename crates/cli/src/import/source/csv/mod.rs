@@ -60,7 +60,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
         emit().with_context(|| format!("line {line}"))?;
         lines.row.clear();
     }
-    table.ids.check()
+    table.ids.check(table.dialect.quotes_header)
 }
 
 impl Table {

@@ -44,16 +44,19 @@ impl Dialect {
         }
         let is_escape = |pair: &[u8]| pair[0] == b'\\' && b"\\nrt".contains(&pair[1]);
         ensure!(
-            !(self.may_lack_quoting() && has(b'\\') && written.windows(2).any(is_escape)),
+            !(self.may_lack_quoting()
+                && self.delimiter == b'\t'
+                && has(b'\\')
+                && written.windows(2).any(is_escape)),
             "between tabs, \\n, \\t and \\\\ may be escapes; add --quoting postgres if they are, or else --quoting none \
              or --quoting double"
         );
         Ok(())
     }
 
-    /// Many programs put tabs between cells and never quote.
+    /// Many programs put tabs or bars between cells and never quote.
     fn may_lack_quoting(self) -> bool {
-        self.delimiter == b'\t' && self.quoting.is_none() && !self.quotes_header
+        b"\t|".contains(&self.delimiter) && self.quoting.is_none() && !self.quotes_header
     }
 
     /// Returns which cells are quoted.
@@ -63,12 +66,14 @@ impl Dialect {
             let length = if written.starts_with(b"\"") {
                 quoted.push(index);
                 let has = |bytes: &[u8]| cell.iter().any(|byte| bytes.contains(byte));
+                let (is_split, has_lines) = (has(&[self.delimiter]), has(b"\r\n"));
+                // A spreadsheet also quotes a comma between tabs.
+                let needs_quotes =
+                    is_split || has_lines || has(b"\"") || (self.delimiter == b'\t' && has(b","));
                 ensure!(
-                    !self.may_lack_quoting()
-                        || cell.is_empty()
-                        || (has(b"\t\r\n\",") && !(has(b"\t") && has(b"\r\n"))),
-                    "between tabs, the quotes around a cell may be text; add --quoting none if they are, or else \
-                     --quoting double"
+                    !self.may_lack_quoting() || cell.is_empty() || (needs_quotes && !(is_split && has_lines)),
+                    "between tabs or bars, the quotes around a cell may be text; add --quoting none if they are, or \
+                     else --quoting double"
                 );
                 self.quoted_length(cell, written)
                     .with_context(|| format!("a cell goes on after its closing quote; {ADVICE}"))?
