@@ -8,8 +8,6 @@ Cause: a node that leaves gives up its seat, and coordinator.rs, `seat_newcomers
 Expected: appends resume after the restart. --control kills the node instead.
 """
 
-# Open: Appends stop if the only ingest node is restarted with SIGTERM while the coordinator cannot call it.
-
 from rig_cut import *
 
 check_appends_after(signal.SIGKILL if "--control" in sys.argv else signal.SIGTERM)

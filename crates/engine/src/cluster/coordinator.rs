@@ -228,8 +228,10 @@ impl Coordinator {
             let earlier = roster.seats.iter().find(|seat| seat.member.url == member.url);
             let is_taken = earlier.is_some_and(|seat| seat.member == *member || self.answers(&seat.member));
             let is_heard = pulse.has_answered && self.answers(member);
-            let is_heir = earlier.is_some_and(|seat| self.inherits(roster, member, &seat.member));
-            if (is_heard || is_heir) && !self.is_leaving(roster, member) && !is_taken {
+            if (is_heard || self.is_last_hope(roster, member))
+                && !self.is_leaving(roster, member)
+                && !is_taken
+            {
                 let strikes = earlier.map_or(0, |seat| seat.strikes.saturating_add(seat.is_serving.into()));
                 let is_serving = is_heard
                     && *health == Health::Well
@@ -240,14 +242,12 @@ impl Coordinator {
         }
     }
 
-    /// The last of a role keeps its work where the coordinator cannot call it, and so does its next life.
-    fn inherits(&self, roster: &StoredRoster, member: &Member, earlier: &Member) -> bool {
-        let [calls, earlier_calls] = [member, earlier].map(|life| self.of(life).pulse.is_calling());
-        calls
-            && !earlier_calls
-            && !self.answers(member)
-            && member.role == earlier.role
-            && last_resorts(roster).contains(earlier)
+    /// One that the coordinator cannot call gets the work of a role that shows no other sign of life. Others may reach it.
+    fn is_last_hope(&self, roster: &StoredRoster, member: &Member) -> bool {
+        let calls = |life: &Member| self.of(life).pulse.is_calling();
+        let is_rival = |seat: &&Seat| seat.member.role == member.role || seat.member.url == member.url;
+        let is_alive = |seat: &Seat| seat.is_serving || calls(&seat.member) || self.answers(&seat.member);
+        calls(member) && !self.answers(member) && !roster.seats.iter().filter(is_rival).any(is_alive)
     }
 
     /// Ends the suspension of those that have proven themselves, or are needed.

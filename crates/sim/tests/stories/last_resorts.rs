@@ -1,5 +1,9 @@
 //! The last node of a role has its work, although the coordinator cannot call it.
 
+use std::sync::Arc;
+
+use rootline_protocol::Role;
+use rootline_sim::world::World;
 use tokio::time::Instant;
 
 use crate::kit::*;
@@ -35,4 +39,57 @@ fn the_only_ingest_node_restarts_while_it_is_cut_off_from_the_coordinator() {
             }
         });
     }
+}
+
+/// Its stream is at `ingest-0`, the only ingest node, and `compact-0` is the coordinator.
+async fn pen_beside_a_cut(world: &Arc<World>) -> Pen {
+    let (cluster, tree) = scene(world, [1, 1, 1]).await;
+    for node in ["ingest-0", "query-0"] {
+        cluster.drain(node).await;
+    }
+    wait(5.0).await;
+    for node in ["ingest-0", "query-0"] {
+        cluster.restart(node).await;
+    }
+    wait(5.0).await;
+    let pen = Pen::open(&tree, "query-0").await;
+    world.network.cut("compact-0", "ingest-0");
+    wait(5.0).await;
+    pen
+}
+
+async fn assert_soon_saved_by(pen: &mut Pen, owner: &str) {
+    let began = Instant::now();
+    pen.write(1).await;
+    let took = began.elapsed().as_secs_f64();
+    assert!(took < 10.0 && pen.owner == owner, "{} after {took} s", pen.owner);
+}
+
+#[test]
+fn the_only_ingest_node_leaves_and_comes_back_while_it_is_cut_off_from_the_coordinator() {
+    story(|world| async move {
+        let mut pen = pen_beside_a_cut(&world).await;
+        for absence in [0.0, 90.0] {
+            pen.tree.cluster.drain("ingest-0").await;
+            wait(absence).await;
+            pen.tree.cluster.restart("ingest-0").await;
+            assert_soon_saved_by(&mut pen, "ingest-0").await;
+        }
+    });
+}
+
+#[test]
+fn a_node_that_nobody_can_call_gets_the_work_only_once_the_last_has_died() {
+    story(|world| async move {
+        let mut pen = pen_beside_a_cut(&world).await;
+        world.network.unreachable.lock().insert("ingest-1".into());
+        pen.tree.cluster.add(Role::Ingest).await;
+        for _ in 0..20 {
+            wait(1.0).await;
+            assert_soon_saved_by(&mut pen, "ingest-0").await;
+        }
+        pen.tree.cluster.kill("ingest-0");
+        pen.via = "ingest-1".into();
+        assert_soon_saved_by(&mut pen, "ingest-1").await;
+    });
 }

@@ -13,6 +13,7 @@ use crate::cluster::Roster;
 use crate::cluster::coordinator::Coordinator;
 use crate::cluster::messages::Liveness;
 use crate::cluster::pulse::Pulse;
+use crate::cluster::roster::last_resorts;
 use crate::cluster::timing::{HEARTBEAT, RENEWAL, SLOW_WINDOW};
 use crate::format::names::ROSTER;
 use crate::format::roster::{MemberId, StoredRoster};
@@ -106,6 +107,12 @@ impl Membership {
             tracing::warn!(
                 url = self.me.url,
                 "this node gets no work, since the coordinator cannot call it; check --advertise"
+            );
+        }
+        if state.stored.seat(self.me.id).is_none() && last_resorts(&stored).contains(&self.me) {
+            tracing::warn!(
+                url = self.me.url,
+                "the coordinator cannot call this node, which has work only as the last of its role; check --advertise"
             );
         }
         self.count_twin(state, &stored);

@@ -25,7 +25,6 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use super::gate::Gate;
 use super::load::{Busy, Meter};
 use super::messages::{Liveness, Plan, Report};
-use super::roster::last_resorts;
 use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK};
 use super::{Address, Command, Messenger, Reply, Request, Roster, upgrade};
 use crate::base::id::mix;
@@ -246,9 +245,7 @@ impl Membership {
         }
         self.call_twin(&state.stored);
         if let Some(coordinator) = state.stored.coordinator() {
-            if state.pulse.is_silent()
-                && last_resorts(&state.stored).any(|last| last.url == self.me.url && *last != self.me)
-            {
+            if state.pulse.is_silent() && state.stored.serving().all(|other| other.role != self.me.role) {
                 self.runtime().spawn(self.clone().claim_last_seat(
                     coordinator.clone(),
                     state.stored.version,
@@ -288,7 +285,7 @@ impl Membership {
         }
     }
 
-    /// Its last life has the work of a whole role. The coordinator must hear of this one, if only through a third.
+    /// None of its role serves. So the coordinator must hear of this node, if only through a third.
     async fn claim_last_seat(self: Arc<Self>, to: Member, version: u64, report: Report) {
         let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report, time: None };
         let _shown_by_the_roster = self.messenger.ask(&to, Request::Liveness(heartbeat), SLOW_WINDOW).await;
