@@ -7,8 +7,6 @@ Expected: another node coordinates, and appends go on.
 --control flips nothing.
 """
 
-# Open: A coordinator whose reads are all garbled alike keeps its place, and gives no new node a seat.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

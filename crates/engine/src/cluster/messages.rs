@@ -65,6 +65,8 @@ pub enum Request {
     },
     /// To any member: can you make a new connection to me?
     CallBack,
+    /// From a coordinator that has failed to write the roster: can you read it?
+    ReadRoster,
 }
 
 /// What an owner has committed lately.

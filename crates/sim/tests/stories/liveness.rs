@@ -12,7 +12,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Role};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Network, SlowKeys, Verb, World};
+use rootline_sim::world::{Mishap, Network, SlowKeys, Verb, World};
 use rootline_sim::{Cluster, Tree};
 use tokio::time::{Instant, timeout};
 
@@ -320,6 +320,44 @@ fn a_lost_roster_is_written_again_and_stops_nobody() {
             assert!(writers.write_for(10.0).await.wait < 3.0);
             writers.assert_calm(10.0).await;
             assert_intact(&writers.tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_coordinator_that_alone_cannot_read_the_roster_is_replaced_and_learns_of_it() {
+    for mishap in [Mishap::CorruptRead, Mishap::Error] {
+        story(|world| async move {
+            let mut writers = Writers::start(&world, [3, 1, 1]).await;
+            let is_garbled = mishap == Mishap::CorruptRead;
+            let fault = world.store.trap_all(mishap, move |request| {
+                let key = request.key.as_ref();
+                let is_struck = key == "members/roster" || (is_garbled && key.starts_with("probes/"));
+                request.is_from("ingest-0") && request.verb == Verb::Get && is_struck
+            });
+            let newcomer = writers.cluster.add(Role::Ingest).await;
+            writers.write_for(25.0).await;
+            for via in ["query-0", "ingest-0"] {
+                assert!(serving(&writers.cluster, via).await.contains(&newcomer), "{via}");
+            }
+            writers.assert_calm(20.0).await;
+            fault.release();
+            assert_intact(&writers.tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_roster_that_nobody_can_read_or_write_moves_nothing() {
+    for verb in [Verb::Get, Verb::Swap] {
+        story(|world| async move {
+            let mut writers = Writers::start(&world, [3, 1, 1]).await;
+            let fault = world.store.trap_all(Mishap::Error, move |request| {
+                request.verb == verb && request.key.as_ref() == "members/roster"
+            });
+            writers.assert_calm(world.dice.roll(30.0..40.0)).await;
+            fault.release();
+            writers.assert_calm(20.0).await;
         });
     }
 }

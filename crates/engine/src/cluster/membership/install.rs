@@ -31,7 +31,7 @@ const KEPT_ROSTERS: usize = 16;
 const NOTABLY_AHEAD: Duration = Duration::from_secs(60);
 
 impl Membership {
-    pub(super) async fn read_roster(&self) -> Result<()> {
+    pub async fn read_roster(&self) -> Result<()> {
         let known = self.state.lock().stored.version;
         self.install_from_store(known, self.store.load_roster().await?).await
     }
@@ -120,7 +120,7 @@ impl Membership {
         state
             .silent
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
-        (state.stored, state.learned) = (stored, Instant::now());
+        (state.stored, state.learned, state.unread) = (stored, Instant::now(), None);
         self.publish(&state.expected());
     }
 

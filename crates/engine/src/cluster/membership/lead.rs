@@ -3,10 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select_ok;
+use tokio::time::{Instant, timeout};
+
 use super::{Membership, State};
-use crate::cluster::messages::Report;
-use crate::cluster::timing::{LATEST_RENEWAL, RENEWAL, WRITE_GAP};
-use crate::format::roster::StoredRoster;
+use crate::cluster::messages::{Report, Request};
+use crate::cluster::timing::{LATEST_RENEWAL, RENEWAL, STORE_CHECK, WRITE_GAP};
+use crate::format::roster::{Member, StoredRoster};
+
+const READERS_ASKED: usize = 2;
 
 impl Membership {
     pub(super) fn lead(self: &Arc<Self>, state: &mut State, report: Report) {
@@ -35,8 +41,30 @@ impl Membership {
             {
                 membership.store.metrics().failed_heartbeats.inc();
                 tracing::warn!(%error, "cannot write the roster, which is the coordinator's heartbeat");
+                membership.compare_reads().await;
             }
             membership.state.lock().is_at_store = false;
         });
+    }
+
+    /// If it fails to read the roster just after another has read it, it reports a wait for the store, and is replaced.
+    async fn compare_reads(self: &Arc<Self>) {
+        let others = self.some_others(READERS_ASKED, |_| true);
+        let ask = async |other: &Member| {
+            // It cannot read of its successor either.
+            let (version, report) = {
+                let state = self.state.lock();
+                (state.stored.version, state.report.clone().unwrap_or_default())
+            };
+            self.runtime().spawn(self.clone().send_heartbeat(other.clone(), version, report));
+            self.messenger.ask(other, Request::ReadRoster, STORE_CHECK).await
+        };
+        let is_alone = !others.is_empty()
+            && select_ok(others.iter().map(|other| ask(other).boxed())).await.is_ok()
+            && timeout(2 * STORE_CHECK, self.read_roster()).await != Ok(Ok(()));
+        let mut state = self.state.lock();
+        if is_alone && state.coordinator.is_some() {
+            state.unread.get_or_insert_with(Instant::now);
+        }
     }
 }

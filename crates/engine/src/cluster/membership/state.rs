@@ -34,6 +34,8 @@ pub struct State {
     pub outdone: Option<Instant>,
     /// Since when others have failed to `call_back`.
     pub shut: Option<Instant>,
+    /// Since when it has led without the roster, which others can read.
+    pub unread: Option<Instant>,
     /// When this node last stood still, or did not reach the store.
     pub troubled: Option<Instant>,
     pub last_client: Option<Instant>,
@@ -56,6 +58,7 @@ impl State {
             store_checks: StoreChecks::default(),
             outdone: None,
             shut: None,
+            unread: None,
             troubled: None,
             last_client: None,
             twin_rosters: 0,
@@ -85,7 +88,7 @@ impl State {
     }
 
     fn unfit_since(&self) -> Option<Instant> {
-        self.outdone.into_iter().chain(self.shut).min()
+        [self.outdone, self.shut, self.unread].into_iter().flatten().min()
     }
 
     pub fn has_left(&self, me: MemberId) -> bool {
