@@ -20,12 +20,14 @@ use tokio_rustls::rustls::ClientConfig;
 use tokio_util::task::AbortOnDropHandle;
 use tower_service::Service;
 
+use super::names::Names;
+
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Frees the connections that a burst opened.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Lines {
-    connector: HttpsConnector<HttpConnector>,
+    connector: HttpsConnector<HttpConnector<Names>>,
     /// Whoever calls keeps those in use below this. With 0, each call has a new line.
     most: usize,
     /// Each line holds a clone.
@@ -42,8 +44,8 @@ struct Line {
 }
 
 impl Lines {
-    pub fn new(tls: ClientConfig, most: usize) -> Arc<Self> {
-        let mut tcp = HttpConnector::new();
+    pub fn new(tls: ClientConfig, names: Names, most: usize) -> Arc<Self> {
+        let mut tcp = HttpConnector::new_with_resolver(names);
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         // The kernel, too, is to drop what a closed connection has not sent.
@@ -123,7 +125,7 @@ mod tests {
 
     #[tokio::test]
     async fn idle_lines_are_used_again_and_make_way_for_those_to_other_nodes() {
-        let lines = Lines::new(crate::TlsArgs::default().for_calling().unwrap(), 8);
+        let lines = Lines::new(crate::TlsArgs::default().for_calling().unwrap(), Names::default(), 8);
         for _node in 0..4 {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
             let url: Uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
@@ -141,8 +143,10 @@ mod tests {
     async fn a_call_that_is_given_up_frees_its_body_although_the_node_is_frozen() {
         let frozen = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/", frozen.local_addr().unwrap()).parse().unwrap();
-        let (lines, body) =
-            (Lines::new(crate::TlsArgs::default().for_calling().unwrap(), 8), Bytes::from(vec![0; 64 << 20]));
+        let (lines, body) = (
+            Lines::new(crate::TlsArgs::default().for_calling().unwrap(), Names::default(), 8),
+            Bytes::from(vec![0; 64 << 20]),
+        );
         let under_way = async {
             let socket = frozen.accept().await.unwrap().0;
             socket.peek(&mut [0]).await.unwrap();

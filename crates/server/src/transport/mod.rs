@@ -3,6 +3,7 @@
 pub mod connections;
 pub mod download;
 mod lines;
+mod names;
 mod parking;
 mod patience;
 pub mod peers;

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::is_exposed;
 use super::lines::{CONNECT_TIMEOUT, Lines};
+use super::names::Names;
 use crate::admission::{Pool, PoolMetrics, caller, forwarded};
 use crate::reread::Live;
 use crate::telemetry::logs::Throttle;
@@ -92,8 +93,8 @@ impl HttpPeers {
     }
 
     fn lines(tls: &TlsArgs, most: usize) -> anyhow::Result<[Arc<Lines>; 3]> {
-        let config = tls.for_calling()?;
-        Ok([most, Limits::MOST_CALLS, 0].map(|most| Lines::new(config.clone(), most)))
+        let (config, names) = (tls.for_calling()?, Names::default());
+        Ok([most, Limits::MOST_CALLS, 0].map(|most| Lines::new(config.clone(), names.clone(), most)))
     }
 
     /// Whether other nodes have lately refused this one's token, and none has accepted it.
