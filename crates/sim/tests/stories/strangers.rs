@@ -156,6 +156,24 @@ fn a_node_stops_whichever_of_several_stores_is_emptied() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "a lost witness stops nobody")]
+fn a_witness_that_one_of_several_stores_has_lost_stops_nobody() {
+    story(|world| async move {
+        let (cluster, tree) = striped_scene(&world).await;
+        let lost = world.stored(Object::Witness).remove(0);
+        world.store.bucket.lock().delete(&lost);
+        wait(2.0).await;
+        for name in ["ingest-0", "query-0"] {
+            let _either_way = cluster.call(name, |node| async move { node.incarnation("other").await }).await;
+            assert!(!cluster.has_stopped(name), "a lost witness stops nobody");
+        }
+        Pen::start(&tree, 3).await;
+        assert_intact(&tree).await;
+    });
+}
+
 /// The two slots before may both be in other stores.
 #[test]
 fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
