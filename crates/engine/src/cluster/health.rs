@@ -81,7 +81,12 @@ impl Signs<'_> {
         let usual_gap = usual_gap.filter(|&gap| gap > LATE_AFTER);
         // Peers that are late now may have died with it, so they earn it only a little.
         let is_shared = !most(&peers, |peer| peer.pulse.is_prompt());
-        let own = if is_shared { 2 * SILENT_AFTER } else { self.pulse.patience() };
+        let own = match (is_shared, self.pulse.is_unheard()) {
+            (true, _) => 2 * SILENT_AFTER,
+            // Its peers have found the new coordinator, so it has probably died with the last.
+            (false, true) => SILENT_AFTER,
+            (false, false) => self.pulse.patience(),
+        };
         own.max(WORSE * usual_gap.unwrap_or_default())
     }
 

@@ -63,6 +63,11 @@ impl Pulse {
         self.called.is_some_and(|called| called.elapsed() <= SILENT_AFTER)
     }
 
+    /// Whether it has given no sign of life at all, while its observer ran.
+    pub fn is_unheard(&self) -> bool {
+        !self.has_answered && self.called.is_none() && self.was_late.is_none()
+    }
+
     /// Time in which the observer itself stood still is not the other's silence.
     pub fn excuse(&mut self, stall: Duration) {
         self.heard = self.heard.map(|heard| Instant::now().min(heard + stall));

@@ -717,9 +717,7 @@ fn half_of_the_nodes_take_over_within_3_s_from_a_coordinator_that_dies_with_an_o
     });
 }
 
-/// A known issue, in about three histories of ten.
 #[test]
-#[should_panic(expected = "appends resume within 3 s")]
 fn most_of_the_nodes_take_over_within_3_s_from_a_coordinator_that_dies_with_an_owner() {
     stories(0..8, |world| async move {
         let wait = wait_after_killing(&world, [3, 1, 1], &["ingest-0", "ingest-1"]).await;
