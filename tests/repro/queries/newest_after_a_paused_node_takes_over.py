@@ -10,7 +10,6 @@ a log that it takes over, so the time steps back by the sum of those starts.
 
 Expected: the child. --control lets the paused node go on two seconds before the other ends.
 """
-# Open: A node that was paused or cut off while the others restarted sets the cluster's time back, and `newest` is then wrong.
 
 from rig import *
 

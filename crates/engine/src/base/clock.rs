@@ -123,6 +123,14 @@ impl Clock {
         step
     }
 
+    /// For a node that runs, and may have missed a step of the cluster's time, which has come to `floor_ms`.
+    pub fn catch_up(&self, floor_ms: u64) {
+        let mut setting = self.0.lock();
+        if setting.standing != Standing::Guessed {
+            setting.reach(Duration::from_millis(floor_ms));
+        }
+    }
+
     /// For a heartbeat: the time since 1970, unless it is only a guess.
     pub fn kept_time(&self) -> Option<Duration> {
         Some(self.0.lock()).filter(|setting| setting.standing == Standing::Kept).map(|mut kept| kept.now())

@@ -8,6 +8,7 @@ use rootline_protocol::Result;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Membership;
+use super::install::latest_ms;
 use crate::base::Backoff;
 use crate::cluster::Reply;
 use crate::cluster::election::{self, Candidate};
@@ -77,6 +78,10 @@ impl Membership {
             let state = self.state.lock();
             if state.stored.version != stored.version || !state.has_lost_coordinator() {
                 return Ok(true);
+            }
+            // It has never had this coordinator's time, so it does as a node that starts.
+            if let Some(latest_ms) = latest_ms(&stored).filter(|_| !state.pulse.has_answered) {
+                self.runtime().clock.catch_up(latest_ms);
             }
             candidate.first_roster(&stored, (state.pulse.clone(), state.report.clone()), state.is_sound())
         };

@@ -30,6 +30,11 @@ const KEPT_ROSTERS: usize = 16;
 /// Quick restarts may put the cluster's time some seconds ahead of the store's.
 const NOTABLY_AHEAD: Duration = Duration::from_secs(60);
 
+/// What the cluster's time may have come to before the roster was due again.
+pub(super) fn latest_ms(roster: &StoredRoster) -> Option<u64> {
+    Some(roster.written_ms? + (RENEWAL + HEARTBEAT).as_millis() as u64)
+}
+
 impl Membership {
     pub async fn read_roster(&self) -> Result<()> {
         let known = self.state.lock().stored.version;
@@ -38,8 +43,8 @@ impl Membership {
 
     /// For a node that starts: goes on from the cluster's time, whatever the store's clock shows by now.
     pub(super) fn resume_time(&self) {
-        let Some(written_ms) = self.state.lock().stored.written_ms else { return };
-        let ahead = self.runtime().clock.resume(written_ms + (RENEWAL + HEARTBEAT).as_millis() as u64);
+        let Some(latest_ms) = latest_ms(&self.state.lock().stored) else { return };
+        let ahead = self.runtime().clock.resume(latest_ms);
         if ahead > NOTABLY_AHEAD {
             tracing::warn!(
                 ?ahead,
@@ -85,6 +90,9 @@ impl Membership {
             return;
         }
         self.witness.note_roster(&stored);
+        if let Some(written_ms) = stored.written_ms {
+            self.runtime().clock.catch_up(written_ms);
+        }
         if stored.coordinator != state.stored.coordinator {
             let coordinator = stored.coordinator();
             tracing::info!(url = coordinator.map(|member| &member.url), "the coordinator changed");
