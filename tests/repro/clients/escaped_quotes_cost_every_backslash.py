@@ -9,7 +9,6 @@ only before a quote or a backslash. `unescape` refuses such a backslash for `--q
 Expected: the backslashes are kept, or the file is refused.
 --control: the file doubles them.
 """
-# Open: `import --quoting spark` drops a backslash in a quoted cell that comes before neither a quote nor a backslash.
 
 import rootline
 from rig import *

@@ -9,7 +9,6 @@ Cause: crates/cli/src/import/forest.rs, `names_in`, splits at a space also where
 Expected: the merge hangs from `main retry`, or the file is refused.
 --control: the keys have `-` for the space.
 """
-# Open: With `--first-parent`, a cell such as `main retry|side` is cut at its space, and the node hangs from `main`.
 
 import rootline
 from rig import *

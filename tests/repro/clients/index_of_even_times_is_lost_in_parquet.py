@@ -9,7 +9,6 @@ Cause: crates/cli/src/import/source/parquet/mod.rs, `read`, takes the header fro
 Expected: the times are saved, or the file is refused.
 --control: the last tick is uneven.
 """
-# Open: `import` silently leaves out a data frame's named index of evenly spaced numbers, such as `time`, in Parquet.
 
 import pandas
 import rootline

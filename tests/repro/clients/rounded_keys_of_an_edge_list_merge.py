@@ -9,7 +9,6 @@ only if it has a `.` or a `+`.
 Expected: the file is refused.
 --control: the keys have all their digits.
 """
-# Open: `import` merges the nodes of an edge list whose long numeric keys a spreadsheet has rounded to 15 digits and zeros.
 
 import rootline
 from rig import *

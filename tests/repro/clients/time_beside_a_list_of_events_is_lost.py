@@ -10,8 +10,6 @@ Expected: the row's time is saved, or the file is refused.
 --control: the rows have no time of their own.
 """
 
-# Open: `import` silently leaves out a row's own `time` beside a list of `events` that has times.
-
 import pyarrow.parquet
 import rootline
 from rig import *

@@ -11,8 +11,6 @@ Expected: the rows as they are, or the file is refused.
 --control: `--quoting none` is given.
 """
 
-# Open: `import` takes quotes that are text for quoting between `|`, where that can swallow rows, and between tabs around a comma.
-
 import rootline
 from rig import *
 

@@ -1,5 +1,7 @@
 //! Gathers rows into nodes, and finds each node's parent.
 
+use std::mem::replace;
+
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{Payloads, limits};
 use xxhash_rust::xxh3::xxh3_128;
@@ -130,12 +132,23 @@ impl Nodes {
         progress: &Progress,
     ) -> Result<Vec<u32>> {
         let (mut parents, mut respelled) = (vec![NONE; self.count as usize], Sorter::new());
-        let (mut were_misread, mut further_names) = (false, Sorter::new());
+        let (mut were_misread, mut longer_names, mut further_names) = (false, Sorter::new(), Sorter::new());
         self.find_parents(children, &mut parents, progress, |cell, child, place, origin| {
             let (first, is_one_name) =
                 (first_name(cell, options), origin == FROM_LIST && reading == Reading::Present);
             let written = if is_one_name { cell } else { first };
             were_misread |= written != first;
+            let is_cut = reading == Reading::Present && written != cell;
+            let is_in_doubt = is_cut && may_be_one_name(cell);
+            let note =
+                |names: &mut Sorter, name| names.push(&numbered(name, child.into()), &place.to_be_bytes());
+            if is_cut {
+                longer_first_names(cell).try_for_each(|name| note(&mut longer_names, name))?;
+            }
+            if is_in_doubt && options.roots == Some(Roots::Unlisted) {
+                let mut names = names_in(cell).skip(1).filter(|name| !is_null_word(name));
+                names.try_for_each(|name| note(&mut further_names, name))?;
+            }
             if written.trim().is_empty() || is_null_word(written) {
                 return Ok(());
             }
@@ -149,12 +162,6 @@ impl Nodes {
             were_misread |= whole != former;
             let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());
             // A root without a row gets this key, so it needs to be certain.
-            let is_in_doubt = reading == Reading::Present && written != cell && may_be_one_name(cell);
-            if is_in_doubt && options.roots == Some(Roots::Unlisted) {
-                for name in names_in(cell).skip(1) {
-                    further_names.push(&numbered(name, child.into()), &place.to_be_bytes())?;
-                }
-            }
             let written = if is_in_doubt { IN_DOUBT } else { written };
             respelled
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
@@ -185,7 +192,7 @@ impl Nodes {
         })?;
         self.were_misread |= were_misread;
         self.add_unlisted(orphans, &mut parents)?;
-        self.check_are_nodes(further_names)?;
+        self.check_cuts(longer_names, further_names)?;
         if options.roots == Some(Roots::OwnParent) {
             (0..)
                 .zip(&mut parents)
@@ -227,27 +234,35 @@ impl Nodes {
         Ok(())
     }
 
-    /// Where a root needs no row, `seed 1` may be one root. It is two parents only if `1` is a node too.
-    fn check_are_nodes(&self, mut names: Sorter) -> Result<()> {
+    /// Refuses a cell of several parents that could be cut elsewhere: if one of the `longer` first names is a node too,
+    /// or one of the `further` names is none, so that the cell may be one root without a row.
+    fn check_cuts(&self, mut longer: Sorter, mut further: Sorter) -> Result<()> {
+        let refuse = |link: &[u8], place: &[u8], doubt: &str| {
+            let (name, child) = unnumbered(link);
+            bail!(
+                "{} {}: the first parent of {:?} is in doubt, since {:?} {doubt} leave only the first parent in the cell",
+                self.place,
+                u64::from_be_bytes(place.try_into()?),
+                self.name(child as u32)?,
+                name_text(name)?
+            )
+        };
         for nodes in [&self.payloads].into_iter().chain(&self.unlisted) {
-            let sought = std::mem::replace(&mut names, Sorter::new());
-            look_up(
-                sought,
-                nodes,
-                |link, place, node| if node.is_some() { Ok(()) } else { names.push(link, place) },
-            )?;
+            look_up(replace(&mut longer, Sorter::new()), nodes, |link, place, node| match node {
+                Some(_) => refuse(link, place, "is a node too;"),
+                None => longer.push(link, place),
+            })?;
+            look_up(replace(&mut further, Sorter::new()), nodes, |link, place, node| match node {
+                Some(_) => Ok(()),
+                None => further.push(link, place),
+            })?;
         }
-        let mut names = names.finish()?.read()?;
-        let Some((link, place)) = names.take()? else { return Ok(()) };
-        let (name, child) = unnumbered(link);
-        bail!(
-            "{} {}: the parent of {:?} may be several, of which {:?} is no node, or one root whose key has that in it; \
-             give that root a row, or leave only the first parent in the cell",
-            self.place,
-            u64::from_be_bytes(place.try_into()?),
-            self.name(child as u32)?,
-            name_text(name)?
-        )
+        match further.finish()?.read()?.take()? {
+            Some((link, place)) => {
+                refuse(link, place, "is no node; if the cell is one root's key, give that a row, or else")
+            }
+            None => Ok(()),
+        }
     }
 
     /// `missing` gets a parent that is no node, with the child, its place, and the text that follows the place in its
@@ -368,6 +383,12 @@ fn first_name<'a>(cell: &'a str, options: &Options) -> &'a str {
 
 fn names_in(cell: &str) -> impl Iterator<Item = &str> {
     cell.split(PARENT_SEPARATORS).filter(|name| !name.is_empty())
+}
+
+/// What the first parent is called if its key has a separator in it.
+fn longer_first_names(cell: &str) -> impl Iterator<Item = &str> {
+    let cell = cell.trim_start_matches(PARENT_SEPARATORS);
+    cell.match_indices(PARENT_SEPARATORS).skip(1).map(|(end, _)| &cell[..end])
 }
 
 /// Numbers and hashes, as in a commit's parents, are each a name. `seed 1` may be one.

@@ -290,3 +290,68 @@ async fn nodes_that_a_stream_has_in_another_order_are_not_saved_again() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_cell_is_not_cut_inside_a_key() {
+    let (world, options) = (World::start().await, &["--first-parent"]);
+    let file = |key: &str, cell: &str| format!("{CSV}main,\nside,\n\"{key}\",\nz,\"{cell}\"\n");
+    for (key, cell) in [
+        ("main retry", "main retry|side"),
+        ("main retry", "main retry side"),
+        ("None left", "None left, side"),
+        ("main,2", "main,2 side"),
+    ] {
+        assert_refused(&world, file(key, cell), options, &["line 5", key, "is a node too"]).await;
+    }
+    for cell in ["main|main retry", "main, side, gone"] {
+        assert_eq!(imported(&world, file("main retry", cell), options).await[0][0], "main");
+    }
+}
+
+#[tokio::test]
+async fn quoting_drops_no_quote_and_no_backslash_that_may_be_text() {
+    let (world, spark) = (World::start().await, &["--quoting", "spark"]);
+    let tabs = "key\tparent_key\tkind\tbody\nz\t\tk\t\"a, b\"\n";
+    assert_refused(&world, tabs, &[], &["line 2", "--quoting none"]).await;
+    assert_eq!(imported(&world, tabs, &["--quoting", "double"]).await[0][1][0][2], "a, b");
+    for cell in [r#""C:\temp""#, r#""\"\\\n""#] {
+        assert_refused(&world, format!("{CSV}z,,k,{cell}\n"), spark, &["line 2", "backslash"]).await;
+    }
+    for (cell, body) in [(r#""C:\\temp\\""#, r"C:\temp\"), (r"C:\temp", r"C:\temp"), ("\"a\\\nb\"", "a\nb")] {
+        assert_eq!(imported(&world, format!("{CSV}z,,k,{cell}\n"), spark).await[0][1][0][2], body);
+    }
+}
+
+#[tokio::test]
+async fn keys_with_just_a_spreadsheets_digits_are_refused() {
+    let world = World::start().await;
+    let file = |keys: &[&str]| {
+        format!("{CSV}z,\n{}", String::from_iter(keys.iter().map(|key| format!("{key},z\n"))))
+    };
+    for keys in
+        [&["1772360123456780000"][..], &["-17723601234567800", "17723601234567900", "17723601234567000"]]
+    {
+        assert_refused(&world, file(keys), &[], &["lost digits"]).await;
+    }
+    for keys in [
+        &["1772360123456780000", "1772360123456781000"][..],
+        &["1772360123456000000", "1772360123457000000"],
+        &["1772360123456780", "1772360123456780", "1772360123456780", "1772360123456780"],
+        &["0000000000000010000"],
+    ] {
+        imported(&world, file(keys), &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_time_beside_events_is_theirs_or_is_refused() {
+    let world = World::start().await;
+    let file = |own: &str, of_event: &str| {
+        format!(r#"{{"key": "z", "time": {own}, "events": [{{"kind": "k"{of_event}}}]}}"#)
+    };
+    for of_event in [r#", "time": 7"#, r#", "time": null"#] {
+        assert_refused(&world, file("100", of_event), &[], &["line 1", "a time of its own"]).await;
+    }
+    assert_eq!(imported(&world, file("100", ""), &[]).await[0][1][0][1], 100);
+    assert_eq!(imported(&world, file("null", r#", "time": 7"#), &[]).await[0][1][0][1], 7);
+}

@@ -7,6 +7,7 @@ use arrow_array::*;
 use arrow_schema::{DataType, Field};
 use parquet::arrow::ArrowWriter;
 use parquet::data_type::{ByteArray, FixedLenByteArrayType, Int96Type};
+use parquet::file::metadata::KeyValue;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use serde_json::{Value, json};
@@ -116,4 +117,30 @@ async fn files_that_were_joined_are_refused() {
     let world = World::start().await;
     world.write("file", ["7", "8"].map(|key| file(("key", Arc::new(StringArray::from(vec![key]))))).concat());
     world.program().fails(&["import", "t", "file"], 1, &["several Parquet files"]).await;
+}
+
+#[tokio::test]
+async fn an_index_that_is_only_in_the_metadata_is_not_left_out_unasked() {
+    let world = World::start().await;
+    let write = |name: Option<&str>, start: i64| {
+        let text = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
+        let batch = RecordBatch::try_from_iter([("key", text("7")), ("parent_key", text(""))]).unwrap();
+        let index = json!({"kind": "range", "name": name, "start": start, "stop": start + 1, "step": 1});
+        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        writer.append_key_value_metadata(KeyValue::new(
+            "pandas".into(),
+            json!({"index_columns": [index]}).to_string(),
+        ));
+        writer.write(&batch).unwrap();
+        world.write("file", writer.into_inner().unwrap());
+    };
+    for (name, start, skip) in [(Some("time"), 0, "skip=time"), (None, 1_799_331_600, "skip=")] {
+        write(name, start);
+        world.program().fails(&["import", "t", "file"], 1, &["index", "would be lost"]).await;
+        world.program().ok(&["import", "t", "file", "--columns", skip]).await;
+    }
+    for name in [None, Some("key")] {
+        write(name, 7);
+        world.program().ok(&["import", "t", "file"]).await;
+    }
 }

@@ -154,7 +154,7 @@ fn once_skipped(names: &[&str], options: &Options) -> Result<Vec<Column>> {
 }
 
 /// `skip=_time` does not ask to leave out `time`. Nor does `skip=Time`, if there is also a column of that very name.
-fn is_asked_to_skip(name: &str, names: &[&str], options: &Options) -> bool {
+pub fn is_asked_to_skip(name: &str, names: &[&str], options: &Options) -> bool {
     let Some(Naming(None, asked)) = naming_of(name, options) else { return false };
     let (name, asked) = (name.trim(), asked.trim());
     let marks =

@@ -254,11 +254,10 @@ impl Objects {
         let Some(events) = events.filter(|events| !events.is_empty()) else {
             return rows.emit(&node, header.links, place);
         };
-        ensure!(!node.has_event(), "the object has both a list of events and a kind or a body of its own");
         for event in &events {
             let of_event =
                 self.event.of(event, |names| Header::of_event(names, options)).context("events")?;
-            rows.emit(&with(node.under(&of_event), &values(&of_event, event)?), header.links, place)?;
+            rows.emit(&with(node.for_event(&of_event)?, &values(&of_event, event)?), header.links, place)?;
         }
         Ok(())
     }

@@ -60,8 +60,20 @@ impl<'a> Cells<'a> {
         self.cells.iter().all(|cell| cell.trim_ascii().is_empty())
     }
 
-    pub fn has_event(&self) -> bool {
-        [Column::Kind, Column::Body, Column::BodyBase64].iter().any(|&column| !self.get(column).is_empty())
+    /// For an item of the row's list of events. The row's own time serves items that have no field for one.
+    pub fn for_event(self, header: &Header) -> Result<Self> {
+        ensure!(
+            [Column::Kind, Column::Body, Column::BodyBase64]
+                .iter()
+                .all(|&column| self.get(column).is_empty()),
+            "it has both a list of events and a kind or a body of its own"
+        );
+        let time = utf8(self.get(Column::Time))?.trim();
+        ensure!(
+            time.is_empty() || spelling::is_null_word(time) || !header.columns.contains(&Some(Column::Time)),
+            "it has both a list of events with times and a time of its own, which would be lost; remove one"
+        );
+        Ok(self.under(header))
     }
 
     fn get(&self, column: Column) -> &'a [u8] {

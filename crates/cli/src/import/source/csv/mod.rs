@@ -13,7 +13,7 @@ use std::io::{self, BufRead, Read};
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
-use self::ids::Ids;
+use self::ids::{Ids, Keys};
 use self::lines::Lines;
 use self::nulls::NullWords;
 use self::padding::Padding;
@@ -37,6 +37,7 @@ pub struct Table {
     padding: Option<Padding>,
     null_words: NullWords,
     ids: Ids,
+    keys: Keys,
     headers_seen: u64,
 }
 
@@ -60,6 +61,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
         emit().with_context(|| format!("line {line}"))?;
         lines.row.clear();
     }
+    table.keys.check()?;
     table.ids.check(table.dialect.quotes_header)
 }
 
@@ -87,6 +89,7 @@ impl Table {
                             padding,
                             null_words: NullWords::default(),
                             ids: Ids::default(),
+                            keys: Keys::default(),
                             headers_seen: 0,
                         });
                     }
@@ -147,6 +150,8 @@ impl Table {
                 if column == Column::Id {
                     self.ids.note(cell.trim());
                     cell = from_spreadsheet_text(cell);
+                } else {
+                    self.keys.note(cell.trim());
                 }
             } else if links != Links::Keys {
                 cell = from_spreadsheet_text(cell);

@@ -67,16 +67,21 @@ impl Dialect {
                 quoted.push(index);
                 let has = |bytes: &[u8]| cell.iter().any(|byte| bytes.contains(byte));
                 let (is_split, has_lines) = (has(&[self.delimiter]), has(b"\r\n"));
-                // A spreadsheet also quotes a comma between tabs.
-                let needs_quotes =
-                    is_split || has_lines || has(b"\"") || (self.delimiter == b'\t' && has(b","));
+                let needs_quotes = is_split || has_lines || has(b"\"");
                 ensure!(
                     !self.may_lack_quoting() || cell.is_empty() || (needs_quotes && !(is_split && has_lines)),
                     "between tabs or bars, the quotes around a cell may be text; add --quoting none if they are, or \
                      else --quoting double"
                 );
-                self.quoted_length(cell, written)
-                    .with_context(|| format!("a cell goes on after its closing quote; {ADVICE}"))?
+                let length = self
+                    .quoted_length(cell, written)
+                    .with_context(|| format!("a cell goes on after its closing quote; {ADVICE}"))?;
+                ensure!(
+                    self.quoting != Some(Quoting::Spark) || !has_lone_backslash(&written[..length]),
+                    "a backslash inside quotes escapes no quote, backslash or line end, so it would be lost; write the \
+                     file with doubled quotes, as qmethod = \"double\" does in R"
+                );
+                length
             } else {
                 ensure!(
                     !(is_padded && cell.trim_ascii().starts_with(b"\"")),
@@ -103,6 +108,16 @@ impl Dialect {
         }
         (written.get(at) == Some(&b'"')).then_some(at + 1)
     }
+}
+
+fn has_lone_backslash(cell: &[u8]) -> bool {
+    let mut bytes = cell.iter();
+    while bytes.any(|&byte| byte == b'\\') {
+        if bytes.next().is_none_or(|byte| !b"\"\\\r\n".contains(byte)) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Undoes the escapes that `COPY TO` writes.

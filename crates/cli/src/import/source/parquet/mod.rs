@@ -1,6 +1,7 @@
 //! Parquet. Every column is turned into [`text`], so that it means what it would in CSV.
 
 mod footer;
+mod index;
 mod nested;
 mod text;
 
@@ -37,6 +38,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
     let (schema, options) = (builder.parquet_schema(), rows.options);
     let header = Header::of_table(&names(builder.schema().fields()), options)?;
+    index::check(builder.metadata().file_metadata(), &names(builder.schema().fields()), options)?;
     for &index in &header.row_numbers {
         let alone = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
         for batch in alone.with_projection(ProjectionMask::roots(schema, [index])).build().context(DAMAGED)? {
@@ -86,14 +88,10 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
                 else {
                     return rows.emit(&node, header.links, row);
                 };
-                ensure!(
-                    !node.has_event(),
-                    "the row has both a list of events and a kind or a body of its own"
-                );
                 let mut events =
                     list.value_offsets()[index] as usize..list.value_offsets()[index + 1] as usize;
                 events.try_for_each(|event| {
-                    rows.emit(&with(node.under(of_event), fields, event)?, header.links, row)
+                    rows.emit(&with(node.for_event(of_event)?, fields, event)?, header.links, row)
                 })
             };
             emit().with_context(|| format!("row {row}"))?;

@@ -1,0 +1,26 @@
+//! pandas writes an index of evenly spaced numbers only into the file's metadata, even if it was a column.
+
+use anyhow::{Result, ensure};
+use parquet::file::metadata::FileMetaData;
+use serde_json::Value;
+
+use crate::import::Options;
+use crate::import::source::header::{check_row_number, is_asked_to_skip};
+
+/// Refuses such an index, unless it holds row numbers, is a column too, or is to be left out.
+pub fn check(file: &FileMetaData, columns: &[&str], options: &Options) -> Result<()> {
+    let entry = file.key_value_metadata().into_iter().flatten().find(|entry| entry.key == "pandas");
+    let pandas: Value =
+        entry.and_then(|entry| serde_json::from_str(entry.value.as_ref()?).ok()).unwrap_or_default();
+    let indexes = pandas["index_columns"].as_array().into_iter().flatten();
+    for index in indexes.filter(|index| index["kind"] == "range") {
+        let (name, start) = (index["name"].as_str().unwrap_or_default(), index["start"].to_string());
+        let is_row_number = name.is_empty() && check_row_number(name, &start, options).is_ok();
+        ensure!(
+            is_row_number || columns.contains(&name) || is_asked_to_skip(name, columns, options),
+            "the data frame's index {name:?} is only in the file's metadata, and would be lost; write the file with \
+             index=True, or leave it out with --columns skip={name:?}"
+        );
+    }
+    Ok(())
+}
