@@ -15,15 +15,19 @@ from urllib.parse import quote
 from rig import *
 
 SECONDS, PATTERN = 10 if "--control" in sys.argv else 70, "[01]*1[01]{300}2"
+#: As many as a batch has room for. A fast machine needs more.
+NODE_EVENTS = 660
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")
 url = c.url("query0")
 
 
 def ask(tree, bits):
-    """Fills a tree with one node, and times the question over HTTP."""
+    """Fills a tree, and times the question over HTTP."""
     must(url, "PUT", f"/v1/trees/{tree}")
     events = [("log", f"{random.getrandbits(100_000):b}x2") for _ in range(bits)]
-    append(url, tree, [node(stream(url, tree), None, *events)])
+    first = stream(url, tree)
+    for index, start in enumerate(range(0, bits, NODE_EVENTS)):
+        append(url, tree, [node(first + index, None, *events[start : start + NODE_EVENTS])])
     began = time.time()
     status = call(url, "GET", f"/v1/trees/{tree}/counts?regex={quote(PATTERN)}", timeout=150)[0]
     return status, time.time() - began
