@@ -12,5 +12,5 @@
   the last acknowledged batch of another has a mean of 258 ms, where it had 213: `a_parent_that_was_just_acknowledged_adds_little_to_an_acknowledgement` keeps the old bound, and is expected to fail. With parents from two turns before, the mean stays at about 240. No rate was measured on real processes.
 - **What did not win that back.** Holding the next slot for the second looks, by 20 or 40 ms; waiting for the footing before the first look; leaving the wait out of the pace. Each gave 259 to 294 ms.
 - **Rejected on paper.** Readers that judge a log's last slots. They would need lookups in every question, merge and takeover, and could only answer `corrupt`.
-- **Left.** One of several stores that goes back alone can lose any parent, however old. Five footings in a row that each land twice. Ages rest on clocks whose rates differ by less than 1.5%.
+- **Left.** One of several stores that goes back alone can lose any parent, however old. Five footings in a row that each land twice. Ages rest on clocks whose rates differ by less than 1.5%. All three now give `corrupt`, by the [ties](bug-copy-synced-over-the-prefix.md).
 - **Tests.** `no_commit_that_a_restore_overtakes_outlives_its_parent`, `a_slot_that_may_land_a_second_time_gives_a_child_no_footing`, `only_a_parent_that_is_younger_than_the_logs_last_slot_costs_a_slot`; the script.

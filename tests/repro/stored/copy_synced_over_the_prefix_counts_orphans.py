@@ -8,8 +8,6 @@ Expected: the copy's answer, or `corrupt`.
 --control deletes what the copy lacks.
 """
 
-# Open: A copy that is put back over the prefix, without deleting later objects, gives counts of nodes whose parents are gone.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

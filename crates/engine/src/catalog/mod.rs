@@ -1,5 +1,6 @@
 //! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and a `fence`
-//! ends the writing of a partition's log by whoever wrote it before. A `snapshot` is a whole tree at one moment.
+//! ends the writing of a partition's log by whoever wrote it before. A `snapshot` is a whole tree at one moment,
+//! and `ties` show if that lacks a parent.
 
 mod bulk;
 mod closing;
@@ -9,6 +10,7 @@ mod fence;
 mod latest;
 pub mod lifecycle;
 mod snapshot;
+mod ties;
 mod tree;
 mod used_names;
 

@@ -115,6 +115,7 @@ impl Tree {
                 |id| self.known_partition_of(id).is_some_and(|at| usize::from(at) < views.len());
             nodes -= cut_back(&mut cut, doubtful, &out, has_partition);
         }
+        self.check_ties(&views, &cut, trace).await?;
         Ok(Snapshot { cut, nodes, views })
     }
 

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use rootline_protocol::{Error, NodeId, Result, Role};
+use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::latest::Latest;
@@ -44,6 +45,8 @@ pub struct Tree {
     descriptor_reads: Refresher<Arc<Descriptor>>,
     doubt: Mutex<Doubt>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
+    /// Those that the last check of the ties had to look up.
+    pub(super) found_parents: Mutex<FxHashSet<NodeId>>,
 }
 
 #[derive(Default)]
@@ -85,6 +88,7 @@ impl Tree {
             descriptor_reads: Refresher::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),
+            found_parents: Mutex::default(),
         })
     }
 
@@ -195,6 +199,11 @@ impl Tree {
     /// The number of the partition for `id`, as far as this node has heard of the tree's growth.
     pub fn known_partition_of(&self, id: NodeId) -> Option<u16> {
         self.size.read().banks.partition_of(id)
+    }
+
+    /// The id of the epoch that the log with `id` is in, as far as this node has read it. Otherwise 0.
+    pub fn known_epoch_of(&self, id: NodeId) -> u64 {
+        self.known_partition_of(id).map_or(0, |number| self.partition(number).known().epoch().id)
     }
 
     /// The partition that would hold `id`. `None` proves that the tree had no such node when the call began.

@@ -9,6 +9,7 @@ use super::archive::{self, Archived};
 use super::merge::{self, Budgets, Merged};
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage, Trace};
+use crate::catalog::Tree;
 use crate::format::archive::{Archive, Pointer, Target};
 use crate::format::jobs::{Claim, Jobs};
 use crate::format::manifest::{Manifest, Work};
@@ -18,7 +19,6 @@ use crate::format::tally::KindCount;
 use crate::jobs::{Root, collect};
 use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
 use crate::lsm::{Partition, View};
-use crate::skiptree::Levels;
 
 pub enum Output {
     Merged(Merged),
@@ -115,7 +115,7 @@ pub async fn run(
     partition: Arc<Partition>,
     budgets: Arc<Budgets>,
     view: View,
-    levels: Levels,
+    tree: Arc<Tree>,
     claim: Claim<Work>,
 ) -> Result<Output> {
     let (files, manifest, job) = (partition.files(), &view.manifest, claim.job);
@@ -125,7 +125,7 @@ pub async fn run(
             if slots.start == manifest.floor && view.tail.iter().any(|slot| slot.whole.is_some()) {
                 partition.confirm_view(&Trace::default()).await?;
             }
-            Output::Merged(merge::merge(files, &budgets, &view, levels, slots, job).await?)
+            Output::Merged(merge::merge(files, &budgets, &view, &tree, slots, job).await?)
         }
         Work::Archive(_) => {
             let run = manifest.runs[0].clone();

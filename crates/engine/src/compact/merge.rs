@@ -14,6 +14,7 @@ use rootline_protocol::{Code, NodeId, Result};
 use super::summary::LogSummary;
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Budget, Settings};
+use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::manifest::{Manifest, Run};
@@ -25,7 +26,6 @@ use crate::lsm::run_writer::{FILES_IN_MEMORY, RunWriter};
 use crate::lsm::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
 use crate::lsm::table::{Files, Writer};
 use crate::lsm::{Source, View};
-use crate::skiptree::Levels;
 
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
 const UNIT_BYTES: usize = 512 << 10;
@@ -80,7 +80,7 @@ pub async fn merge(
     files: Files,
     budgets: &Budgets,
     view: &View,
-    levels: Levels,
+    tree: &Tree,
     claimed: Range<u64>,
     job: u64,
 ) -> Result<Merged> {
@@ -115,7 +115,7 @@ pub async fn merge(
     let rarity =
         if runs.is_empty() && log_bytes < storage.settings.full_run_bytes { RARER_IN_LOG } else { 1 };
     let share = storage.settings.rare_kinds_share.saturating_mul(rarity);
-    let mut writer = RunWriter::new(storage.clone(), view.key, levels, job, share);
+    let mut writer = RunWriter::new(storage.clone(), view.key, tree.levels(), job, share);
     let stamps = runs.iter().map(|run| run.stamp()).chain(slots.iter().map(|slot| slot.header.stamp()));
     let items = inputs.iter().zip(stamps).map(|(files, stamp)| stamped_items(&storage, files, stamp));
     let mut children = merge_items(&storage, items.collect(), runs.is_empty(), &mut writer).await?;
@@ -137,7 +137,7 @@ pub async fn merge(
     storage.metrics.merges.inc();
 
     let writer = Writer::after(files, job, written.len());
-    let log = if runs.is_empty() { Some(LogSummary::of(view, &slots, &writer).await?) } else { None };
+    let log = if runs.is_empty() { Some(LogSummary::of(tree, view, &slots, &writer).await?) } else { None };
     let (first_ms, last_ms) = (times[0][0], times[times.len() - 1][1]);
     Ok(Merged { run: Run { slots: claimed, first_ms, last_ms, sum, files: written }, log })
 }

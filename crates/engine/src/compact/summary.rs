@@ -2,16 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rootline_protocol::Result;
+use tokio::time::timeout;
 
+use crate::catalog::Tree;
 use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::tally::{KindCount, KindCounts, Tally, are_few};
+use crate::format::ties::Ties;
 use crate::lsm::kinds::count_in_slots;
 use crate::lsm::table::{Segment, Writer};
 use crate::lsm::{Slot, View};
+
+/// No merge waits longer for other partitions. The next one tries again.
+const TIES_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct LogSummary {
@@ -22,6 +29,8 @@ pub struct LogSummary {
     many_kinds: Vec<Segment<Arc<str>>>,
     streams: u32,
     epoch: Epoch,
+    /// The manifest's with the slots'.
+    ties: Ties,
     /// The slots that are no fences.
     commits: Vec<u64>,
 }
@@ -33,7 +42,7 @@ impl LogSummary {
         uncounted.flat_map(|slot| &slot.index.blocks).map(|entry| 4 * u64::from(entry.head.len)).sum()
     }
 
-    pub async fn of(view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
+    pub async fn of(tree: &Tree, view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
         let (mut summary, mut counts) = (LogSummary::default(), KindCounts::first(usize::MAX));
         for Slot { header, .. } in slots.iter().map(Arc::as_ref) {
             summary.nodes.add_nodes(&header.tally);
@@ -41,6 +50,9 @@ impl LogSummary {
             summary.epoch = header.epoch;
             summary.commits.extend((header.kind == SlotKind::Commit).then_some(header.number));
         }
+        let of_slots = slots.iter().flat_map(|slot| slot.header.ties.iter());
+        let ties = of_slots.chain(view.manifest.ties.iter()).collect();
+        summary.ties = timeout(TIES_PATIENCE, tree.fewer_ties(&ties)).await.unwrap_or(ties);
         counts.add_all(&view.manifest.tally.kinds);
         let kinds = count_in_slots(&writer.files.storage, view, slots, counts).await?.events;
         if are_few(&kinds) {
@@ -58,6 +70,7 @@ impl LogSummary {
         manifest.kinds.add_run(self.many_kinds.clone());
         manifest.streams = manifest.streams.max(self.streams);
         manifest.epoch = self.epoch;
+        manifest.ties.clone_from(&self.ties);
         manifest.jobs.discard_slots(self.commits.iter().copied());
     }
 }

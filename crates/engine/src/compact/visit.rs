@@ -305,7 +305,7 @@ impl Visit<'_> {
         let start = |manifest: &Manifest, claim: Claim<Work>| {
             let counted = is_large(manifest, &claim.work).then(|| compactor.load.add_job());
             let view = View { manifest: Arc::new(manifest.clone()), ..view.clone() };
-            let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.levels(), claim);
+            let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.clone(), claim);
             async move { (job.await, counted).0 }
         };
         let is_lost = |claim: &Claim<Work>, seen| {

@@ -9,6 +9,7 @@ use rootline_protocol::{NodeId, Payloads};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::{Contents, decode_body, encode_body, encode_body_with_keys_apart, join_bodies};
+use super::names::FileName;
 use super::stamps::{Stamp, Stamps};
 use super::tally::Sum;
 use crate::base::id::mix;
@@ -21,6 +22,8 @@ pub struct Head {
     pub contents: Contents,
     pub sum: Sum,
     pub stamps: Stamps,
+    /// The log slot that it was read from, where it has no stamps. Otherwise 0.
+    pub slot: u64,
     /// The frame of the keys that lie apart, where a node caches that with the head. No merge then takes it away.
     pub keys: Option<Bytes>,
 }
@@ -35,8 +38,20 @@ impl Head {
             contents,
             sum: Sum(u64::from_le_bytes(*sum)),
             stamps: Stamps(reader.0.into()),
+            slot: 0,
             keys: None,
         })
+    }
+
+    /// For one that may be cached.
+    pub fn decode_from(file: FileName, bytes: &[u8]) -> Option<Head> {
+        let slot = if let FileName::Slot(number) = file { number } else { 0 };
+        Some(Head { slot, ..Head::decode(bytes)? })
+    }
+
+    /// Where one of its nodes was committed, or 0 if that is not known.
+    pub fn slot_of(&self, id: NodeId) -> u64 {
+        self.stamps.slot_at(id - self.ids().start).unwrap_or(self.slot)
     }
 
     /// Keeps a copy of the frame, if that is sound. What was read may be a slice of a much larger buffer.
@@ -140,7 +155,7 @@ impl Block {
         encoded.extend(sum.0.to_le_bytes());
         topology.encode(&mut encoded);
         contents.encode(&mut encoded);
-        let head = Arc::new(Head { topology, contents, sum, stamps: Stamps::default(), keys: None });
+        let head = Arc::new(Head { topology, contents, sum, stamps: Stamps::default(), slot: 0, keys: None });
         Block { head, head_frame: frame(encoded).into(), body_frame: body.into() }
     }
 

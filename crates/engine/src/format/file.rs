@@ -19,6 +19,7 @@ use super::excerpt::{Excerpt, Excerpts, excerpts_of};
 use super::rows::{Row, encode_page, sum_row};
 use super::stamps::Stamp;
 use super::tally::{Sum, Tally};
+use super::ties::Ties;
 use super::{LATEST, after_header};
 use crate::base::id::{self, mix};
 use crate::base::wire::{Reader, Writer, frame, unframe};
@@ -134,12 +135,15 @@ pub struct SlotHeader {
     pub streams: u32,
     pub written_ms: u64,
     pub tally: Tally,
-    /// These two are stored after the index.
+    /// These three are stored after the index.
     #[serde(skip)]
     pub epoch: Epoch,
     /// Of a commit. Release 0.4.0 gave none to those of a busy log.
     #[serde(skip)]
     pub voucher: Option<Voucher>,
+    /// They come last, where releases that lack them pass them over.
+    #[serde(skip)]
+    pub ties: Ties,
 }
 
 /// A node's witness, and a count that the store had confirmed.
@@ -199,6 +203,9 @@ impl Index {
             let mut lengths = Reader(rest);
             for block in &mut index.blocks {
                 block.keys_len = lengths.number()?;
+            }
+            if let Some(slot) = index.slot.as_mut().filter(|_| !lengths.0.is_empty()) {
+                slot.ties = postcard::from_bytes(lengths.0).ok()?;
             }
         }
         index.shift(end, end, end);
@@ -291,8 +298,8 @@ pub struct File {
 impl File {
     /// The slot that begins an epoch, whose id is also its nonce.
     pub fn fence(epoch: Epoch, kind: SlotKind, written_ms: u64) -> File {
-        let (number, tally) = (epoch.start, Tally::default());
-        let header = SlotHeader { number, kind, streams: 0, written_ms, tally, epoch, voucher: None };
+        let (number, tally, ties) = (epoch.start, Tally::default(), Ties::default());
+        let header = SlotHeader { number, kind, streams: 0, written_ms, tally, epoch, voucher: None, ties };
         FileWriter::default().finish(Some(header), epoch.id)
     }
 }
@@ -343,7 +350,13 @@ impl FileWriter {
             None => postcard::to_stdvec(&(&index, &index.excerpts)),
         };
         let mut encoded = encoded.expect("an index is plain data");
-        index.blocks.iter().filter(|_| has_keys).for_each(|block| encoded.number(block.keys_len));
+        let ties = index.slot.as_ref().map(|slot| &slot.ties).filter(|ties| !ties.is_empty());
+        if has_keys || ties.is_some() {
+            index.blocks.iter().for_each(|block| encoded.number(block.keys_len));
+        }
+        if let Some(ties) = ties {
+            encoded = postcard::to_extend(ties, encoded).expect("ties are plain data");
+        }
         let encoded = frame(encoded);
         let prelude = Prelude { nonce, index_end: PRELUDE_BYTES + encoded.len() as u32 };
         index.shift(prelude.index_end, prelude.index_end, prelude.index_end);

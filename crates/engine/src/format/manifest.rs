@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -10,11 +11,12 @@ use super::archive::{Archive, Totals};
 use super::epoch::Epoch;
 use super::file::File;
 use super::jobs::Jobs;
-use super::record::{Record, Versioned};
+use super::record::{Record, Versioned, framed};
 use super::rows::Row;
 use super::stamps::Stamp;
 use super::table::{self, Merge, Table};
 use super::tally::{KindCount, Sum, Tally};
+use super::ties::Ties;
 use super::{after_header, upgrade};
 use crate::base::Settings;
 use crate::base::wire::unframe;
@@ -46,6 +48,9 @@ pub struct Manifest {
     pub may_have_packs: bool,
     /// Of the slot before the floor.
     pub epoch: Epoch,
+    /// Of the slots before the floor. They follow the rest if there are any, where releases that lack them pass them over.
+    #[serde(skip)]
+    pub ties: Ties,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,12 +179,22 @@ impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"RLMF";
     const VERSION: u16 = 4;
 
+    fn encode(&self) -> Bytes {
+        match self.ties.is_empty() {
+            true => self.encode_as(Self::VERSION),
+            false => framed(Self::MAGIC, Self::VERSION, &(self, &self.ties)),
+        }
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
         match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
             [Some(fields), ..] => upgrade::manifest(fields),
             [_, Some(fields), _] => upgrade::extended(fields, Epoch::default()),
-            [.., fields] => postcard::from_bytes(fields?).ok(),
+            [.., fields] => match postcard::take_from_bytes(fields?).ok()? {
+                (manifest, []) => Some(manifest),
+                (manifest, ties) => Some(Manifest { ties: postcard::from_bytes(ties).ok()?, ..manifest }),
+            },
         }
     }
 }

@@ -27,6 +27,7 @@ pub mod stamps;
 pub mod stream_name;
 pub mod table;
 pub mod tally;
+pub mod ties;
 pub mod upgrade;
 pub mod watermark;
 

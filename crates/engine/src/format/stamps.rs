@@ -42,6 +42,12 @@ impl Stamps {
         Stamps(bytes.into())
     }
 
+    /// The slot of the node at this `position` in the block.
+    pub fn slot_at(&self, position: u64) -> Option<u64> {
+        let mut stamps = self.iter(usize::MAX, Stamp::default()).filter(|_| !self.0.is_empty());
+        stamps.find(|(nodes, _)| position < nodes.end as u64).map(|(_, stamp)| stamp.slot)
+    }
+
     /// Each stamp with its nodes' positions in a block of `nodes`. If there are none, all have `otherwise`.
     pub fn iter(&self, nodes: usize, otherwise: Stamp) -> impl Iterator<Item = (Range<usize>, Stamp)> {
         let (mut reader, mut end, mut stamp) = (Reader(&self.0), 0usize, Stamp::default());

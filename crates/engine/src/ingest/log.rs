@@ -29,8 +29,9 @@ use crate::format::epoch::Epoch;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
+use crate::format::ties::Ties;
 use crate::jobs::Nudger;
-use crate::lsm::{Partition, RecentSlots};
+use crate::lsm::{ParentBlock, Partition, RecentSlots};
 use crate::skiptree::PackedBlock;
 use crate::store::Attempts;
 
@@ -55,6 +56,7 @@ pub struct Entry {
     pub items: Vec<Item>,
     pub rows: Vec<Row>,
     pub tally: Tally,
+    pub ties: Ties,
     /// Both are kept until the commit, for the stream's next batches and against the budget.
     pub blocks: Arc<[PackedBlock]>,
     pub memory: Option<Reservation>,
@@ -379,13 +381,14 @@ impl Log {
     /// Returns the slot's number.
     async fn write(&self, mut entries: Entries, bytes: usize) -> Result<(u64, Option<Spare>)> {
         let storage = &self.partition.storage;
-        let (mut items, mut rows, mut tally, mut held) =
-            (Vec::new(), Vec::new(), Tally::default(), Vec::new());
+        let (mut items, mut rows, mut tally, mut ties, mut held) =
+            (Vec::new(), Vec::new(), Tally::default(), Vec::new(), Vec::new());
         entries.begin(&storage.runtime);
         for entry in join_all(entries.begun).await.into_iter().flatten() {
             items.extend(entry.items);
             rows.extend(entry.rows);
             tally.add(&entry.tally);
+            ties.extend(entry.ties.iter());
             held.push((entry.blocks, entry.memory));
         }
         let nodes = tally.nodes();
@@ -399,6 +402,7 @@ impl Log {
             tally,
             epoch: self.epoch,
             voucher: Some(storage.witness.voucher()),
+            ties: ties.into_iter().collect(),
         };
         let earliest = Instant::now() + LEAST_COMMIT + spreading;
         let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
@@ -416,7 +420,8 @@ impl Log {
         self.commit(file, number, turn).await?;
         self.recent.push(start);
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
-        blocks.for_each(|block| storage.cache_parents(self.partition.key.tree, block.clone()));
+        let blocks = blocks.map(|block| ParentBlock::in_slot(block.clone(), number));
+        blocks.for_each(|block| storage.cache_parents(self.partition.key.tree, block));
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&self.nudger.tree.name)).inc_by(nodes);
         storage.metrics.log_slots.inc();

@@ -21,7 +21,7 @@ use super::build::{build, work_bytes};
 use super::growth::Growth;
 use super::log::{Entry, Log};
 use super::numbering::Numbering;
-use super::parents::{Parents, outside_parents};
+use super::parents::{Committed, Parents, outside_parents};
 use super::room::Room;
 use super::slow::{Change, SlowChanges};
 use super::stream::{Stream, Turn, Waited};
@@ -213,7 +213,9 @@ impl Owner {
         let (began, footing, number) = (Instant::now(), self.log.footing(), self.partition.key.number);
         let mut ancestries = parents.look_up_and_confirm(&self.tree, committed, number).await?;
         let mut young = std::mem::take(&mut ancestries.youngest);
-        young.retain(|&(id, by)| footing < Some(by) && self.tree.known_partition_of(id) != Some(number));
+        young.retain(|found| self.tree.known_partition_of(found.tie.parent) != Some(number));
+        let ties = young.iter().map(|found| found.tie).collect();
+        young.retain(|found| footing < Some(found.by));
         if !young.is_empty() {
             Box::pin(self.give_footing(young, parents)).await?;
         }
@@ -266,15 +268,16 @@ impl Owner {
         let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));
         let (salt, new) = (self.tree.salt, batch.clone());
         let short_key_rows = storage.settings.short_key_rows;
-        let encode = move || Entry { memory: Some(memory), ..draft.encode(salt, short_key_rows, &new) };
+        let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, short_key_rows, &new) };
         let commit = self.log.push_unmade(bytes, size, waited, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
     }
 
     /// For parents in other partitions that may be younger than the log's last slot. See [`super::footing`].
-    async fn give_footing(&self, young: Vec<(NodeId, Instant)>, parents: &Arc<Parents>) -> Result<()> {
-        let (ids, committed_by): (Vec<_>, Vec<_>) = young.into_iter().unzip();
+    async fn give_footing(&self, young: Vec<Committed>, parents: &Arc<Parents>) -> Result<()> {
+        let (ids, committed_by): (Vec<_>, Vec<_>) =
+            young.iter().map(|found| (found.tie.parent, found.by)).unzip();
         self.log.gain_footing(committed_by.into_iter().max()).await?;
         let found = parents.look_up_and_confirm(&self.tree, ids.clone(), self.partition.key.number).await;
         if found.as_ref().is_ok_and(|found| ids.iter().all(|&id| found.packed(id).is_some())) {

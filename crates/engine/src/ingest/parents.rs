@@ -6,6 +6,7 @@
 //! A cache may have outlived a restore. So whoever takes a parent from one then looks for its log's end in the store.
 //! That comes before the batch is written, since readers would take a child of a lost parent even if it was refused.
 
+use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
@@ -30,7 +31,8 @@ use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Reply, Request};
 use crate::format::roster::Member;
-use crate::lsm::Storage;
+use crate::format::ties::Tie;
+use crate::lsm::ParentBlock;
 use crate::skiptree::{Ancestry, Levels, PackedBlock};
 
 /// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
@@ -62,8 +64,15 @@ pub struct Ancestries {
     places: FxHashMap<NodeId, Range<usize>>,
     packed: Vec<u8>,
     thin: Vec<NodeId>,
-    /// The youngest of each stream, with a time at which it had been committed.
-    pub youngest: Vec<(NodeId, Instant)>,
+    /// The youngest of each stream.
+    pub youngest: Vec<Committed>,
+}
+
+/// A parent, and a time at which it had been committed.
+#[derive(Clone, Copy)]
+pub struct Committed {
+    pub tie: Tie,
+    pub by: Instant,
 }
 
 impl Ancestries {
@@ -109,10 +118,13 @@ impl Ancestries {
         true
     }
 
-    fn note_committed(&mut self, id: NodeId, by: Instant) {
-        match self.youngest.last_mut().filter(|last| id::same_stream(last.0, id)) {
-            Some(last) => *last = (last.0.max(id), last.1.max(by)),
-            None => self.youngest.push((id, by)),
+    fn note_committed(&mut self, found: Committed) {
+        match self.youngest.last_mut().filter(|last| id::same_stream(last.tie.parent, found.tie.parent)) {
+            Some(last) => {
+                let tie = max_by_key(last.tie, found.tie, |tie| tie.parent);
+                *last = Committed { tie, by: last.by.max(found.by) }
+            }
+            None => self.youngest.push(found),
         }
     }
 
@@ -123,33 +135,36 @@ impl Ancestries {
 
 /// Finds ancestries without waiting. It is fastest for ids in order.
 struct AtHand<'a> {
-    storage: &'a Storage,
-    tree: u64,
-    levels: Levels,
+    tree: &'a Tree,
     /// In order.
     pending: &'a [PackedBlock],
-    last: Option<(PackedBlock, Instant)>,
+    last: Option<ParentBlock>,
+    /// A bank, and its log's epoch.
+    epoch: Option<(u16, u64)>,
 }
 
 impl<'a> AtHand<'a> {
-    fn new(storage: &'a Storage, tree: u64, levels: Levels, pending: &'a [PackedBlock]) -> Self {
-        AtHand { storage, tree, levels, pending, last: None }
+    fn new(tree: &'a Tree, pending: &'a [PackedBlock]) -> Self {
+        AtHand { tree, pending, last: None, epoch: None }
     }
 
     /// Appends nothing if it is not at hand.
     fn pack(&mut self, id: NodeId, out: &mut Vec<u8>) {
-        if !self.last.as_ref().is_some_and(|(last, _)| last.ids().contains(&id)) {
-            let pending = block_of(self.pending, id).map(|block| (block.clone(), Instant::now()));
-            self.last = pending.or_else(|| self.storage.cached_parent(self.tree, id));
+        if !self.last.as_ref().is_some_and(|last| last.packed.ids().contains(&id)) {
+            let pending = block_of(self.pending, id).map(|block| ParentBlock::in_slot(block.clone(), 0));
+            self.last = pending.or_else(|| self.tree.storage.cached_parent(self.tree.id, id));
         }
-        if let Some((block, _)) = &self.last {
-            block.copy_ancestry(id, self.levels, out);
+        if let Some(block) = &self.last {
+            block.packed.copy_ancestry(id, self.tree.levels(), out);
         }
     }
 
-    /// For the last id, if that was at hand.
-    fn committed_by(&self) -> Option<Instant> {
-        self.last.as_ref().map(|last| last.1)
+    /// For the `id` that was packed last, if that was at hand.
+    fn committed(&mut self, id: NodeId) -> Option<Committed> {
+        let (block, bank) = (self.last.as_ref()?, id::bank(id));
+        self.epoch.take_if(|known| known.0 != bank);
+        let (_, epoch) = *self.epoch.get_or_insert_with(|| (bank, self.tree.known_epoch_of(id)));
+        Some(Committed { tie: Tie { parent: id, slot: block.slot_of(id), epoch }, by: block.committed_by })
     }
 }
 
@@ -166,8 +181,8 @@ struct Question {
     answer: oneshot::Sender<Answer>,
 }
 
-/// A question's part of a [`Reply::Ancestries`], and for each id a time at which it had been committed.
-type Answer = (Bytes, Vec<Instant>);
+/// A question's part of a [`Reply::Ancestries`], and what that says of each id.
+type Answer = (Bytes, Vec<Committed>);
 
 /// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
 pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
@@ -195,14 +210,18 @@ fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
     banks.filter_map(|&id| tree.known_partition_of(id)).collect()
 }
 
-/// Answers [`Request::Ancestries`]: a field for each id, and then the microseconds since each was committed. Release
-/// 0.5.0 neither sends nor reads those.
+/// Answers [`Request::Ancestries`]: a field for each id, then the microseconds since each was committed, and then the
+/// slot and the epoch of each one's [`Tie`]. Earlier releases neither send nor read the last of these, or the last two.
 pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Bytes> {
-    let (mut answers, committed_by) = ancestries_at_hand(tree, ids);
+    let (mut answers, committed) = ancestries_at_hand(tree, ids);
     confirm_partitions(tree, partitions_of(tree, ids)).await?;
     let now = Instant::now();
-    for by in committed_by {
-        answers.number(now.saturating_duration_since(by.unwrap_or(now)).as_micros() as u64);
+    for found in &committed {
+        answers.number(now.saturating_duration_since(found.map_or(now, |found| found.by)).as_micros() as u64);
+    }
+    for found in committed {
+        answers.number(found.map_or(0, |found| found.tie.slot));
+        answers.number(found.map_or(0, |found| found.tie.epoch));
     }
     Ok(compress(&answers).into())
 }
@@ -214,10 +233,10 @@ fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> 
     let (storage, mut found) = (&tree.storage, Ancestries::default());
     found.places.reserve(ids.len());
     found.packed.reserve(USUAL_BYTES * ids.len());
-    let mut at_hand = AtHand::new(storage, tree.id, tree.levels(), pending);
+    let mut at_hand = AtHand::new(tree, pending);
     let take = |&mut id: &mut NodeId| {
         let is_at_hand = found.add(id, |out| at_hand.pack(id, out));
-        at_hand.committed_by().inspect(|&by| found.note_committed(id, by));
+        at_hand.committed(id).inspect(|&committed| found.note_committed(committed));
         is_at_hand
     };
     let taken = ids.extract_if(.., take).collect_vec();
@@ -225,17 +244,17 @@ fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> 
     (found, taken)
 }
 
-fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<Option<Instant>>) {
-    let mut at_hand = AtHand::new(&tree.storage, tree.id, tree.levels(), &[]);
+fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<Option<Committed>>) {
+    let mut at_hand = AtHand::new(tree, &[]);
     let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
     let answer = |&id| {
         packed.clear();
         at_hand.pack(id, &mut packed);
         answers.field(&packed);
-        at_hand.committed_by()
+        at_hand.committed(id)
     };
-    let committed_by = ids.iter().map(answer).collect();
-    (answers, committed_by)
+    let committed = ids.iter().map(answer).collect();
+    (answers, committed)
 }
 
 impl Parents {
@@ -348,7 +367,8 @@ impl Parents {
             if let Some(head) = head? {
                 let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
                 found.add(id, |out| ancestry.pack(out));
-                found.note_committed(id, Instant::now());
+                let tie = Tie { parent: id, slot: head.slot_of(id), epoch: tree.known_epoch_of(id) };
+                found.note_committed(Committed { tie, by: Instant::now() });
             }
         }
         Ok(())
@@ -378,12 +398,12 @@ impl Parents {
             .iter()
             .map(|(&(owner, line), ids)| self.enqueue(tree, owner, line, ids.clone()))
             .collect_vec();
-        for (ids, answer) in by_owner.values().zip(answers) {
-            let (answer, committed_by) = answer.await.unwrap_or_default();
+        for answer in answers {
+            let (answer, committed) = answer.await.unwrap_or_default();
             let mut fields = Reader(&answer);
-            for (&id, by) in ids.iter().zip(committed_by) {
-                if found.add_packed(id, fields.field().unwrap_or_default()) {
-                    found.note_committed(id, by);
+            for committed in committed {
+                if found.add_packed(committed.tie.parent, fields.field().unwrap_or_default()) {
+                    found.note_committed(committed);
                 }
             }
         }
@@ -431,17 +451,22 @@ impl Parents {
         };
         let answers = Bytes::from(decompress(&answers).unwrap_or_default());
         let (mut fields, mut ages, now) = (Reader(&answers), Reader(&answers), Instant::now());
-        questions.iter().flat_map(|question| &question.ids).for_each(|_| _ = ages.field());
-        // The other's clock may run a little faster.
-        let mut committed_by = |_: &NodeId| {
-            now.checked_sub(Duration::from_micros(ages.number::<u64>().unwrap_or(0) / 64 * 63)).unwrap_or(now)
+        let asked = questions.iter().flat_map(|question| &question.ids);
+        asked.clone().for_each(|_| _ = ages.field());
+        let mut ties = Reader(ages.0);
+        asked.for_each(|_| _ = ties.number::<u64>());
+        let mut committed = |&parent: &NodeId| {
+            // The other's clock may run a little faster.
+            let age = Duration::from_micros(ages.number::<u64>().unwrap_or(0) / 64 * 63);
+            let [slot, epoch] = [(); 2].map(|()| ties.number().unwrap_or(0));
+            Committed { tie: Tie { parent, slot, epoch }, by: now.checked_sub(age).unwrap_or(now) }
         };
         for Question { ids, answer } in questions {
             let rest = fields.0;
             ids.iter().for_each(|_| _ = fields.field());
             let _ = answer.send((
                 answers.slice_ref(&rest[..rest.len() - fields.0.len()]),
-                ids.iter().map(&mut committed_by).collect(),
+                ids.iter().map(&mut committed).collect(),
             ));
         }
     }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::base::id;
 use crate::format::block::Head;
+use crate::format::stamps::Stamps;
 use crate::skiptree::PackedBlock;
 
 const SHARDS: usize = 32;
@@ -36,15 +37,42 @@ pub trait OfBlock: Clone {
     }
 }
 
-/// With a time at which it had been committed.
-impl OfBlock for (PackedBlock, Instant) {
+/// The ancestries of a committed block.
+#[derive(Clone)]
+pub struct ParentBlock {
+    pub packed: PackedBlock,
+    /// A time at which it had been committed.
+    pub committed_by: Instant,
+    /// As in its [`Head`].
+    slot: u64,
+    stamps: Option<Arc<Stamps>>,
+}
+
+impl ParentBlock {
+    pub fn in_slot(packed: PackedBlock, slot: u64) -> Self {
+        ParentBlock { packed, committed_by: Instant::now(), slot, stamps: None }
+    }
+
+    pub fn of(head: &Head) -> Option<Self> {
+        let stamps = (!head.stamps.0.is_empty()).then(|| Arc::new(head.stamps.clone()));
+        Some(ParentBlock { stamps, ..ParentBlock::in_slot(PackedBlock::of(&head.topology)?, head.slot) })
+    }
+
+    /// As [`Head::slot_of`].
+    pub fn slot_of(&self, id: NodeId) -> u64 {
+        self.stamps.as_ref().and_then(|stamps| stamps.slot_at(id - self.ids().start)).unwrap_or(self.slot)
+    }
+}
+
+impl OfBlock for ParentBlock {
     fn ids(&self) -> Range<NodeId> {
-        self.0.ids()
+        self.packed.ids()
     }
 
     fn bytes(&self) -> u64 {
+        let stamps = self.stamps.as_ref().map_or(0, |stamps| 2 * size_of::<Stamps>() + stamps.0.len());
         // The allocator rounds up.
-        (self.0.byte_len() * 17 / 16 + size_of::<Instant>()) as u64
+        ((self.packed.byte_len() + stamps) * 17 / 16 + size_of::<Self>() - size_of::<PackedBlock>()) as u64
     }
 
     /// Most have been used as often as they ever will be. To spare those would be to evict the newest, which have not.
@@ -191,8 +219,8 @@ mod tests {
         topology
     }
 
-    fn block(ids: Range<NodeId>) -> (PackedBlock, Instant) {
-        (PackedBlock::of(&topology(ids)).unwrap(), Instant::now())
+    fn block(ids: Range<NodeId>) -> ParentBlock {
+        ParentBlock::in_slot(PackedBlock::of(&topology(ids)).unwrap(), 0)
     }
 
     fn head(id: NodeId) -> Arc<Head> {

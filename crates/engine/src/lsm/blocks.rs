@@ -163,8 +163,9 @@ impl Partition {
             async move {
                 let (store, path, for_head, for_keys) =
                     (&storage.store, &file.path(), trace.fork(), trace.fork());
-                let decode =
-                    |read: Fetched| Head::decode(&read.bytes).filter(|head| head.ids() == entry.ids());
+                let decode = |read: Fetched| {
+                    Head::decode_from(file.name, &read.bytes).filter(|head| head.ids() == entry.ids())
+                };
                 // Whoever needs them meets any failure again.
                 let keys = async {
                     Box::pin(store.read(path, keys?, &for_keys, |read| Some(read.bytes))).await.ok()

@@ -191,7 +191,9 @@ impl FileBlocks {
         let (mut heads, mut last) = (Vec::new(), None::<Arc<Head>>);
         for ((entry, ids), frame) in self.wanted.iter().zip(frames) {
             let is_it = |head: &Arc<Head>| head.ids() == entry.ids();
-            last = last.filter(is_it).or_else(|| Head::decode(frame).map(Arc::new).filter(is_it));
+            last = last
+                .filter(is_it)
+                .or_else(|| Head::decode_from(self.file.name, frame).map(Arc::new).filter(is_it));
             let head = last.clone().ok_or_else(|| self.damaged())?;
             let positions = (ids.start - entry.first_id) as usize..(ids.end - entry.first_id) as usize;
             let stamps = head.stamps.iter(head.topology.len(), self.stamp);

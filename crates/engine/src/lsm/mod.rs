@@ -26,7 +26,7 @@ pub mod table;
 mod tail;
 mod view;
 
-pub use block_cache::BlockCache;
+pub use block_cache::{BlockCache, ParentBlock};
 pub use body::{Body, BodyPart};
 pub use bulk::{Section, Visit, Visitor};
 pub use file_blocks::{FileBlocks, StampedHead};

@@ -29,7 +29,7 @@ use crate::base::{Refresher, Trace};
 use crate::format::block::Head;
 
 use crate::format::manifest::Manifest;
-use crate::format::names::PartitionKey;
+use crate::format::names::{FileName, PartitionKey};
 use crate::lsm::Storage;
 
 /// How many slots are probed at once.
@@ -202,7 +202,9 @@ impl Partition {
         let view = self.known();
         if self.follows_heads() && view.epoch_before(slot.header.number) == Some(slot.header.follows()) {
             let heads = slot.index.blocks.iter().enumerate().filter_map(|(at, block)| {
-                Some(Head::decode(&block.head.within(start, 0)?)?.with_keys(keys.get(at)))
+                let head =
+                    Head::decode_from(FileName::Slot(slot.header.number), &block.head.within(start, 0)?);
+                Some(head?.with_keys(keys.get(at)))
             });
             heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
         }

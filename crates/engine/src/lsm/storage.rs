@@ -8,13 +8,12 @@ use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Role};
 use tokio::time::Instant;
 
-use super::BlockCache;
+use super::{BlockCache, ParentBlock};
 use crate::base::metrics::Metrics;
 use crate::base::{Budget, Environment, Flights, Runtime, Settings};
 use crate::cluster::Membership;
 use crate::format::block::Head;
 use crate::format::names::{FileKey, Folder};
-use crate::skiptree::PackedBlock;
 use crate::store::{Cache, Store, Stored, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
@@ -40,7 +39,7 @@ pub struct Storage {
     pub(super) head_reads: Flights<(FileKey, NodeId), Arc<Head>>,
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
     /// once does not push these out.
-    parents: BlockCache<(PackedBlock, Instant)>,
+    parents: BlockCache<ParentBlock>,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub(super) indexes: Cache,
     /// The bodies of blocks, as they are stored.
@@ -84,18 +83,16 @@ impl Storage {
         self.heads.get(tree, id)
     }
 
-    /// The same for a parent, with a time at which it had been committed.
-    pub fn cached_parent(&self, tree: u64, id: NodeId) -> Option<(PackedBlock, Instant)> {
+    /// The same for a parent.
+    pub fn cached_parent(&self, tree: u64, id: NodeId) -> Option<ParentBlock> {
         self.parents.get(tree, id).or_else(|| {
-            PackedBlock::of(&self.heads.get(tree, id)?.topology)
+            ParentBlock::of(&*self.heads.get(tree, id)?)
                 .inspect(|block| self.cache_parents(tree, block.clone()))
-                .map(|block| (block, Instant::now()))
         })
     }
 
-    /// The block must be committed.
-    pub fn cache_parents(&self, tree: u64, block: PackedBlock) {
-        self.parents.insert(tree, (block, Instant::now()));
+    pub fn cache_parents(&self, tree: u64, block: ParentBlock) {
+        self.parents.insert(tree, block);
     }
 
     /// Only a tree's views can tell whether what is cached of it is still of the store's history. So it goes with them.

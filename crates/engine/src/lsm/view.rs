@@ -14,6 +14,7 @@ use crate::format::manifest::{Manifest, Run, RunFile};
 use crate::format::names::{FileKey, PartitionKey};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
+use crate::format::ties::Tie;
 use crate::lsm::Storage;
 use crate::store::{Fetched, Stored};
 
@@ -117,6 +118,12 @@ impl View {
     /// When the oldest unmerged commit was written. A fence holds nothing, and may land after all work has ended.
     pub fn unmerged_since_ms(&self) -> Option<u64> {
         self.tail.iter().find(|slot| slot.header.kind == SlotKind::Commit).map(|slot| slot.header.written_ms)
+    }
+
+    /// The manifest's, and those of the slots before `end`.
+    pub fn ties_before(&self, end: u64) -> impl Iterator<Item = Tie> {
+        let slots = self.tail.iter().take_while(move |slot| slot.header.number < end);
+        slots.flat_map(|slot| slot.header.ties.iter()).chain(self.manifest.ties.iter())
     }
 
     pub fn tallies(&self) -> impl Iterator<Item = &Tally> {

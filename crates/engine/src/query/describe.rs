@@ -7,7 +7,7 @@ use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescript
 use super::{Queries, kinds};
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::catalog::Tree;
+use crate::catalog::{Cut, Tree};
 use crate::cluster::Roster;
 use crate::format::file::SlotKind;
 use crate::format::jobs::Claim;
@@ -19,6 +19,7 @@ use crate::lsm::View;
 pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
     let admission = queries.plain.scans.admission();
     let (views, levels) = prove_with_levels(&tree, trace).await?;
+    tree.check_ties(&views, &Cut::of(&views), trace).await?;
     let (views, kinds) = kinds::count(&queries.plain, &admission, &tree, &views, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
     let tally = total(&views);

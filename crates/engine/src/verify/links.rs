@@ -1,5 +1,8 @@
 //! Checks an entry's ancestry against those above it. If every entry passes, all are right.
 
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
 use rootline_protocol::NodeId;
 
 use crate::base::Trace;
@@ -19,6 +22,19 @@ pub async fn is_right(tree: &Tree, topology: &Topology, id: NodeId) -> Outcome<b
         expected.descend(parent..parent + 1, tree.levels());
         (expected.depth, expected.tower) == (entry.depth, entry.tower)
     }))
+}
+
+/// An ancestor that an entry names and the tree lacks. Then the block itself may be sound.
+pub async fn first_lost(tree: &Tree, topology: &Topology) -> Outcome<Option<NodeId>> {
+    let entries = topology.entry_ids().filter_map(|id| topology.climb(id));
+    let linked: BTreeSet<_> =
+        entries.flat_map(|(entry, _)| entry.links().map(|link| link.id).collect_vec()).collect();
+    for id in linked {
+        if tree.head(id, &Trace::default()).await?.is_none() {
+            return Ok(Some(id));
+        }
+    }
+    Ok(None)
 }
 
 pub async fn whole_ancestry(tree: &Tree, id: NodeId) -> Outcome<Option<Ancestry>> {

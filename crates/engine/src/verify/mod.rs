@@ -17,7 +17,7 @@ use rootline_protocol::{Code, Error, Result, Role};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Environment, Settings};
-use crate::catalog::{Catalog, Tree};
+use crate::catalog::{Catalog, Cut, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
 use crate::format::file::Item;
@@ -124,6 +124,10 @@ async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
         total.nodes += checked.nodes;
         total.files += checked.files;
         total.problems.extend(checked.problems);
+    }
+    let views = Vec::from_iter((0..tree.partition_count()).map(|number| tree.partition(number).known()));
+    if let Err(error) = tree.check_ties(&views, &Cut::of(&views), &Trace::default()).await {
+        total.problems.push(as_problem(error)?);
     }
     Ok(total)
 }
@@ -256,8 +260,16 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
         let blocks: Vec<_> = window.into_iter().filter_map(Item::into_block).collect();
         nodes += blocks.iter().map(|block| block.head.topology.len() as u64).sum::<u64>();
         excerpts.expect(&blocks);
-        let check = |block| async move {
-            is_sound(tree, block).await?.then_some(()).ok_or_else(|| Fault::Damaged(path.to_string()))
+        let check = |block: Block| async move {
+            if is_sound(tree, &block).await? {
+                return Ok(());
+            }
+            Err(match links::first_lost(tree, &block.head.topology).await? {
+                Some(id) => Code::Corrupt
+                    .error(format!("{path} has descendants of node {id}, which the tree lacks"))
+                    .into(),
+                None => Fault::Damaged(path.to_string()),
+            })
         };
         stream::iter(blocks).map(check).buffer_unordered(BLOCKS_IN_FLIGHT).try_collect::<()>().await?;
     }
@@ -270,7 +282,7 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
 }
 
 /// Whether the block's nodes have its sum, and each entry's ancestry is right.
-async fn is_sound(tree: &Tree, block: Block) -> Outcome<bool> {
+async fn is_sound(tree: &Tree, block: &Block) -> Outcome<bool> {
     let topology = &block.head.topology;
     let Some((parents, payloads)) = topology.parents().zip(decode_body(&block.body_frame)) else {
         return Ok(false);

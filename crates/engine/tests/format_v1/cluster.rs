@@ -39,6 +39,7 @@ impl Cluster {
         let bucket = format!("{}/tests/{test}/bucket", env!("CARGO_MANIFEST_DIR"));
         // The nodes that wrote the bucket had lower seeds.
         let cluster = Cluster::with_seed(match test {
+            "format_v6" => 15000,
             "format_v5" => 11000,
             "format_v4" => 6000,
             "format_v3" => 2000,

@@ -1,4 +1,4 @@
-//! The tests of formats 4 and 5, whose buckets hold the same tree.
+//! The tests of formats 4 to 6, whose buckets hold the same tree.
 
 use std::time::Duration;
 

@@ -47,6 +47,7 @@ mod slow_links;
 mod strangers;
 mod streaming;
 mod tails;
+mod ties;
 mod unfit_owners;
 
 #[global_allocator]

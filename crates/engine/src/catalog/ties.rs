@@ -1,0 +1,84 @@
+//! Finds a partition that has gone back without the others, which still hold children of its lost nodes.
+//!
+//! Each log is whole by itself then, so only its [`Ties`] show the loss. A tie names a true parent, and is broken
+//! only if that node is proven absent. Most hold by the views at hand, with no read.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rootline_protocol::{Code, Result};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Cut, Tree};
+use crate::base::{Trace, id};
+use crate::format::names;
+use crate::format::ties::{Tie, Ties};
+use crate::lsm::View;
+
+const LOOKUPS_IN_FLIGHT: usize = 128;
+
+impl Tree {
+    /// Succeeds unless a node of these `views` that is in the `cut` lacks its parent.
+    pub async fn check_ties(&self, views: &[Arc<View>], cut: &Cut, trace: &Trace) -> Result<()> {
+        let ends: FxHashMap<_, _> = views.iter().map(|view| (view.epoch().id, view.end())).collect();
+        let holds = |tie: &Tie| tie.epoch != 0 && ends.get(&tie.epoch).is_some_and(|&end| tie.slot < end);
+        let all = views.iter().flat_map(|view| view.ties_before(cut.end(view.key.number)));
+        let open: Ties = all.filter(|tie| !holds(tie)).collect();
+
+        let parents: FxHashSet<_> = open.iter().map(|tie| tie.parent).collect();
+        let unchecked = {
+            let found = self.found_parents.lock();
+            open.iter().filter(|tie| !found.contains(&tie.parent)).collect_vec()
+        };
+        let check = async |tie, trace: Trace| match self.has_parent(tie, &trace).await {
+            Ok(false) => Err(Code::Corrupt.error(self.broken(tie))),
+            // A damaged file is no absence, and fails only the questions that need it.
+            Err(error) if error.code != Code::Corrupt => Err(error),
+            _ => Ok(()),
+        };
+        let checks = unchecked.into_iter().map(|tie| check(tie, trace.fork())).collect_vec();
+        stream::iter(checks).buffer_unordered(LOOKUPS_IN_FLIGHT).try_collect::<()>().await?;
+        *self.found_parents.lock() = parents;
+        Ok(())
+    }
+
+    /// The same, with one for all of a bank's that hold. Any other stays, so that no later parent hides a lost one.
+    pub async fn fewer_ties(&self, ties: &Ties) -> Ties {
+        let of_bank = async |ties: &[Tie]| {
+            let (mut held, mut others) = (Vec::new(), Vec::new());
+            for &tie in ties {
+                let holds = ties.len() > 1 && self.has_parent(tie, &Trace::default()).await == Ok(true);
+                if holds { &mut held } else { &mut others }.push(tie);
+            }
+            others.extend(held.into_iter().map(|tie| Tie { epoch: self.known_epoch_of(tie.parent), ..tie }));
+            stream::iter(others)
+        };
+        let banks = ties.as_slice().chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
+        let fewer = stream::iter(banks.map(of_bank).collect_vec()).buffered(LOOKUPS_IN_FLIGHT);
+        fewer.flatten().collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    async fn has_parent(&self, tie: Tie, trace: &Trace) -> Result<bool> {
+        let Some(partition) = self.find_partition(tie.parent, trace).await? else { return Ok(false) };
+        let (view, is_in_epoch) =
+            (partition.known(), |view: &View| tie.epoch != 0 && view.epoch().id == tie.epoch);
+        let holds = |view: &View| is_in_epoch(view) && tie.slot < view.end();
+        // Mostly the view is only older than the child's.
+        if holds(&view) || is_in_epoch(&view) && holds(&*partition.prove(trace).await?) {
+            return Ok(true);
+        }
+        Ok(partition.despite_compaction(trace, || partition.locate(tie.parent, trace)).await?.is_some())
+    }
+
+    fn broken(&self, Tie { parent, .. }: Tie) -> String {
+        let holder = match self.known_partition_of(parent) {
+            Some(number) => self.key(number).folder().path(),
+            None => names::descriptor(&self.name),
+        };
+        format!(
+            "node {parent} is lost, and other partitions still have its children: {holder} has gone back without \
+             them. Put its newest objects back, or restore the whole tree"
+        )
+    }
+}

@@ -1,0 +1,191 @@
+//! One partition goes back alone, as when one of several stores does. The others still hold children of its nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{Code, CountsQuery, ExportQuery, Format, NodeId, Result, Role, SearchQuery};
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{fall_silent, read_back};
+use rootline_sim::world::{Bucket, Mishap, World};
+use rootline_sim::{Tree, persist};
+
+use crate::kit::*;
+
+/// Two partitions and a pen in each: that of the parents, and that of their children.
+async fn two_logs(world: &Arc<World>, nodes: [usize; 3], settings: Settings) -> (Arc<Tree>, Pen, Pen) {
+    let (_, tree) = scene_with(world, nodes, settings).await;
+    tree.grow_to(2).await;
+    wait(2.0).await;
+    let (parents, children) = (pen_in(&tree, 1).await, pen_in(&tree, 0).await);
+    (tree, parents, children)
+}
+
+fn copy_of(world: &World) -> Bucket {
+    world.store.bucket.lock().clone()
+}
+
+fn is_of_the_parents(key: &str) -> bool {
+    matches!(key.split('/').collect::<Vec<_>>()[..], ["trees", _, "1", ..] | ["trees", _, "ends", "1"])
+}
+
+/// Gives the parents' partition the objects that it has in the `copy`, while no node runs.
+async fn put_in_place(tree: &Tree, copy: &Bucket) {
+    let (cluster, world) = (&tree.cluster, tree.world());
+    cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+    world.store.all_writes_landed().await;
+    for key in copy_of(world).keys().filter(|key| is_of_the_parents(key)) {
+        world.store.bucket.lock().delete(key);
+    }
+    for key in copy.keys().filter(|key| is_of_the_parents(key)) {
+        let bytes = copy.get(key).unwrap().1;
+        world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap();
+    }
+    *cluster.excuses_corrupt.lock() = true;
+    cluster.restart_all().await;
+}
+
+async fn fork(pen: &mut Pen, parent: NodeId) {
+    pen.tip = Some(parent);
+    pen.write(1).await;
+}
+
+/// Every question about the whole tree, a backup and `verify` name it.
+async fn assert_is_missed(tree: &Tree, parent: NodeId) {
+    let (cluster, named) = (&tree.cluster, format!("node {parent} is lost"));
+    let ask = |question: usize| async move {
+        let ask = move |node: Node| async move {
+            match question {
+                0 => node.describe_tree("main").await.map(drop),
+                1 => node.counts("main", CountsQuery::default()).await.map(drop),
+                2 => node.search("main", SearchQuery::default()).await.map(drop),
+                3 => node.export_plan("main", None).await.map(drop),
+                _ => node.export("main", ExportQuery::Whole { under: None }, Format::Json).await.map(drop),
+            }
+        };
+        persist(|| cluster.call("query-0", ask)).await
+    };
+    let mut outcomes: Vec<Result<()>> = vec![cluster.back_up("backup", "main").await.map(drop)];
+    for question in 0..5 {
+        outcomes.push(ask(question).await);
+    }
+    for outcome in outcomes {
+        let error = outcome.expect_err("a child counts without its parent");
+        assert!(error.code == Code::Corrupt && error.message.contains(&named), "{error}");
+    }
+    let problems = cluster.verify("main").await.unwrap().problems;
+    assert!(problems.iter().any(|problem| problem.contains(&named)), "{problems:?}");
+    assert!(problems.iter().all(|problem| problem.contains(&parent.to_string())), "{problems:?}");
+}
+
+/// The parents come from the owner's cache, from a peer's, from the store, and from a block that a merge has joined.
+/// The lost one is the younger, although it has the lower id, and the child of the other comes later.
+#[test]
+fn a_child_that_outlives_its_parent_gives_corrupt_until_that_is_put_back() {
+    for (owners, is_cached) in [(1, true), (2, true), (1, false)] {
+        for (compact_nodes, is_restarted) in [(0, false), (0, true), (1, false), (1, true)] {
+            stories(0..1, |world| async move {
+                let most_cache_bytes = if is_cached { u64::MAX } else { 0 };
+                let settings = Settings { most_cache_bytes, ..Settings::for_memory(256 << 20) };
+                let (tree, one, mut children) = two_logs(&world, [owners, 1, compact_nodes], settings).await;
+                let mut pens = [one, pen_in(&tree, 1).await];
+                pens.sort_by_key(|pen| pen.stream);
+                let (earlier, kept) = (pens[0].write(1).await, pens[1].write(1).await);
+                let copy = copy_of(&world);
+                let lost = pens[0].write(1).await;
+                if is_restarted {
+                    wait(15.0).await;
+                    tree.cluster.restart_all().await;
+                }
+                for parent in [earlier, lost, kept] {
+                    fork(&mut children, parent).await;
+                }
+                wait(15.0 * compact_nodes as f64).await;
+
+                let newest = copy_of(&world);
+                put_in_place(&tree, &copy).await;
+                assert_is_missed(&tree, lost).await;
+                put_in_place(&tree, &newest).await;
+                *tree.cluster.excuses_corrupt.lock() = false;
+                read_back(&tree).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn no_later_parent_hides_a_lost_one() {
+    story(|world| async move {
+        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 1], Settings::tiny()).await;
+        parents.write(1).await;
+        let (copy, lost) = (copy_of(&world), parents.write(1).await);
+        fork(&mut children, lost).await;
+        put_in_place(&tree, &copy).await;
+        for _ in 0..2 {
+            let mut parents = pen_in(&tree, 1).await;
+            parents.write_slowly(4).await;
+            fork(&mut children, parents.leaf()).await;
+            wait(10.0).await;
+            tree.cluster.restart_all().await;
+        }
+        assert!(world.commits().iter().all(|key| is_of_the_parents(key)), "the children are merged");
+        assert_is_missed(&tree, lost).await;
+    });
+}
+
+#[test]
+fn a_partition_that_has_lost_no_parent_may_go_back_alone() {
+    story(|world| async move {
+        let (tree, mut parents, mut children) = two_logs(&world, [2, 1, 1], Settings::tiny()).await;
+        let (kept, copy) = (parents.write(5).await, copy_of(&world));
+        parents.write(5).await;
+        fork(&mut children, kept).await;
+        put_in_place(&tree, &copy).await;
+        let describe = |node: Node| async move { node.describe_tree("main").await };
+        assert_eq!(persist(|| tree.cluster.call("query-0", describe)).await.unwrap().nodes, 6);
+    });
+}
+
+fn ties_of_the_children(world: &World) -> usize {
+    world.inspect(&world.stored(Object::Manifest)[0]).matches("Tie {").count()
+}
+
+#[test]
+fn takeovers_add_no_ties_for_good_and_a_warm_question_reads_nothing_for_them() {
+    story(|world| async move {
+        let settings = Settings { idle_after: Duration::from_secs(600), ..Settings::tiny() };
+        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 1], settings).await;
+        for _ in 0..4 {
+            fork(&mut children, parents.write(1).await).await;
+            tree.cluster.restart("ingest-0").await;
+        }
+        parents.write(1).await;
+        fall_silent(&tree.cluster).await;
+        assert_eq!(ties_of_the_children(&world), 1);
+        tree.describe("query-0").await.unwrap();
+        let requests =
+            world.store.requests_during(async { _ = tree.describe("query-0").await.unwrap() }).await;
+        assert_eq!(reads_of(&requests, Object::Data), 0);
+    });
+}
+
+#[test]
+fn a_merge_goes_on_while_the_parents_of_its_nodes_cannot_be_read() {
+    story(|world| async move {
+        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 0], Settings::tiny()).await;
+        for _ in 0..2 {
+            fork(&mut children, parents.write(1).await).await;
+            tree.cluster.restart("ingest-0").await;
+        }
+        let outage =
+            world.store.trap_all(Mishap::SlowRequest, |request| is_of_the_parents(request.key.as_ref()));
+        tree.cluster.add(Role::Compact).await;
+        children.tip = None;
+        children.write_slowly(2).await;
+        wait(20.0).await;
+        assert!(world.commits().iter().all(|key| is_of_the_parents(key)));
+        assert_eq!(ties_of_the_children(&world), 2);
+        outage.release();
+        assert_intact(&tree).await;
+    });
+}
