@@ -85,11 +85,12 @@ impl Root for Manifest {
         }
     }
 
-    async fn needs(&self, files: &Files, file: FileName, bytes: u64) -> Outcome<bool> {
+    async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
         let name = match file {
             _ if self.names(file) => return Ok(true),
             FileName::Slot(number) => {
-                return Ok(collect::is_fence(&files.storage, files.folder.slot(number), bytes).await?);
+                // A stray may have given way to a fence since its size was listed.
+                return Ok(collect::is_fence(&files.storage, files.folder.slot(number), 0).await?);
             }
             FileName::Data(name) => name,
         };

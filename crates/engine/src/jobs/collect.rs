@@ -140,7 +140,10 @@ pub async fn is_fence(storage: &Storage, file: FileKey, bytes: u64) -> Result<bo
     if !matches!(file.name, FileName::Slot(_)) || bytes > FENCE_BYTES.into() {
         return Ok(false);
     }
-    let kind = |read: Fetched| Some(Index::decode(&read.bytes)?.slot?.kind);
+    let kind = |read: Fetched| match read.meta.size > FENCE_BYTES.into() {
+        true => Some(SlotKind::Commit),
+        false => Some(Index::decode(&read.bytes)?.slot?.kind),
+    };
     match storage.store.read(&file.path(), Extent::first(FENCE_BYTES), &Trace::default(), kind).await {
         Ok(kind) => Ok(kind != SlotKind::Commit),
         Err(Fault::Missing(_) | Fault::Damaged(_)) => Ok(true),

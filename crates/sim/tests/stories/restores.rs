@@ -722,3 +722,41 @@ fn a_drop_that_an_outage_has_held_up_closes_no_log_of_the_copy() {
         assert_intact(&tree).await;
     });
 }
+
+/// The listing shows the stray, and the manifest that is read after it has merged the fence in its place.
+#[test]
+fn a_search_for_orphans_spares_the_fence_that_has_replaced_a_stray() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let (backup, tip) = (Backup::of(&tree), pen.tip);
+        for _ in 0..3 {
+            pen.write(5).await;
+        }
+        let stray = world.commits().pop().unwrap();
+        let bytes = world.store.bucket.lock().get(&stray).unwrap().1;
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        backup.restore(&tree);
+        world.store.bucket.lock().put(&stray.as_str().into(), bytes, &Default::default(), 0).unwrap();
+        cluster.restart_all().await;
+        pen.tip = tip;
+        pen.write(5).await;
+
+        let folder = stray.split("/log/").next().unwrap().to_owned();
+        let listing = world.store.trap_all(Mishap::SlowReply, move |request| {
+            request.verb == Verb::List && request.key.as_ref() == folder
+        });
+        cluster.add(Role::Compact).await;
+        listing.sprung().await;
+        cluster.restart("ingest-0").await;
+        pen.write(5).await;
+        assert!(world.inspect(&stray).contains("kind: Fence"));
+        while !world.commits().is_empty() {
+            wait(0.1).await;
+        }
+        listing.release();
+        fall_silent(&cluster).await;
+        assert!(exists(&world, &stray), "the fence was collected");
+        assert_intact(&tree).await;
+    });
+}
