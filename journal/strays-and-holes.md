@@ -21,7 +21,7 @@ It moves at most two slots out of the log and keeps their bytes. It refuses if t
 
 ## What is still open
 
-**A record that a restore overtakes**, if its writer ends or has written on: `corrupt` until `verify --repair`. [Its file](bug-record-overtaken-by-a-failover.md) has the proof.
+**A record that a restore overtakes**, if its writer ends, or has sent a later slot whose parent is lost: `corrupt` until that record is deleted. [Its file](bug-record-overtaken-by-a-failover.md) has the proof.
 
 **A delete that reaches a copy older than `--replica-lag`**, if its node ends: see [its file](bug-delete-overtaken-by-a-failover.md). An overtaken swap that publishes a job's lost files gives `corrupt` too.
 

@@ -4,7 +4,7 @@ Promise R12: restarted nodes "serve what the copy holds". docs/promises.md excep
 
 Cause: the replica then has the same bytes as a store that has lost an acknowledged slot, and nobody is left to put the slot back.
 
-Expected: the tree answers with no repair. Deleting the record must mend it in any case.
+Expected: the tree answers at once. Deleting the record must mend it in any case.
 --control lets the record land just before the failover."""
 
 # Open: A record of a log's end that reaches a copy from just before its slot, after its writer has ended, leaves the tree `corrupt` until that record is deleted.
@@ -39,5 +39,5 @@ def needs_repair():
 # The witness may happen to be raised in between.
 verdict(
     any(needs_repair() for _ in range(5)),
-    "after a restart of all nodes, the tree is corrupt until it is repaired",
+    "after a restart of all nodes, the tree is corrupt until the record of its log's end is deleted",
 )

@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Code, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Cut, Tree};
+use super::{Cut, Tree, load_descriptor};
 use crate::base::{Trace, id};
 use crate::format::names;
 use crate::format::ties::{Tie, Ties};
@@ -57,6 +58,23 @@ impl Tree {
         let banks = ties.as_slice().chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
         let fewer = stream::iter(banks.map(of_bank).collect_vec()).buffered(LOOKUPS_IN_FLIGHT);
         fewer.flatten().collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    /// Whether the store has all the parents that these ties stand for, whatever this node remembers.
+    pub async fn store_has_parents(&self, ties: &Ties) -> Result<bool> {
+        let trace = &Trace::default();
+        let descriptor = load_descriptor(&self.storage.store, &self.name, trace).await?;
+        // An earlier release does not say which parent is the youngest.
+        if !self.learn(&descriptor) || ties.iter().any(|tie| tie.epoch == 0) {
+            return Ok(false);
+        }
+        let afresh = Tree::new(self.storage.clone(), &self.name, &descriptor);
+        let has = async |tie: Tie| {
+            let is_found = afresh.has_parent(tie, trace).await?;
+            // Its owner may have passed on slots that are lost.
+            afresh.partition_of(tie.parent, trace).await?.confirm_view(trace).await.map(|()| is_found)
+        };
+        Ok(try_join_all(ties.iter().map(has).collect_vec()).await?.into_iter().all(|is_found| is_found))
     }
 
     async fn has_parent(&self, tie: Tie, trace: &Trace) -> Result<bool> {

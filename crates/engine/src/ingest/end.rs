@@ -3,19 +3,17 @@
 //!
 //! A store that has gone back must not be told of slots that it lacks. So each write is conditional on the one before,
 //! and after a failure, a refusal or a delay the next waits for a look at the log. One that is already on its way can
-//! still reach a copy from just before its slot. So a log that rests looks once more, after the acknowledgement.
+//! still reach a copy from just before its slot. That is left to [`super::put_back`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
 use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::log_end::LogEnd;
-use crate::format::manifest::Manifest;
 use crate::lsm::Partition;
 use crate::store::Held;
 
@@ -68,17 +66,6 @@ impl EndRecorder {
         }
         Err(Error::unavailable(format!("{path} keeps changing")))
     }
-}
-
-/// Whether the store has this record, and lacks the last slot that it covers.
-pub async fn has_lost_its_slot(partition: &Partition, epoch: Epoch, end: u64) -> Result<bool> {
-    let (store, key, trace) = (&partition.storage.store, partition.key, &Trace::default());
-    if store.slot_nonce(&key.slot(end - 1).path(), trace).await?.is_some() {
-        return Ok(false);
-    }
-    let (record, manifest): (LogEnd, Manifest) =
-        try_join(store.load(&key.log_end(), trace), store.load(&key.manifest(), trace)).await?;
-    Ok((record.epoch, record.end) == (epoch, end) && manifest.floor < end && !manifest.closed)
 }
 
 async fn confirm(partition: Arc<Partition>, epoch: Epoch, end: u64) -> Result<()> {

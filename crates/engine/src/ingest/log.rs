@@ -11,17 +11,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared, join, join_all, ready, try_join};
+use itertools::Itertools;
 use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::end::{EndRecorder, has_lost_its_slot};
+use super::end::EndRecorder;
 use super::footing::Footing;
 use super::pace::Pace;
+use super::put_back::{Sent, lost_among};
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Reservation, Runtime, Trace};
@@ -107,6 +108,13 @@ struct State {
     unrecorded: Vec<Landed>,
     /// A task has it while any does.
     recorder: Option<EndRecorder>,
+    /// The slots before this one are recorded.
+    recorded: u64,
+    /// The slots that no look has found since they were recorded.
+    unconfirmed: Vec<Sent>,
+    last_sent: u64,
+    /// A task has taken some of those. There is only one, so that it knows all the later slots.
+    is_confirming: bool,
     /// A write lost its slot or may still land, so this log may never write again.
     failed: bool,
 }
@@ -115,11 +123,7 @@ struct Landed {
     number: u64,
     at: Instant,
     succeeded: oneshot::Sender<()>,
-    spare: Option<Spare>,
 }
-
-/// A slot's bytes, until its record is known not to have reached a store that lacks it.
-type Spare = (Bytes, Reservation);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Turn {
@@ -189,6 +193,10 @@ impl Log {
             writing: false,
             unrecorded: Vec::new(),
             recorder: Some(EndRecorder::new(partition.clone(), epoch)),
+            recorded: 0,
+            unconfirmed: Vec::new(),
+            last_sent: epoch.start,
+            is_confirming: false,
             failed: false,
         };
         let recent = RecentSlots::after(partition.clone(), epoch.start);
@@ -283,35 +291,43 @@ impl Log {
 
     async fn write_waiting(self: Arc<Self>) {
         while let Some(group) = self.next_group().await {
-            let began = Instant::now();
-            let (number, spare) = match self.write(group.entries, group.bytes).await {
-                Ok(written) => written,
-                Err(error) => return self.give_up(error),
+            let (began, recorded) = (Instant::now(), self.state.lock().recorded);
+            let number = match self.write(group.entries, group.bytes).await {
+                Ok(number) => number,
+                Err(error) => {
+                    self.give_up(error);
+                    continue;
+                }
             };
             self.nudger.nudge();
             let mut state = self.state.lock();
             state.pace.note_slot(began);
-            state.unrecorded.push(Landed { number, at: Instant::now(), succeeded: group.succeeded, spare });
+            state.unconfirmed.retain(|slot| slot.number >= recorded);
+            state.unrecorded.push(Landed { number, at: Instant::now(), succeeded: group.succeeded });
             if let Some(recorder) = state.recorder.take() {
                 self.partition.storage.runtime.spawn(self.clone().record_ends(recorder));
             }
         }
+        self.confirm_if_idle();
     }
 
     async fn record_ends(self: Arc<Self>, mut recorder: EndRecorder) {
         loop {
-            let (end, seen, spare, commits) = {
+            let (end, seen, commits) = {
                 let mut state = self.state.lock();
-                let Some(last) = state.unrecorded.last_mut() else { return state.recorder = Some(recorder) };
-                (last.number + 1, last.at, last.spare.take(), std::mem::take(&mut state.unrecorded))
+                let Some(last) = state.unrecorded.last() else {
+                    state.recorder = Some(recorder);
+                    break;
+                };
+                (last.number + 1, last.at, std::mem::take(&mut state.unrecorded))
             };
             let offered = Instant::now();
             match recorder.raise_to(end, seen).await {
-                Ok(()) => commits.into_iter().for_each(|commit| _ = commit.succeeded.send(())),
+                Ok(()) => {
+                    self.state.lock().recorded = end;
+                    commits.into_iter().for_each(|commit| _ = commit.succeeded.send(()))
+                }
                 Err(error) => self.give_up(error),
-            }
-            if let Some(spare) = spare.filter(|_| self.rests_after(end - 1)) {
-                self.partition.storage.runtime.spawn(self.clone().put_back_if_lost(end - 1, spare));
             }
             // It may have landed in a tree that was dropped and emptied meanwhile.
             self.nudger.nudge();
@@ -320,21 +336,52 @@ impl Log {
                 sleep_until(offered + interval).await;
             }
         }
+        self.confirm_if_idle();
     }
 
-    fn rests_after(&self, number: u64) -> bool {
-        let state = self.state.lock();
-        state.last == number && state.waiting.is_empty()
+    /// Before the slot is sent, so that none follows that [`Log::put_back_if_lost`] does not know of.
+    fn note_sent(&self, slot: Sent) -> Result<()> {
+        let mut state = self.state.lock();
+        self.partition.storage.runtime.unless_stopped()?;
+        state.last_sent = slot.number;
+        state.unconfirmed.push(slot);
+        Ok(())
     }
 
-    /// The record cannot be taken back instead: the slot was acknowledged, and something may have deleted it.
-    async fn put_back_if_lost(self: Arc<Self>, number: u64, (bytes, _memory): Spare) -> Result<()> {
-        let (store, path) = (&self.partition.storage.store, self.partition.key.slot(number).path());
-        if has_lost_its_slot(&self.partition, self.epoch, number + 1).await? {
-            // This stops the node. If a slot has followed, this one may be its footing, and must not land twice.
-            store.has_lost(&path);
-            if self.state.lock().last == number {
-                store.upload(&path, bytes).await?;
+    /// For a log that rests or has failed, whose slots no later commit looks for.
+    fn confirm_if_idle(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if state.writing || state.recorder.is_none() || state.is_confirming || state.unconfirmed.is_empty() {
+            return;
+        }
+        state.is_confirming = true;
+        let (log, sent) = (self.clone(), std::mem::take(&mut state.unconfirmed));
+        self.partition.storage.runtime.spawn(async move {
+            let _or_left_to_the_operator = log.put_back_if_lost(sent).await;
+            log.state.lock().is_confirming = false;
+            log.confirm_if_idle();
+        });
+    }
+
+    async fn put_back_if_lost(&self, sent: Vec<Sent>) -> Result<()> {
+        let (store, key) = (&self.partition.storage.store, self.partition.key);
+        let lost = lost_among(&self.partition, self.epoch, &sent).await?;
+        let Some(&(first, _)) = lost.first() else { return Ok(()) };
+        // This stops the node.
+        store.has_lost(&key.slot(first).path());
+        let ties: Ties = {
+            let state = self.state.lock();
+            let later =
+                sent.iter().chain(&state.unconfirmed).filter(|slot| slot.number > first).collect_vec();
+            // The ties of a slot that a look has found are not kept.
+            if later.len() as u64 != state.last_sent - first {
+                return Ok(());
+            }
+            later.iter().flat_map(|slot| slot.ties.iter()).collect()
+        };
+        if ties.is_empty() || self.nudger.tree.store_has_parents(&ties).await? {
+            for (number, bytes) in lost {
+                store.upload(&key.slot(number).path(), bytes).await?;
             }
         }
         Ok(())
@@ -379,7 +426,7 @@ impl Log {
     }
 
     /// Returns the slot's number.
-    async fn write(&self, mut entries: Entries, bytes: usize) -> Result<(u64, Option<Spare>)> {
+    async fn write(&self, mut entries: Entries, bytes: usize) -> Result<u64> {
         let storage = &self.partition.storage;
         let (mut items, mut rows, mut tally, mut ties, mut held) =
             (Vec::new(), Vec::new(), Tally::default(), Vec::new(), Vec::new());
@@ -391,7 +438,7 @@ impl Log {
             ties.extend(entry.ties.iter());
             held.push((entry.blocks, entry.memory));
         }
-        let nodes = tally.nodes();
+        let (nodes, ties) = (tally.nodes(), Ties::from_iter(ties));
         let (number, turn) = self.state.lock().next_slot();
         let (written_ms, spreading) = storage.runtime.clock.stamp();
         let header = SlotHeader {
@@ -402,7 +449,7 @@ impl Log {
             tally,
             epoch: self.epoch,
             voucher: Some(storage.witness.voucher()),
-            ties: ties.into_iter().collect(),
+            ties: ties.clone(),
         };
         let earliest = Instant::now() + LEAST_COMMIT + spreading;
         let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
@@ -416,7 +463,10 @@ impl Log {
         };
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
         let file = storage.runtime.compute(bytes / 16, assemble).await;
-        let (start, whole) = (RecentSlots::start_of(&file), file.bytes.clone());
+        let start = RecentSlots::start_of(&file);
+        let spare =
+            storage.spares.try_reserve(file.bytes.len() as u64).map(|held| (file.bytes.clone(), held));
+        self.note_sent(Sent { number, ties, spare })?;
         self.commit(file, number, turn).await?;
         self.recent.push(start);
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
@@ -428,7 +478,7 @@ impl Log {
         if earliest > Instant::now() {
             sleep_until(earliest).await;
         }
-        Ok((number, storage.spares.try_reserve(whole.len() as u64).map(|memory| (whole, memory))))
+        Ok(number)
     }
 
     /// Of several stores the descriptor's may go back alone, which only the witness shows, once it has risen twice.

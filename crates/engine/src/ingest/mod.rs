@@ -2,7 +2,7 @@
 //!
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
 //! parents, which need a `footing` in the log, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`, and records its
-//! `end`. A `slow` command outlives its request. `numbering` opens streams, and `growth` adds partitions.
+//! `end`. It can `put_back` slots that a failover has lost. A `slow` command outlives its request. `numbering` opens streams, and `growth` adds partitions.
 
 mod build;
 mod end;
@@ -14,6 +14,7 @@ mod numbering;
 mod owner;
 mod pace;
 mod parents;
+mod put_back;
 #[cfg(test)]
 mod races;
 mod room;

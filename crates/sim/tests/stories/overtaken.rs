@@ -1,15 +1,19 @@
 //! A failover to an older copy overtakes a request on its way, and no request fails.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rootline_engine::{Node, Settings};
-use rootline_protocol::{Code, NodeId, Role};
+use rootline_protocol::{Code, NodeId, Result, Role};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, assert_verified, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
 use rootline_sim::{Tree, persist};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::kit::*;
 use crate::restores::Backup;
@@ -89,6 +93,58 @@ fn a_drop_whose_last_swap_finds_the_tree_live_fails() {
 
 fn deletes(object: Object) -> impl Fn(&Request) -> bool {
     move |request| request.verb == Verb::Delete && request.concerns(object)
+}
+
+/// Each write and delete that empties a dropped tree is overtaken in turn, with all that are on their way by then.
+#[test]
+fn a_tree_whose_drop_a_copy_lacks_answers_rightly_or_corrupt_and_can_be_dropped_again() {
+    use Object::{Data, Descriptor, LevelsManifest, LogEnd, Manifest, Slot, Spans, StreamName, Watermark};
+    let writes =
+        [(Manifest, 0), (Manifest, 2), (Descriptor, 2)].map(|(object, earlier)| (object, false, earlier));
+    let deletes =
+        [Slot, Data, Watermark, LogEnd, StreamName, Spans, LevelsManifest].map(|object| (object, true, 0));
+    for (object, is_deleted, earlier) in writes.into_iter().chain(deletes) {
+        stories(0..2, |world| async move {
+            let (tree, mut pen) = built_trunk(&world, Settings::tiny()).await;
+            let cluster = &tree.cluster;
+            tree.grow_to(2).await;
+            let open = |node: Node| async move { node.open_named_stream("main", "a").await.map(drop) };
+            persist(|| cluster.call("query-0", open)).await.unwrap();
+            let mut other = pen_in(&tree, 1).await;
+            cluster.kill("compact-0");
+            other.tip = Some(pen.write(5).await);
+            other.write(5).await;
+            let (copy, seen) = (Backup::of(&tree), Arc::new(AtomicUsize::new(0)));
+            let held = world.store.trap_all(Mishap::SlowRequest, move |request| {
+                let is_chosen = request.concerns(object)
+                    && if is_deleted { request.verb == Verb::Delete } else { request.writes(object) };
+                is_chosen && seen.fetch_add(1, Relaxed) >= earlier
+            });
+            let drop_it = |node: Node| async move { node.drop_tree("main", None).await };
+            cluster.call("query-0", drop_it).await.unwrap();
+            cluster.restart("compact-0").await;
+            held.sprung().await;
+            wait(0.1).await;
+            cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+            copy.restore(&tree);
+            held.release();
+            wait(1.0).await;
+            *cluster.excuses_corrupt.lock() = true;
+            cluster.restart_all().await;
+
+            let described = persist(|| tree.describe("query-0")).await.map(drop);
+            let path = persist(|| tree.path("query-0", other.leaf())).await.map(drop);
+            for error in [described, path].into_iter().filter_map(Result::err) {
+                assert_eq!(error.code, Code::Corrupt, "{object:?}: {error}");
+            }
+            tree.drop_tree().await;
+            *cluster.excuses_corrupt.lock() = false;
+            wait(30.0).await;
+            let next = tree.create_again(1).await;
+            Pen::start(&next, 5).await;
+            assert_intact(&next).await;
+        });
+    }
 }
 
 fn with_replica() -> Settings {
@@ -312,6 +368,51 @@ fn an_owner_whose_record_a_restore_overtakes_puts_its_slot_back() {
     });
 }
 
+/// The next slot is on its way too, and lands behind the gap. It has a child of a node in another partition.
+#[test]
+fn an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_parent() {
+    for (owners, is_parent_lost) in [(1, false), (2, false), (1, true), (2, true)] {
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [owners, 1, 0], Settings::for_memory(256 << 20)).await;
+            tree.grow_to(2).await;
+            wait(2.0).await;
+            let (mut pen, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+            pen.write(1).await;
+            let (kept, copy) = (other.write(1).await, Backup::of(&tree));
+            let (lost, owner) = (other.write(1).await, pen.owner.clone());
+
+            let send = |ids| {
+                let (cluster, owner, batch) = (cluster.clone(), owner.clone(), tree.model.lock().batch(ids));
+                let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+                world.spawn(async move { cluster.call(&owner, append).await })
+            };
+            let record = hold(&world, &owner, |request| request.writes(Object::LogEnd));
+            send(pen.number(1));
+            record.sprung().await;
+            wait(0.1).await;
+            let slot = hold(&world, &owner, |request| request.writes(Object::Slot));
+            pen.tip = Some(if is_parent_lost { lost } else { kept });
+            send(pen.number(1));
+            slot.sprung().await;
+            wait(0.1).await;
+            copy.restore_unwitnessed(&tree);
+            [record, slot].iter().for_each(|trap| trap.release());
+            wait(2.0).await;
+            assert!(cluster.has_stopped(&owner));
+            cluster.restart_all().await;
+
+            if is_parent_lost {
+                assert!(cluster.repair("main").await.unwrap().problems[0].contains("/ends/0"));
+                let record = world.stored(Object::LogEnd).remove(0);
+                world.store.bucket.lock().delete(&record);
+                cluster.repair("main").await.unwrap();
+            }
+            let found = cluster.verify("main").await.unwrap();
+            assert_eq!((found.nodes, found.problems), (if is_parent_lost { 2 } else { 4 }, vec![]));
+        });
+    }
+}
+
 #[test]
 fn an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted() {
     story(|world| async move {
@@ -337,5 +438,80 @@ fn a_repair_leaves_the_record_of_a_lost_last_slot() {
         let last = world.commits().pop().unwrap();
         world.store.bucket.lock().delete(&last);
         assert!(cluster.repair("main").await.unwrap().problems[0].contains(&last));
+    });
+}
+
+/// Half of the nodes fork from the last that any writer has had acknowledged.
+async fn keep_forking(tree: &Tree, mut pen: Pen, last: &Cell<Option<NodeId>>) -> Result<()> {
+    loop {
+        if tree.dice().chance(0.5) {
+            pen.tip = last.get();
+        }
+        let ids = pen.number(1);
+        let batch = tree.model.lock().batch(ids);
+        tree.cluster
+            .call("query-0", |node| async move { node.append("main", batch).await.map(drop) })
+            .await?;
+        last.set(pen.tip);
+    }
+}
+
+/// Most need no repair. Whatever is on its way, the manual's remedy mends the others, and leaves no child without its parent.
+#[test]
+fn a_failover_by_a_moment_under_forking_writers_can_always_be_mended() {
+    stories(0..8, |world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(256 << 20)).await;
+        world.store.faults.lock().latency_ms = 60;
+        tree.grow_to(4).await;
+        wait(2.0).await;
+        let (last, mut writers) = (Cell::new(None), Vec::new());
+        for partition in [0, 1, 2, 3, 0, 1, 2, 3] {
+            writers.push(keep_forking(&tree, pen_in(&tree, partition).await, &last));
+        }
+        cluster.excuses_stops.store(true, Relaxed);
+        *cluster.excuses_corrupt.lock() = true;
+        let _refused = tokio::join!(biased; timeout(Duration::from_secs(12), join_all(writers)), async {
+            wait(3.0).await;
+            let copy = world.store.bucket.lock().clone();
+            sleep(world.dice.delay(300)).await;
+            world.note(format_args!("== the store goes back"));
+            *world.store.bucket.lock() = copy;
+            wait(5.0).await;
+        });
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        world.store.all_writes_landed().await;
+
+        let problems = cluster.repair("main").await.unwrap().problems;
+        for record in world.stored(Object::LogEnd) {
+            if problems.iter().any(|problem| problem.contains(&record)) {
+                world.store.bucket.lock().delete(&record);
+            }
+        }
+        assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]);
+    });
+}
+
+/// The copy has a merge's claim, and lacks its files.
+#[test]
+#[should_panic(expected = "is missing")] // A known issue.
+fn a_swap_that_a_restore_overtakes_publishes_no_file_that_the_copy_lacks() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], with_replica()).await;
+        let upload = hold(&world, "compact-0", |request| request.writes(Object::Data));
+        Pen::start(&tree, 5).await;
+        upload.sprung().await;
+        let (copy, seen) = (Backup::of(&tree), world.clone());
+        let swap = hold(&world, "compact-0", move |request| {
+            request.writes(Object::Manifest) && !seen.stored(Object::Data).is_empty()
+        });
+        upload.release();
+        swap.sprung().await;
+        cluster.kill("compact-0");
+        copy.restore_unwitnessed(&tree);
+        swap.release();
+        wait(1.0).await;
+        cluster.restart_all().await;
+        read_back(&tree).await;
+        assert_verified(&tree).await;
     });
 }
