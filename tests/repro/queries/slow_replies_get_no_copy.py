@@ -7,8 +7,6 @@ it ends, and cannot take it again. So if its one copy trickles too, it gets no o
 Expected: every path is answered within 15 s. --control slows no reply.
 """
 
-# Open: Once a slow read and its copy both trickle, no slow read of that node gets a copy, and queries take minutes.
-
 import http.server
 import random
 

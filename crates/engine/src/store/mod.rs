@@ -100,6 +100,11 @@ impl Store {
         self.0.traffic.until_it_has_room(Class::Lookup).await;
     }
 
+    /// Whether the replies that are arriving need the node's link for seconds.
+    pub fn is_link_behind(&self) -> bool {
+        self.0.traffic.inflow.is_behind()
+    }
+
     /// Reads an extent, which may pass the object's end, until `decode` accepts it.
     pub async fn read<T>(
         &self,

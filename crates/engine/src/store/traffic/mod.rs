@@ -11,15 +11,17 @@
 //! as long, since its failure would waste thousands that succeeded. A large commit that has met no failure goes
 //! on while the store answers other requests: its bytes are probably moving, and would only be sent again.
 //! It may be lost all the same, so it has one copy, which is begun afresh from time to time.
-//! A read goes on during the `arrival` of its body. Of those, one at a time has a copy, in case only its connection is slow.
+//! A read goes on during the `arrival` of its body. Its copies are `trials` of whether only its connection is slow.
 
 mod arrival;
 mod copies;
+mod inflow;
 mod link;
 mod pace;
 mod stalls;
 #[cfg(test)]
 mod tests;
+mod trials;
 mod window;
 
 use std::sync::atomic::AtomicUsize;
@@ -33,6 +35,7 @@ pub use copies::{has_lost_its_race, is_copy_of_slow_request};
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use inflow::Inflow;
 use link::{LARGE_WRITE_BYTES, Link, is_large_commit};
 use object_store::path::Path;
 use pace::Pacer;
@@ -41,6 +44,7 @@ use parking_lot::Mutex;
 use rootline_protocol::{Error, Result, Role};
 use stalls::Stalls;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use trials::{Trial, Trials};
 use window::{NARROWEST, Window};
 
 use super::replies::Throttling;
@@ -135,8 +139,8 @@ pub struct Traffic {
     lanes: [[Lane; 2]; CLASSES],
     links: [Link; 2],
     last_success: Mutex<Instant>,
-    /// Held by the one read that has a copy although its body is arriving.
-    second_connection: tokio::sync::Mutex<()>,
+    trials: Trials,
+    pub inflow: Inflow,
     places_when_crowded: AtomicUsize,
 }
 
@@ -176,7 +180,8 @@ impl Traffic {
             lanes,
             links: Default::default(),
             last_success: Instant::now().into(),
-            second_connection: Default::default(),
+            trials: Trials::default(),
+            inflow: Inflow::default(),
             places_when_crowded: CROWDED_PLACES.into(),
         }
     }
@@ -245,14 +250,17 @@ impl Traffic {
             let moving = moving.min(LONGEST_WITHOUT_COPY) * is_large_commit.into();
             spacing.max((DELAYS.end + 4 * transfer) * is_short.into()).max(moving)
         };
-        let (arrival, mut second_connection) = (Arrival::default(), None);
-        let start = |is_copy| {
+        let (mut arrival, mut trial) = (Arrival::new(&self.inflow), None::<Trial>);
+        let start = |is_copy, arrival: &Arrival| {
+            metrics.store_hedges.inc_by(u64::from(is_copy));
+            metrics.store_hedged_bytes.inc_by(bytes as u64 * u64::from(is_copy));
             written.inspect(|path| self.pacer.note_write(path));
             let began = Instant::now();
             let attempt = ARRIVAL.scope(arrival.clone(), IS_COPY.scope(is_copy, attempt()));
             abortable(attempt.map(move |result| (result, is_copy, began)))
         };
-        let (mut attempts, mut sent) = (FuturesUnordered::from_iter([start(false).0]), Instant::now());
+        let (mut attempts, mut sent) =
+            (FuturesUnordered::from_iter([start(false, &arrival).0]), Instant::now());
         let mut only_copy = None::<AbortHandle>;
         let (mut deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
         let at_least_speed = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND);
@@ -271,6 +279,9 @@ impl Traffic {
                         place.1.note_success(sent.elapsed(), began.elapsed());
                         if !is_noted {
                             copies.note_request(bytes, false);
+                        }
+                        if let Some(trial) = trial {
+                            trial.end_early(&arrival);
                         }
                         let on_the_link = if is_large_write { began.elapsed() } else { arrival.time() };
                         if !attempts.is_empty() && bytes < DROPPED_BYTES && on_the_link < STALL {
@@ -293,12 +304,15 @@ impl Traffic {
                         backoff = BACKOFFS.end.min(2 * backoff);
                     }
                 },
+                () = sleep_until(trial.as_ref().map_or(deadline, |trial| trial.ends)), if trial.is_some() => {
+                    trial.take().expect("the branch needs one").judge(&mut arrival);
+                }
                 () = sleep_until(next_attempt.min(deadline)) => {
                     if let Some(latest) = moves_until {
                         deadline = deadline.max(latest.min(*self.last_success.lock() + self.deadline));
                     }
                     let arrives_until = arrival.lasts_until();
-                    deadline = arrives_until.map_or(deadline, |until| deadline.max(until.min(sent + LONGEST_COMMIT)));
+                    deadline = arrives_until.map_or(deadline, |until| deadline.max(until.min(arrival.asked + LONGEST_COMMIT)));
                     if Instant::now() >= deadline {
                         place.1.note_end(sent.elapsed());
                         metrics.store_timeouts.inc();
@@ -319,20 +333,24 @@ impl Traffic {
                             timeout_at(deadline, self.pacer.wait_for_turn(path)).await.map_err(crowded)?;
                         }
                         sent = Instant::now();
-                        attempts.push(start(false).0);
+                        attempts.push(start(false, &arrival).0);
                     } else if Instant::now() < copy_due {
                         // Meanwhile its stalls have the node test the store.
                         next_attempt = if is_large_commit { copy_due.min(Instant::now() + DELAYS.end) } else { copy_due };
                         continue;
+                    } else if arrives_until.is_some() {
+                        let send = |beside: &Arrival| {
+                            let may_copy = link.has_room_for_copy(class, bytes) && copies.try_spend(bytes);
+                            let (copy, handle) = may_copy.then(|| start(true, beside))?;
+                            attempts.push(copy);
+                            Some(handle)
+                        };
+                        trial = trial.or_else(|| self.trials.begin(&arrival, send));
                     } else if link.has_room_for_copy(class, bytes)
-                        && (arrives_until.is_none()
-                            || self.second_connection.try_lock().map(|held| second_connection.replace(held)).is_ok())
                         && (is_large_commit && only_copy.is_some() && sent.elapsed() >= self.deadline / 2
                             || copies.try_spend(bytes))
                     {
-                        metrics.store_hedges.inc();
-                        metrics.store_hedged_bytes.inc_by(bytes as u64);
-                        let (copy, handle) = start(true);
+                        let (copy, handle) = start(true, &arrival);
                         attempts.push(copy);
                         only_copy.inspect(AbortHandle::abort);
                         only_copy = is_large_write.then_some(handle);

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::{GetResult, GetResultPayload, ObjectStoreExt};
 use parking_lot::Mutex;
 use rootline_protocol::Result;
 use tokio::time::{Instant, sleep, timeout};
@@ -373,4 +374,60 @@ async fn slow_keys_and_a_slow_store_hold_no_lookup_back() {
         let readers = [(0, usual), (1 << 20, usual)].into_iter().chain([(1 << 20, slow); 6]);
         assert!(timeout(Duration::from_secs(60), join_all(readers.map(keep_reading))).await.is_err());
     }
+}
+
+/// A reply's body, of which so many bytes come each tenth of a second.
+async fn download(bytes: usize, pace: usize) -> Attempt<()> {
+    let chunks = futures::stream::iter((0..bytes).step_by(pace)).then(move |at| async move {
+        sleep(Duration::from_millis(100)).await;
+        Ok(vec![0; pace.min(bytes - at)].into())
+    });
+    let (store, path) = (InMemory::new(), Path::from("a"));
+    store.put(&path, vec![0; bytes].into()).await?;
+    let reply = GetResult { payload: GetResultPayload::Stream(chunks.boxed()), ..store.get(&path).await? };
+    Ok(super::watched(reply).bytes().await.map(drop)?)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_on_a_slow_connection_gets_copies_until_one_is_on_a_sound_one() {
+    // The second size takes a sound connection longer than a trial lasts.
+    for (bytes, readers) in [(50 << 10, 50), (500 << 10, 4)] {
+        let node = traffic(false);
+        let hopeless = node.run(Request { bytes, ..READ }, || download(bytes, 100));
+        let read = async |slow_attempts: usize| {
+            let sent = Mutex::new(0);
+            let attempt = || {
+                *sent.lock() += 1;
+                download(bytes, if *sent.lock() <= slow_attempts { 100 } else { 50 << 10 })
+            };
+            node.run(Request { bytes, ..READ }, attempt).await.unwrap();
+        };
+        let began = Instant::now();
+        tokio::select! {
+            biased;
+            _ = hopeless => panic!("it needs a minute"),
+            _ = join_all((0..readers).map(|reader| read(1 + reader % 2))) => {}
+        }
+        assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_link_is_behind_while_replies_need_it_for_seconds_and_not_for_a_slow_store() {
+    for (latency_s, pace, is_behind) in [(0, 10 << 10, true), (0, 60 << 10, false), (5, 1 << 20, false)] {
+        let (node, bytes) = (traffic(false), 1 << 20);
+        let attempt = || sleep(Duration::from_secs(latency_s)).then(move |()| download(bytes, pace));
+        let look = sleep(Duration::from_millis(1500)).map(|()| node.inflow.is_behind());
+        assert_eq!(tokio::join!(node.run(Request { bytes, ..READ }, attempt), look), (Ok(()), is_behind));
+        sleep(Duration::from_secs(3)).await;
+        assert!(!node.inflow.is_behind());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_body_always_breaks_off_is_given_up() {
+    let (node, bytes) = (traffic(false), 100 << 10);
+    let attempt = || download(bytes, 1 << 10).map(|_| Attempt::<()>::Err("the connection was reset".into()));
+    let read = timeout(Duration::from_secs(300), node.run(Request { bytes, ..READ }, attempt));
+    assert!(read.await.expect("it goes on for ever").is_err());
 }
