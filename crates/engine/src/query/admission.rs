@@ -3,7 +3,7 @@
 //! A query learns what it costs only as it runs. So it starts at once, and while it stays light it waits for
 //! nothing: the server's cap on queries in flight bounds those. Once it proves heavy it needs a place in a
 //! [`Lane`], and waits for one. Its [`Standing`] says whether it is refused meanwhile, having done little. With a
-//! place it never is, so a full node finishes as much as a busy one.
+//! place it never is, but for a slow link, so a full node finishes as much as a busy one.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -184,7 +184,7 @@ mod tests {
             Ok(())
         };
         let began = Instant::now();
-        let outcome = caller.asks(began, in_time(&Arc::new(Semaphore::new(1)), query)).await;
+        let outcome = caller.asks(began, in_time(query)).await;
         (outcome.err().map(|error| error.code), began.elapsed())
     }
 
@@ -199,7 +199,7 @@ mod tests {
         first.work(LIGHT_WORK_BYTES + 1).await;
         second.hold(LIGHT_MEMORY_BYTES + 1).await;
 
-        let (began, turn) = (Instant::now(), Arc::new(Semaphore::new(1)));
+        let began = Instant::now();
         first.work(1 << 40).await;
         let light = || async {
             let light = lane.admission();
@@ -209,7 +209,7 @@ mod tests {
             light.work(1).await;
             Ok(())
         };
-        assert_eq!(in_time(&turn, light).await.unwrap_err().code, Code::Overloaded);
+        assert_eq!(in_time(light).await.unwrap_err().code, Code::Overloaded);
         assert_eq!(began.elapsed(), PATIENCE);
 
         let wait = async |bytes| {
@@ -218,9 +218,9 @@ mod tests {
             admission.wait_for("replies", sleep(LONG)).await;
             Ok(())
         };
-        assert!(in_time(&turn, || wait(0)).await.is_err());
+        assert!(in_time(|| wait(0)).await.is_err());
         drop(second);
-        assert!(in_time(&turn, || wait(1 << 20)).await.is_ok());
+        assert!(in_time(|| wait(1 << 20)).await.is_ok());
 
         let late = lane.admission();
         first.outgrow().await;
@@ -250,13 +250,13 @@ mod tests {
         let ends = join_all(callers.map(|caller| ask(&lane, caller, [NOW, LONG]))).await;
         assert_eq!(ends, [&[(None, LONG); 18][..], &[REFUSED; 22], &[(None, LONG)]].concat());
 
-        let (began, turn) = (Instant::now(), Arc::new(Semaphore::new(1)));
+        let began = Instant::now();
         let light = || async {
             let light = lane.admission();
             light.queue_for("scans", async {}).await;
             light.queue_for("scans", pending::<Result<()>>()).await
         };
-        assert!(in_time(&turn, light).await.is_err());
+        assert!(in_time(light).await.is_err());
         assert_eq!(began.elapsed(), PATIENCE);
     }
 

@@ -8,7 +8,7 @@
 //! The questions `across` a tree scan a snapshot of it.
 //!
 //! Heavy queries of every sort pass `admission` to one of two sets of `pools`, and take the memory for their reads through `read_ahead`.
-//! Their `standing` says when they are refused.
+//! On a slow link scans take `link_turns`. A query's `standing` says when it is refused.
 
 pub mod across;
 mod admission;
@@ -18,6 +18,7 @@ mod block;
 pub mod describe;
 pub mod keys;
 pub mod kinds;
+mod link_turns;
 mod load;
 mod matcher;
 mod part;
@@ -43,8 +44,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 pub use path::PathReply;
 use rootline_protocol::{Code, Error, EventFilter, Result};
-use tokio::sync::Semaphore;
 
+use self::link_turns::LinkTurns;
 use self::pools::Pools;
 use crate::base::{Budget, Overdue, Runtime, Shares};
 use crate::levels::Spans;
@@ -67,7 +68,7 @@ pub struct Queries {
     /// How much of one reply may be in segments, which it holds outside the budgets.
     segment_bytes: usize,
     surveys: across::Surveys,
-    large_answer_turn: Arc<Semaphore>,
+    link_turns: LinkTurns,
     deadline: Duration,
 }
 
@@ -82,14 +83,14 @@ impl Queries {
             lent: Arc::new(Budget::new(shares.replies * 10 / 100)),
             segment_bytes: shares.replies as usize / 256,
             surveys: across::Surveys::new(shares.surveys),
-            large_answer_turn: Arc::new(Semaphore::new(1)),
+            link_turns: LinkTurns::new(storage.store.clone()),
             deadline: storage.settings.query_deadline,
         })
     }
 
     /// Every query runs through this, which refuses it if there is no room or no more time for it.
     pub(crate) async fn run<'a, T>(&self, query: impl Fn() -> BoxFuture<'a, Result<T>>) -> Result<T> {
-        let answer = standing::in_time(&self.large_answer_turn, query);
+        let answer = standing::in_time(query);
         self.runtime.within(self.deadline, answer).await.map_err(|overdue| match overdue {
             Overdue::HeldUp => Error::overloaded("the query is taking too long"),
             Overdue::ByItself => Code::TooLarge.error(format!(

@@ -1,21 +1,21 @@
 //! Refuses a query within 2 s of its start, or never.
 //!
 //! No part of a query refuses it for a wait. It is judged once, when it is [`PATIENCE`] old, and is refused if it is
-//! still waiting to be admitted. One that is only slow may yet prove heavy, and must then wait for as long as that takes.
+//! still waiting to be admitted, or has no turn on a slow link. One that is only slow may yet prove heavy, and must then wait for as long as that takes.
 //! So that these do not pile up, it too is refused if its caller has many such **late** ones already. While the lane has
 //! room, only those count that have come to wait, so a slow store alone refuses none.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::pending;
+use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::admission::{Lane, no_room};
+use super::link_turns::{LinkTurns, LinkUse};
 use super::places::Place;
 use crate::base::{Caller, may_be_refused};
 
@@ -23,6 +23,7 @@ use crate::base::{Caller, may_be_refused};
 pub const PATIENCE: Duration = Duration::from_millis(1500);
 /// A shorter wait is no sign of a full node.
 const LEAST_WAIT: Duration = Duration::from_millis(200);
+const LINK: &str = "scans on its link to the object store";
 
 tokio::task_local! {
     static STANDING: Arc<Standing>;
@@ -35,8 +36,9 @@ pub struct Standing {
     lane: OnceLock<Arc<Lane>>,
     admitted: SetOnce<()>,
     waits: watch::Sender<Option<Waits>>,
-    /// Its answer has found no room among the others.
-    is_crowded_out: AtomicBool,
+    link: OnceLock<LinkUse>,
+    /// The turn that its answer needs, having found no room among the others.
+    crowded_out: Mutex<Option<Arc<Semaphore>>>,
     large_answer_turn: OnceLock<OwnedSemaphorePermit>,
 }
 
@@ -51,24 +53,19 @@ struct Waits {
 pub struct Waiting<'a>(&'a Standing);
 
 /// Runs a query, unless it is refused in time. If its answer finds no room when that time has passed, it starts again
-/// with the `large_answer_turn`. It cannot wait where it is, since it holds what the others need to finish.
-pub async fn in_time<T, F: Future<Output = Result<T>>>(
-    large_answer_turn: &Arc<Semaphore>,
-    query: impl Fn() -> F,
-) -> Result<T> {
+/// with a turn for large answers. It cannot wait where it is, since it holds what the others need to finish.
+pub async fn in_time<T, F: Future<Output = Result<T>>>(query: impl Fn() -> F) -> Result<T> {
     let standing = Standing::new();
     let attempts = async {
         loop {
             let outcome = query().await;
-            if outcome.is_ok()
-                || !standing.is_crowded_out.swap(false, Relaxed)
-                || may_be_refused(standing.began)
-            {
+            let needed = standing.crowded_out.lock().take();
+            let Some(turn) = needed.filter(|_| outcome.is_err() && !may_be_refused(standing.began)) else {
                 return outcome;
-            }
+            };
             if !standing.has_large_answer_turn() {
                 let _waiting = standing.wait("large answers");
-                let turn = large_answer_turn.clone().acquire_owned().await.expect("it is never closed");
+                let turn = turn.acquire_owned().await.expect("it is never closed");
                 standing.large_answer_turn.get_or_init(|| turn);
             }
         }
@@ -89,7 +86,8 @@ impl Standing {
             lane: OnceLock::new(),
             admitted: SetOnce::new(),
             waits: watch::Sender::new(None),
-            is_crowded_out: false.into(),
+            link: OnceLock::new(),
+            crowded_out: Mutex::default(),
             large_answer_turn: OnceLock::new(),
         })
     }
@@ -99,6 +97,22 @@ impl Standing {
         let standing = STANDING.try_get().unwrap_or_else(|_| Standing::new());
         standing.lane.get_or_init(|| lane.clone());
         standing
+    }
+
+    pub fn share_link(&self, turns: &LinkTurns) {
+        self.link.get_or_init(|| turns.join(self.caller));
+    }
+
+    /// To be called before a scan reads this many more bytes.
+    pub fn use_link(&self, bytes: usize) -> Result<()> {
+        self.unless_link_refuses(|link| link.may_read(bytes))
+    }
+
+    fn unless_link_refuses(&self, allows: impl FnOnce(&LinkUse) -> bool) -> Result<()> {
+        match self.link.get().is_none_or(allows) || !may_be_refused(self.began) {
+            true => Ok(()),
+            false => Err(no_room(LINK)),
+        }
     }
 
     pub fn never_refuse(&self) {
@@ -118,8 +132,8 @@ impl Standing {
     }
 
     /// The error with which to end this attempt.
-    pub fn crowded_out(&self) -> Error {
-        self.is_crowded_out.store(true, Relaxed);
+    pub fn crowded_out(&self, turn: &Arc<Semaphore>) -> Error {
+        *self.crowded_out.lock() = Some(turn.clone());
         no_room("large answers")
     }
 
@@ -144,6 +158,7 @@ impl Standing {
 
     /// Gives its place among the late ones, if it counts as one from now on.
     fn verdict(&self) -> Result<Option<Place>> {
+        self.unless_link_refuses(LinkUse::may_go_on)?;
         let Some(lane) = self.lane.get().filter(|_| !self.admitted.initialized()) else { return Ok(None) };
         let lacks =
             self.waits.borrow().filter(|waits| waits.since.elapsed() >= LEAST_WAIT).map(|waits| waits.what);
@@ -181,10 +196,10 @@ async fn an_answer_that_finds_no_room_is_refused_in_time_or_made_again_in_its_tu
             admission.hold(usize::MAX).await;
             sleep(Duration::from_secs(seconds)).await;
             let standing = &admission.standing;
-            if standing.has_large_answer_turn() { Ok(()) } else { Err(standing.crowded_out()) }
+            if standing.has_large_answer_turn() { Ok(()) } else { Err(standing.crowded_out(&turn)) }
         };
         let began = Instant::now();
-        (in_time(&turn, query).await.is_ok(), began.elapsed().as_secs())
+        (in_time(query).await.is_ok(), began.elapsed().as_secs())
     };
     assert_eq!(tokio::join!(biased; ask(1), ask(3), ask(4)), ((false, 1), (true, 6), (true, 10)));
 }

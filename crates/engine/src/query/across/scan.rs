@@ -155,7 +155,9 @@ impl Scan {
         if blocks.wanted.first().is_none_or(|(_, ids)| ids.start >= self.end.load(Relaxed)) {
             return Ok(Vec::new());
         }
-        self.survey.admission.work(excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes)).await;
+        let bytes = excerpts.as_deref().map_or(blocks.head_bytes(), excerpt_bytes);
+        self.survey.admission.work(bytes).await;
+        self.survey.admission.standing.use_link(bytes)?;
         if let Some(excerpts) = excerpts {
             let (kinds, extents): (Vec<_>, _) = excerpts.into_iter().unzip();
             match blocks.frames(extents).await {
@@ -282,6 +284,7 @@ impl Scan {
             _ => [None, None],
         };
         let extents = heads.iter().flat_map(frames_of).flatten().sorted().dedup().collect_vec();
+        self.survey.admission.standing.use_link(extents.iter().map(|extent| extent.len as usize).sum())?;
         let frames = match blocks.frames(extents.clone()).await {
             Err(Fault::Other(error)) => return Err(error),
             frames => frames.unwrap_or_default(),

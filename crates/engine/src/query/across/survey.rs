@@ -34,17 +34,31 @@ const PATH_BYTES: usize = 24 << 10;
 const MOST_PATHS: usize = 256;
 
 pub struct Surveys {
-    /// For what grows with an answer. Nobody waits for it, and one more answer may be made outside it.
-    kept: Budget,
+    whole: Answers,
+    /// A stream holds these for as long as its client reads.
+    streamed: Answers,
     /// For what questions have looked up. Those that find no room do without.
     recalled: Budget,
+}
+
+/// The memory for what grows with an answer.
+struct Answers {
+    /// Nobody waits for it.
+    kept: Budget,
+    /// With this, one more answer may be made outside it.
+    turn: Arc<Semaphore>,
 }
 
 impl Surveys {
     pub fn new(bytes: u64) -> Self {
         let percent = |percent| bytes * percent / 100;
-        Surveys {
+        let answers = || Answers {
             kept: Budget::new(percent(35).max(LEAST_KEPT_BYTES)),
+            turn: Arc::new(Semaphore::new(1)),
+        };
+        Surveys {
+            whole: answers(),
+            streamed: answers(),
             recalled: Budget::new(percent(5).max(2 * RECALL_BYTES)),
         }
     }
@@ -98,6 +112,9 @@ impl Survey {
         let (lane, reads) =
             if is_stream { (&pools.streams, &pools.streaming) } else { (&pools.scans, &pools.loading) };
         let admission = Arc::new(lane.admission());
+        if !is_stream {
+            admission.standing.share_link(&queries.link_turns);
+        }
         let paths_at_once = (admission.most_bytes() / PATH_BYTES).min(MOST_PATHS);
         Arc::new(Survey {
             read_ahead: ReadAhead::new(reads),
@@ -148,7 +165,7 @@ impl Survey {
 
     /// Accounts for more memory that the question keeps to its end. `cure` says how to ask for less.
     pub fn keep(&self, bytes: usize, cure: &str) -> Result<()> {
-        let (budget, mut kept) = (&self.queries.surveys.kept, self.kept.lock());
+        let (Answers { kept: budget, turn }, mut kept) = (self.answers(), self.kept.lock());
         if (kept.0 + bytes) as u64 > budget.bytes() {
             let most = budget.bytes() >> 20;
             return Err(Code::TooLarge.error(format!("the answer needs over this node's {most} MiB; {cure}")));
@@ -160,15 +177,19 @@ impl Survey {
                 self.censuses.lock().clear();
                 reserve()
             });
-            kept.1.push(more.ok_or_else(|| self.admission.standing.crowded_out())?);
+            kept.1.push(more.ok_or_else(|| self.admission.standing.crowded_out(turn))?);
         }
         kept.0 += bytes;
         Ok(())
     }
 
+    fn answers(&self) -> &Answers {
+        if self.is_stream { &self.queries.surveys.streamed } else { &self.queries.surveys.whole }
+    }
+
     /// Memory that no answer needs just now. It does not count towards this one's limit.
     pub fn spare_memory(&self, bytes: usize) -> Option<Reservation> {
-        let budget = &self.queries.surveys.kept;
+        let budget = &self.answers().kept;
         budget.try_reserve(bytes as u64).filter(|_| bytes as u64 <= budget.bytes())
     }
 
@@ -220,5 +241,41 @@ impl Survey {
         let kinds: BTreeSet<_> = named.into_iter().flatten().flatten().cloned().collect();
         unknown_in(&self.queries, &self.pools, &self.admission, &self.tree, views, &kinds, &Trace::default())
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use rootline_protocol::Role;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::base::{Settings, testing};
+    use crate::catalog::{Catalog, lifecycle};
+    use crate::lsm::Storage;
+
+    #[tokio::test(start_paused = true)]
+    async fn large_streams_that_wait_for_their_clients_keep_no_other_answer_from_its_memory() {
+        let (environment, settings) = (testing::environment(Arc::new(InMemory::new()), 1), Settings::tiny());
+        let (shares, storage) =
+            (settings.shares(Role::Query), Storage::new(&environment, settings, Role::Query));
+        lifecycle::create(&storage, "t", None, 1).await.unwrap();
+        let queries = Queries::new(&storage, &shares);
+        let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
+        let largest_answer = async |is_stream, seconds| {
+            let query = || async {
+                let survey = Survey::begin(&queries, tree.clone(), &EventFilter::default(), is_stream);
+                sleep(Duration::from_secs(seconds)).await;
+                survey.keep(survey.answers().kept.bytes() as usize, "").map(|()| survey)
+            };
+            queries.run(|| query().boxed()).await
+        };
+        let streams = [largest_answer(true, 0).await.unwrap(), largest_answer(true, 2).await.unwrap()];
+        assert!(streams[1].admission.standing.has_large_answer_turn());
+        let _early = largest_answer(false, 0).await.unwrap();
+        let _late = largest_answer(false, 2).await.unwrap();
     }
 }
