@@ -11,6 +11,8 @@ And the early refusal at the door went by all that waited, although callers take
 **Fix.** A forwarded command names its caller and its age in the call's query string, which 0.5.0 passes over. The owner's door allows it only what is left of the wait. An append that is
 over 1.75 s old is not refused at the door, for memory, or for being early, but waits. One of a few callers that has no other append waiting is not refused early.
 
+That query string [was at first never sent](bug-forwarded-age-is-never-sent.md).
+
 **A wrong guess.** Waiting for the one budget would have been simpler. But a node holds it while it forwards, so two nodes that forward to each other could wait until their deadlines. Owners wait for a budget of their own.
 
 **Cost.** An eighth more memory for appends, which is 2% of `--memory`, or one batch. An append that is forwarded after a long wait is refused sooner.

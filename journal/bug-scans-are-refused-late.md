@@ -22,6 +22,11 @@ if the judgement itself was late. On a starved node half of the callers then had
 **What is left.** A node without CPU is late to accept a call, to judge it or to send the reply. Queries that are all slow while the lane has room, and then all prove heavy, all wait. A query still gets a late 429 when the store's queue is too long for its reads,
 when slow clients hold so many finished replies that its own finds no room, and at its deadline.
 
+**A late query's wait** has no bound but its deadline, and that is meant: any earlier end would be a late refusal. Those ahead of it end by their own deadlines, or when their clients have read.
+
+**The memory.** In the recorder's `overload` scenario a debug build's query nodes peaked at 296 MiB of 256. Of that 53 MiB were pages of the program's file, and at most 218 MiB were seen to be anonymous.
+A peak of 330 MiB, seen once before, did not recur.
+
 **Tests.** `queries_that_prove_heavy_late_are_answered_or_refused_in_time_and_do_not_pile_up`, `an_answer_that_finds_no_room_is_refused_in_time_or_made_again_in_its_turn`, the recorder's `overload` scenario, and by hand the script `scans_refused_late`.
 With a load of 45 to 80 on 32 cores that script passed two runs of five. The others had 1, 13 and 115 late refusals. In the first two of those, the latest took 2.14 s, and the node's I/O threads waited
 for a core three to seven times as long as they ran.

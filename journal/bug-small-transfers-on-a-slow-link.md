@@ -20,17 +20,4 @@ The rules for slow links began at 64 KiB. A smaller transfer counted as lost whe
 
 **Test.** `a_commit_that_needs_the_link_for_longer_than_the_stores_deadline_is_saved`, `reads_that_need_the_link_for_longer_than_the_stores_deadline_are_answered_and_waste_little`, and the seeds.
 
-## Still open: forwarded appends
-
-A node forwards all its clients' batches at once. If together they need the link for longer than an append's 28 s, all are given up and sent again, and a stream's small batches overtake its large ones and get `sequence_gap`. In seeds 1000000810447, 1000000811520, 1000000811563 and 1000000811691, the distinct batches were 0.6 to 1.4 MB and the links carried 1.5 to 2.4 MB of them. A link carries 1.8 MB in the 90 s, so the test is not wrong. Which of these seeds fail changes with the engine's timing.
-
-Two designs were considered, and neither was built. A width for forwards, like that for commits, needs to tell a slow link from a slow commit, and the reply shows only their sum: it would cut a slow store's appends to one at a time. Compressed batches need a new message between nodes, and help only with data that compresses. The cure is a transport that reports when a call's body has left.
-
-`forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_saved` is expected to fail.
-
-## Still open: scans
-
-A node begins as many searches as it has memory and cores for, whatever its link. They share the link evenly, so all may outlast their clients where each alone would not. Seed 1000000812111 ends so under some timings. No fix was tried.
-`searches_that_share_a_slow_link_are_answered_in_turn` is expected to fail.
-
-The twelve seeds with links of 20 kB a second are not in `failed-seeds.txt`, since any of them may meet one of these two causes.
+Forwarded appends and scans failed on such links for [causes of their own](bug-all-begun-at-once-on-a-slow-link.md), and the one copy [proved too few](bug-slow-replies-get-no-copy.md).

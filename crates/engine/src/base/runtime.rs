@@ -14,7 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rootline_protocol::{Error, Result};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 
 use super::clock::Clock;
 use super::metrics::Metrics;
@@ -37,7 +37,9 @@ pub trait Peers: Send + Sync {
     /// Delivers `request` to [`crate::Node::answer_peer`] at `url`. A transport failure is `unavailable`.
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes>;
     /// The same for a client's command, of which there may be too many. They must not keep out the others.
-    async fn forward(&self, url: &str, request: Bytes) -> Result<Bytes> {
+    /// `on_its_way` is dropped once the request is known to have arrived.
+    async fn forward(&self, url: &str, request: Bytes, on_its_way: oneshot::Sender<()>) -> Result<Bytes> {
+        drop(on_its_way);
         self.call(url, request).await
     }
     /// The same for the small calls that show who is alive, which must not wait behind the others.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::forwards::Forwards;
 use super::messages::Liveness;
 use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT};
 use super::{Address, Call, Reply, Request, Roster};
@@ -35,6 +36,7 @@ pub struct Messenger(Arc<Inner>);
 
 struct Inner {
     peers: Arc<dyn Peers>,
+    forwards: Forwards,
     runtime: Runtime,
     me: Member,
     roster: Arc<Mutex<Arc<Roster>>>,
@@ -73,6 +75,7 @@ impl Messenger {
     ) -> Self {
         Messenger(Arc::new(Inner {
             peers,
+            forwards: Forwards::default(),
             runtime,
             me,
             roster,
@@ -165,7 +168,7 @@ impl Messenger {
             Way::Direct | Way::None => (url, call),
         };
         let call = match urgency {
-            Urgency::Forwarded => self.0.peers.forward(first_stop, call),
+            Urgency::Forwarded => self.0.forwards.send(&*self.0.peers, first_stop, call).boxed(),
             Urgency::Usual => self.0.peers.call(first_stop, call),
             Urgency::Liveness => self.0.peers.call_urgently(first_stop, call),
             Urgency::Afresh => self.0.peers.call_afresh(first_stop, call),

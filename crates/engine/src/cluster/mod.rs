@@ -11,7 +11,7 @@
 //! One member is the `coordinator`. It takes each member's `pulse`, suspends those whose `health` is worse than
 //! their peers', and moves partitions to `balance` their `load`. If it fails, the others hold an `election`.
 //! `membership` runs all this in one node, and `roster` turns the result into a node for each partition.
-//! The `messenger` carries the other `messages`, round a broken link if need be. The `gate` keeps other
+//! The `messenger` carries the other `messages`, round a broken link if need be, and paces `forwards`. The `gate` keeps other
 //! clusters' nodes out.
 //!
 //! A node only ever measures time on its own clock.
@@ -19,6 +19,7 @@
 mod balance;
 mod coordinator;
 mod election;
+mod forwards;
 mod gate;
 mod health;
 mod load;
@@ -30,6 +31,7 @@ mod roster;
 mod timing;
 mod upgrade;
 
+pub use forwards::LARGE_FORWARD_BYTES;
 pub use membership::Membership;
 pub use messages::{Address, Call, Command, Nudge, Reply, Request, SlotStart, Tail};
 use messenger::Messenger;

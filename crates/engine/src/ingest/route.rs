@@ -7,7 +7,7 @@ use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, timeout};
 
 use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of};
-use crate::base::{Backoff, Caller};
+use crate::base::{Backoff, Caller, may_be_refused};
 use crate::catalog::Tree;
 use crate::cluster::{Command, Reply, Request, Roster};
 use crate::format::roster::Member;
@@ -64,7 +64,7 @@ impl Ingest {
         let (value, incarnation) = if self.membership.is_me(Some(owner)) {
             (self.execute(tree.clone(), command.clone()).await?, tree.id)
         } else {
-            Box::pin(self.forward(tree, owner, command)).await?
+            Box::pin(again_if_refused_late(|| self.forward(tree, owner, command))).await?
         };
         Ok(Routed { value, owner: owner.url.clone(), tree: incarnation })
     }
@@ -105,7 +105,32 @@ impl Ingest {
     }
 }
 
+/// The owner is told a command's age, but cannot know the time of the way there and back. If that has made its refusal
+/// late, it is asked again, and then lets the command wait.
+async fn again_if_refused_late<T, F: Future<Output = Result<T>>>(forward: impl Fn() -> F) -> Result<T> {
+    let since = Caller::asking().1;
+    let was_young = may_be_refused(since);
+    match forward().await {
+        Err(error) if error.code == Code::Overloaded && was_young && !may_be_refused(since) => {}
+        outcome => return outcome,
+    }
+    forward().await
+}
+
 /// What a command counts for when partitions are spread by load.
 pub(super) fn work(command: &Command) -> u64 {
     (COMMAND_WORK + if let Command::Append(batch) = command { build::work_bytes(batch) } else { 0 }) as u64
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_owner_that_is_far_away_refuses_in_time_or_not_at_all() {
+    for (way_ms, is_refused) in [(100, true), (3000, false)] {
+        let since = Instant::now();
+        let forward = || async {
+            let looks_young = may_be_refused(since);
+            tokio::time::sleep(Duration::from_millis(way_ms)).await;
+            if looks_young { Err(Error::overloaded("full")) } else { Ok(()) }
+        };
+        assert_eq!(Caller::default().asks(since, again_if_refused_late(forward)).await.is_err(), is_refused);
+    }
 }

@@ -1,10 +1,13 @@
 //! Calls about this node and its cluster.
 
+use std::convert::Infallible;
+
 use axum::Json;
 use axum::body::Body;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::IntoResponse;
-use bytes::Bytes;
+use futures::FutureExt;
+use rootline_engine::LARGE_FORWARD_BYTES;
 use rootline_protocol::{ClusterStatus, Code, query_string};
 
 use super::call::Call;
@@ -47,14 +50,23 @@ pub async fn cluster_status(call: Call) -> Reply<Json<ClusterStatus>> {
     Ok(Json(node.cluster_status()))
 }
 
-pub async fn answer_peer(call: Call, body: Body) -> Reply<Bytes> {
-    let node = call.node(Right::Cluster)?;
+pub async fn answer_peer(call: Call, body: Body) -> Reply<Body> {
+    let node = call.node(Right::Cluster)?.clone();
     let (sender, since) = forwarded::sender(call.query());
-    let (request, _permit) = call.app.bodies.receive_peer_call(body).await?;
+    let (request, permit) = call.app.bodies.receive_peer_call(body).await?;
     let bytes = request.len();
-    let turn = async {
-        call.take_place(caller("forwarded", "forwarded"))?;
-        call.app.bodies.wait_for_cpu(sender, since, bytes).await
+    // The reply's head tells the sender of a batch that it has arrived. Senders that say nothing of it do not look.
+    let begins_at_once = bytes >= LARGE_FORWARD_BYTES && !call.query().is_empty();
+    let answer = async move {
+        let _held = permit;
+        let turn = async {
+            call.take_place(caller("forwarded", "forwarded"))?;
+            call.app.bodies.wait_for_cpu(sender, since, bytes).await
+        };
+        sender.asks(since, node.answer_peer_in_turn(request, turn)).await
     };
-    Ok(sender.asks(since, node.answer_peer_in_turn(request, turn)).await)
+    Ok(match begins_at_once {
+        true => Body::from_stream(answer.map(Ok::<_, Infallible>).into_stream()),
+        false => answer.await.into(),
+    })
 }

@@ -15,6 +15,7 @@ use hyper::{Request, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::rustls::ClientConfig;
 use tokio_util::task::AbortOnDropHandle;
@@ -57,15 +58,18 @@ impl Lines {
     }
 
     /// A call that is given up closes its connection.
+    /// `until_head` is dropped when the reply begins.
     pub async fn post(
         &self,
         url: Uri,
         bearer: Option<String>,
         body: Bytes,
+        until_head: Option<oneshot::Sender<()>>,
     ) -> anyhow::Result<(StatusCode, Bytes)> {
+        let target = url.path_and_query().context("its URL has no path")?.as_str();
         let (scheme, host) = url.scheme().zip(url.authority()).context("its URL has no host")?;
         let (node, mut head) =
-            (format!("{scheme}://{host}"), Request::post(url.path()).header(HOST, host.as_str()));
+            (format!("{scheme}://{host}"), Request::post(target).header(HOST, host.as_str()));
         if let Some(bearer) = bearer {
             head = head.header(AUTHORIZATION, format!("Bearer {bearer}"));
         }
@@ -79,6 +83,7 @@ impl Lines {
             _ = line.sender.ready().await;
             match line.sender.try_send_request(request).await {
                 Ok(reply) => {
+                    drop(until_head);
                     let (status, body) = (reply.status(), reply.collect().await?.to_bytes());
                     if self.most > 0 {
                         self.idle.lock().entry(node).or_default().push_back((Instant::now(), line));
@@ -132,7 +137,8 @@ mod tests {
             let router = axum::Router::new().route("/", axum::routing::post(async |body: Bytes| body));
             tokio::spawn(axum::serve(listener, router).into_future());
             for _burst in 0..3 {
-                let replies = join_all((0..8).map(|n| lines.post(url.clone(), None, vec![n].into()))).await;
+                let replies =
+                    join_all((0..8).map(|n| lines.post(url.clone(), None, vec![n].into(), None))).await;
                 assert!((0..).zip(replies).all(|(n, reply)| reply.unwrap().1 == vec![n]));
                 assert_eq!(Arc::strong_count(&lines.open) - 1, 8);
             }
@@ -153,7 +159,7 @@ mod tests {
             socket
         };
         let _unread = tokio::select! {
-            _ = lines.post(url, None, body.clone()) => panic!("nobody has answered"),
+            _ = lines.post(url, None, body.clone(), None) => panic!("nobody has answered"),
             socket = under_way => socket,
         };
         let freed = async {

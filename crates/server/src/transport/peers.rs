@@ -42,7 +42,8 @@ const SMALL_BYTES: usize = 64 << 10;
 static FAILURES: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 
 enum Sort {
-    Usual,
+    /// It may have something to drop once the reply begins.
+    Usual(Option<oneshot::Sender<()>>),
     /// With lines of their own, they always find one that is open.
     Urgent,
     Afresh,
@@ -105,7 +106,7 @@ impl HttpPeers {
     /// The body of a node's prompt 200 to a small call.
     pub async fn ask(&self, url: &str, route: &str, body: Bytes) -> Option<Bytes> {
         let _file = self.forwards.admit(caller(url, url), 1).ok()?;
-        let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, body, Sort::Usual)).await;
+        let reply = timeout(2 * CONNECT_TIMEOUT, self.post(url, route, body, Sort::Usual(None))).await;
         reply.ok()?.ok().and_then(|(status, body)| (status == StatusCode::OK).then_some(body))
     }
 
@@ -122,8 +123,13 @@ impl HttpPeers {
             self.allow_plaintext || !is_exposed(&route),
             "it has no TLS, and this node was started without --allow-plaintext"
         );
-        let (lines, pass) = (self.lines.read()[sort as usize].clone(), self.tokens.read().pass_for(url));
-        lines.post(route.as_str().parse()?, pass, body).await
+        let (lines, until_head) = match sort {
+            Sort::Usual(until_head) => (0, until_head),
+            Sort::Urgent => (1, None),
+            Sort::Afresh => (2, None),
+        };
+        let (lines, pass) = (self.lines.read()[lines].clone(), self.tokens.read().pass_for(url));
+        lines.post(route.as_str().parse()?, pass, body, until_head).await
     }
 
     fn ports_for(&self, url: &str) -> Arc<Semaphore> {
@@ -162,6 +168,7 @@ impl HttpPeers {
         url: &str,
         route: String,
         request: Bytes,
+        until_head: Option<oneshot::Sender<()>>,
     ) -> Result<Bytes> {
         let crowded = || Error::overloaded(format!("too many calls to the node at {url} are unanswered"));
         let port = self.ports_for(url).try_acquire_owned().map_err(|_| crowded())?;
@@ -174,7 +181,7 @@ impl HttpPeers {
                 sleep(lingering).await;
             };
             tokio::select! {
-                answer = Box::pin(peers.exchange(&url, &route, request, Sort::Usual)) => return drop(sender.send(answer)),
+                answer = Box::pin(peers.exchange(&url, &route, request, Sort::Usual(until_head))) => return drop(sender.send(answer)),
                 () = given_up => {}
             }
             drop(file);
@@ -188,12 +195,12 @@ impl HttpPeers {
 #[async_trait]
 impl Peers for HttpPeers {
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
-        self.call_within(&self.calls, url, PEER_ROUTE.into(), request).await
+        self.call_within(&self.calls, url, PEER_ROUTE.into(), request, None).await
     }
 
-    async fn forward(&self, url: &str, request: Bytes) -> Result<Bytes> {
+    async fn forward(&self, url: &str, request: Bytes, on_its_way: oneshot::Sender<()>) -> Result<Bytes> {
         let route = format!("{PEER_ROUTE}?{}", forwarded::describe_sender());
-        self.call_within(&self.forwards, url, route, request).await
+        self.call_within(&self.forwards, url, route, request, Some(on_its_way)).await
     }
 
     /// There are a few a second, so they need no count.
@@ -215,7 +222,7 @@ mod tests {
     use std::collections::HashSet;
     use std::net::SocketAddr;
 
-    use axum::extract::ConnectInfo;
+    use axum::extract::{ConnectInfo, RawQuery};
     use futures::FutureExt;
     use tokio::sync::mpsc;
 
@@ -227,10 +234,26 @@ mod tests {
         let url = &format!("http://{}", silent.local_addr().unwrap());
         let peers = HttpPeers::with_files(&TlsArgs::default(), &Live::default(), 30, &PoolMetrics::default())
             .unwrap();
-        let mut forwards = Vec::from_iter((0..100).map(|_| peers.forward(url, Bytes::new())));
+        let mut forwards =
+            Vec::from_iter((0..100).map(|_| peers.forward(url, Bytes::new(), oneshot::channel().0)));
         forwards.retain_mut(|forward| forward.now_or_never().is_none());
         assert_eq!(forwards.len(), 16);
         assert!(peers.call(url, Bytes::new()).now_or_never().is_none(), "another call was refused");
+    }
+
+    #[tokio::test]
+    async fn the_owner_learns_whose_a_forwarded_command_is_and_how_old() {
+        let echo = async |RawQuery(query): RawQuery| query.unwrap_or_default();
+        let router = axum::Router::new().route(PEER_ROUTE, axum::routing::post(echo));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = &format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let peers = HttpPeers::new(&TlsArgs::default(), &Live::new(Tokens::default().into())).unwrap();
+        let (sender, age) = (caller("origin", "name"), Duration::from_secs(3));
+        let forward = peers.forward(url, Bytes::new(), oneshot::channel().0);
+        let query = sender.asks(Instant::now() - age, forward).await.unwrap();
+        let (told, since) = forwarded::sender(str::from_utf8(&query).unwrap());
+        assert!(told == sender && since.elapsed() >= age);
     }
 
     #[tokio::test]

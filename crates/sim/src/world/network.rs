@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rootline_engine::{Node, Peers};
 use rootline_protocol::{Error, Result};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -113,6 +114,10 @@ impl Peers for PeerClient {
     }
 
     async fn call(&self, url: &str, request: Bytes) -> Result<Bytes> {
+        self.forward(url, request, oneshot::channel().0).await
+    }
+
+    async fn forward(&self, url: &str, request: Bytes, on_its_way: oneshot::Sender<()>) -> Result<Bytes> {
         let (world, from) = (self.world.clone(), self.caller.clone());
         let to = world
             .network
@@ -124,6 +129,7 @@ impl Peers for PeerClient {
         let exchange = async move {
             let is_blocked = world.network.unreachable.lock().contains(&to);
             travel(&world, &from, &to, request.len(), is_blocked).await?;
+            drop(on_its_way);
             world.note(format_args!("{from} calls {to} {:x}", xxh3_64(&request)));
             let (process, node) = world.network.listener(&to)?;
             let reply = process.call(async move { Ok(node.answer_peer(request).await) }).await?;

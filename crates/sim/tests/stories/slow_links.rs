@@ -1,12 +1,14 @@
 //! A link carries a few kB a second. What it carries should be of use.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Event, EventFilter, NodeId, Payloads, SearchQuery};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::{Tree, persist};
+use tokio::time::sleep;
 
 use crate::kit::*;
 
@@ -51,9 +53,8 @@ fn reads_that_need_the_link_for_longer_than_the_stores_deadline_are_answered_and
     });
 }
 
-/// They need the link for a minute, and all are given up at the same deadline.
+/// They need the link for a minute. Sent at once, all would be given up at the same deadline.
 #[test]
-#[should_panic(expected = "service did not resume")] // A known issue.
 fn forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_saved() {
     story(|world| async move {
         let (_, tree) = scene(&world, [1, 1, 1]).await;
@@ -70,9 +71,25 @@ fn forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_s
     });
 }
 
-/// Each needs the link for 15 s, and together they all outlast their clients' 30 s.
+/// Each node sends only one, but none knows of the others'.
 #[test]
-#[should_panic(expected = "answered too late")] // A known issue.
+#[should_panic(expected = "service did not resume")] // A known issue.
+fn batches_of_many_nodes_that_share_their_owners_slow_link_are_saved() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 6, 1]).await;
+        let mut batches = Vec::new();
+        for via in (0..6).map(|number| format!("query-{number}")) {
+            batches.push((large_root(&tree, &Pen::open(&tree, "query-0").await, 200_000), via));
+        }
+        world.network.links.limit("ingest-0", Some(20_000));
+        let send =
+            async |(ids, via): &(Range<NodeId>, String)| persist(|| tree.append(via, ids.clone())).await;
+        join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
+    });
+}
+
+/// Each needs the link for 15 s, and together they would all outlast their clients' 30 s.
+#[test]
 fn searches_that_share_a_slow_link_are_answered_in_turn() {
     story(|world| async move {
         let settings = Settings { most_cache_bytes: 0, ..Settings::tiny() };
@@ -88,7 +105,11 @@ fn searches_that_share_a_slow_link_are_answered_in_turn() {
             node.search("main", SearchQuery { filter, ..SearchQuery::default() }).await.map(drop)
         };
         assert!(cluster.call("query-0", search).await.is_ok(), "not even one is answered");
-        let searches = join_all((0..3).map(|_| persist(|| cluster.call("query-0", search))));
-        searches.await.into_iter().for_each(Result::unwrap);
+        // The second time, the node has forgotten that its link is slow.
+        for _ in 0..2 {
+            let searches = join_all((0..3).map(|_| persist(|| cluster.call("query-0", search))));
+            searches.await.into_iter().for_each(Result::unwrap);
+            sleep(Duration::from_secs(60)).await;
+        }
     });
 }
