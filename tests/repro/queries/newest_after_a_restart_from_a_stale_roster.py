@@ -10,7 +10,6 @@ however old the roster is (ingest/log.rs).
 
 Expected: the child. --control holds no write.
 """
-# Open: A restart after the roster's writes have stalled can set the cluster's time back, and `newest` is then wrong.
 
 from rig import *
 

@@ -31,6 +31,8 @@ struct Setting {
     /// How far it is ahead of the store's.
     excess: Duration,
     standing: Standing,
+    /// How much of a resumed time is mere caution: no store, roster or member has shown it.
+    leap: Duration,
     followed: Option<Instant>,
     /// The steps forward that may still be spreading: until when, and their sizes.
     steps: VecDeque<(Instant, Duration)>,
@@ -56,10 +58,15 @@ impl Setting {
 
     fn reach(&mut self, time: Duration) {
         let step = time.saturating_sub(self.now());
+        self.leap = self.leap.min(self.time.saturating_sub(time));
         if !step.is_zero() {
             self.time = time;
             self.steps.push_back((self.moment + STEP_SPREADS_IN, step));
         }
+    }
+
+    fn unshared_leap(&self) -> Duration {
+        if self.standing == Standing::Resumed { self.leap } else { Duration::ZERO }
     }
 
     fn keep(&mut self) -> Duration {
@@ -86,6 +93,7 @@ impl Clock {
             time: Duration::from_millis(guess_ms),
             excess: Duration::ZERO,
             standing: Standing::Guessed,
+            leap: Duration::ZERO,
             followed: None,
             steps: VecDeque::new(),
         }))
@@ -119,8 +127,21 @@ impl Clock {
     pub fn resume(&self, floor_ms: u64) -> Duration {
         let mut setting = self.0.lock();
         let step = Duration::from_millis(floor_ms).saturating_sub(setting.now());
-        (setting.time, setting.standing) = (setting.time + step, Standing::Resumed);
+        (setting.time, setting.standing, setting.leap) = (setting.time + step, Standing::Resumed, step);
         step
+    }
+
+    /// How long it takes to come to `floor_ms` without the leap.
+    pub fn wait_for(&self, floor_ms: u64) -> Duration {
+        let mut setting = self.0.lock();
+        (Duration::from_millis(floor_ms) + setting.unshared_leap()).saturating_sub(setting.now())
+    }
+
+    /// For a node that will lead, and has waited for `floor_ms`. Else each quick restart would put the time further ahead.
+    pub fn take_back_leap(&self, floor_ms: u64) {
+        let mut setting = self.0.lock();
+        setting.reach(Duration::from_millis(floor_ms));
+        (setting.time, setting.leap) = (setting.time - setting.unshared_leap(), Duration::ZERO);
     }
 
     /// For a node that runs, and may have missed a step of the cluster's time, which has come to `floor_ms`.
@@ -199,6 +220,23 @@ mod tests {
         let successor = Clock::new(STORE_MS + 3500);
         member.follow(successor.lead(member.kept_time()), Instant::now());
         assert_eq!([member.unix_ms(), successor.unix_ms()], [coordinator.unix_ms(); 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn quick_restarts_neither_add_to_the_time_nor_set_it_back() {
+        for store_behind_ms in [0, 900, 3_600_000] {
+            let (began, mut written_ms) = (Instant::now(), STORE_MS);
+            let true_ms = || STORE_MS + began.elapsed().as_millis() as u64;
+            for _ in 0..10 {
+                let (clock, floor_ms) = (Clock::new(true_ms() - store_behind_ms), written_ms + 1700);
+                clock.resume(floor_ms);
+                clock.catch_up(written_ms);
+                advance(clock.wait_for(floor_ms)).await;
+                clock.take_back_leap(floor_ms);
+                written_ms = clock.unix_ms();
+                assert_eq!([written_ms, true_ms()], [floor_ms; 2]);
+            }
+        }
     }
 
     fn beat(member: &Clock, coordinator: &Clock) {

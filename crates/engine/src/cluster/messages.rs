@@ -121,6 +121,8 @@ pub enum Liveness {
     Silent { members: Vec<MemberId>, version: u64 },
     /// The first roster of a new coordinator, which would take for silent those that have not heard of it.
     Elected(StoredRoster),
+    /// From a node that is about to lead: which time do you keep?
+    Time,
 }
 
 /// What a member says of itself.
@@ -180,6 +182,8 @@ pub enum Reply {
     Took(Duration),
     /// To a request for a call back.
     Reached(bool),
+    /// Since 1970, unless it is only a guess.
+    Time(Option<Duration>),
 }
 
 impl Record for Call {

@@ -42,6 +42,7 @@ impl Membership {
                 Ok(Reply::Done)
             }
             Liveness::Probe => Ok(Reply::Member(self.me.clone())),
+            Liveness::Time => Ok(Reply::Time(self.runtime().clock.kept_time())),
             Liveness::Poll { coordinator } => {
                 let agrees = state.stored.coordinator == Some(coordinator)
                     && state.coordinator.is_none()

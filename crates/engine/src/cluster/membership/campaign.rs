@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use rootline_protocol::Result;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Membership;
-use super::install::latest_ms;
+use super::install::UNWRITTEN_MS;
 use crate::base::Backoff;
 use crate::cluster::Reply;
 use crate::cluster::election::{self, Candidate};
@@ -70,8 +71,19 @@ impl Membership {
             }
             candidate.gone = unanswered;
         }
+        let (is_unheard, is_first_roster) = {
+            let state = self.state.lock();
+            (!state.pulse.has_answered, !state.has_had_seat && state.rosters_without_seat == 1)
+        };
+        // What the time of a coordinator that it has never heard may have come to.
+        let latest_ms = stored.written_ms.filter(|_| is_unheard).map(|ms| ms + UNWRITTEN_MS);
         if stored.version > 0 {
             self.announce_silent_coordinator(&stored);
+            if let Some(latest_ms) = latest_ms {
+                // A coordinator that lives would renew the roster during every such wait.
+                let wait = self.runtime().clock.wait_for(latest_ms) * is_first_roster.into();
+                join(sleep(wait), self.ask_for_the_time(&stored)).await;
+            }
             sleep_until(learned + WRITE_GAP).await;
         }
         let next = {
@@ -79,9 +91,8 @@ impl Membership {
             if state.stored.version != stored.version || !state.has_lost_coordinator() {
                 return Ok(true);
             }
-            // It has never had this coordinator's time, so it does as a node that starts.
-            if let Some(latest_ms) = latest_ms(&stored).filter(|_| !state.pulse.has_answered) {
-                self.runtime().clock.catch_up(latest_ms);
+            if let Some(latest_ms) = latest_ms {
+                self.runtime().clock.take_back_leap(latest_ms);
             }
             candidate.first_roster(&stored, (state.pulse.clone(), state.report.clone()), state.is_sound())
         };
@@ -91,6 +102,19 @@ impl Membership {
             self.tell_all(&state, || Liveness::Elected(state.stored.clone()));
         }
         Ok(true)
+    }
+
+    /// Members that live have gone on with it.
+    async fn ask_for_the_time(&self, stored: &StoredRoster) {
+        let ask = async |member: &Member| {
+            if let Ok(Reply::Time(Some(time))) =
+                self.messenger.ask_directly(member, Liveness::Time, PROMPT).await
+            {
+                self.runtime().clock.catch_up(time.as_millis() as u64);
+            }
+        };
+        let others = stored.seats.iter().map(|seat| &seat.member).filter(|member| member.url != self.me.url);
+        join_all(others.map(ask)).await;
     }
 
     fn announce_silent_coordinator(&self, stored: &StoredRoster) {

@@ -27,13 +27,11 @@ const UNSEEN_ROSTERS: u64 = 1 << 32;
 /// A partition's former owners are known for so many changes.
 const KEPT_ROSTERS: usize = 16;
 
-/// Quick restarts may put the cluster's time some seconds ahead of the store's.
+/// Quick restarts under 0.5.1 may have put the cluster's time some seconds ahead of the store's.
 const NOTABLY_AHEAD: Duration = Duration::from_secs(60);
 
-/// What the cluster's time may have come to before the roster was due again.
-pub(super) fn latest_ms(roster: &StoredRoster) -> Option<u64> {
-    Some(roster.written_ms? + (RENEWAL + HEARTBEAT).as_millis() as u64)
-}
+/// How far the cluster's time may have come past the roster's before that was due again.
+pub(super) const UNWRITTEN_MS: u64 = RENEWAL.saturating_add(HEARTBEAT).as_millis() as u64;
 
 impl Membership {
     pub async fn read_roster(&self) -> Result<()> {
@@ -43,8 +41,9 @@ impl Membership {
 
     /// For a node that starts: goes on from the cluster's time, whatever the store's clock shows by now.
     pub(super) fn resume_time(&self) {
-        let Some(latest_ms) = latest_ms(&self.state.lock().stored) else { return };
-        let ahead = self.runtime().clock.resume(latest_ms);
+        let Some(written_ms) = self.state.lock().stored.written_ms else { return };
+        let ahead = self.runtime().clock.resume(written_ms + UNWRITTEN_MS);
+        self.runtime().clock.catch_up(written_ms);
         if ahead > NOTABLY_AHEAD {
             tracing::warn!(
                 ?ahead,
