@@ -20,7 +20,7 @@ So during an upgrade those rounds take a commit each, and if commits take over 2
 
 **Still open.** Each node paces only its own batches. Those of several nodes, or of clients, share their owner's link, and all can still be given up together. An owner would have to receive bodies in turn.
 `batches_of_many_nodes_that_share_their_owners_slow_link_are_saved` is expected to fail. Seed 1000000811563 fails, and is not in `failed-seeds.txt`: one of its batches misses its 28 s three times,
-twice as the only one from its node, on links that other transfers share.
+twice as the only one from its node, on links that other transfers share. So does 1000000930123, as it did before.
 
 **Tests.** `forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_saved`, `neither_a_slow_store_nor_lost_batches_nor_a_frozen_node_hold_others_back`; the script `forwarded_batches_fill_a_slow_link`.
 
