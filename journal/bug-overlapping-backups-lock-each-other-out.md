@@ -6,6 +6,6 @@
 - **Fix.** Between copying the records and committing them, a run writes the tree's last snapshot again under a later version. That fails if another has committed, and fails all others that have begun.
   If two do so at the same moment, both have read the records' version before, and that swap decides.
 - **Rejected on paper.** Letting the winner replace another history's records would delete what may be the only copy of them.
-- **Cost.** One more write and about a second for a tree with records. If a run stalls after that write while another does all its copying, both may exit with 75.
-- **Left.** A first backup has no snapshot to write again, so two histories that overlap at an empty prefix can still lock each other out. A prefix that is locked already stays so. The cure is another prefix.
+- **Cost.** One more write and about a second for a tree with records.
+- **Left.** This let [first backups](bug-first-backups-lock-each-other-out.md) through, and could [stop both runs](bug-overlapping-backups-both-lose.md). A prefix that is locked already stays so. The cure is another prefix.
 - **Test.** The script `overlapping_backups_lock_each_other_out`.

@@ -56,9 +56,15 @@ impl Destination {
     }
 
     /// False if it turns out to be there.
-    async fn write(&self, path: &Path, bytes: Bytes, is_data: bool) -> Result<bool> {
+    async fn write_file(&self, file: FileKey, bytes: Bytes) -> Result<bool> {
+        match (self, file.name) {
+            (Destination::Backup(shelf), FileName::Data(_)) => shelf.put_data(file, bytes).await,
+            _ => self.write(&file.path(), bytes).await,
+        }
+    }
+
+    async fn write(&self, path: &Path, bytes: Bytes) -> Result<bool> {
         match self {
-            Destination::Backup(shelf) if is_data => shelf.put_in_place(path, bytes).await,
             Destination::Backup(shelf) => shelf.put(path, bytes).await,
             Destination::Tree(storage) => storage.store.upload(path, bytes).await.map(|()| true),
         }
@@ -161,7 +167,7 @@ impl Copier {
                 }
             };
             if is_wanted(stream).await? {
-                self.to.write(&names::stream_name(to_tree, &name), bytes.clone(), false).await?;
+                self.to.write(&names::stream_name(to_tree, &name), bytes.clone()).await?;
                 if let Destination::Tree(storage) = &self.to {
                     storage.store.upload(&names::stream_name_copies(to_tree).join(name), bytes).await?;
                 }
@@ -206,7 +212,7 @@ impl Copier {
         if lacks_nonce(&bytes, nonce) {
             return Err(Fault::Missing(from.into()));
         }
-        if self.to.write(&to, bytes.clone(), nonce.is_none()).await? {
+        if self.to.write_file(self.copy_of(file), bytes.clone()).await? {
             let mut copied = self.copied.lock();
             (copied.files, copied.bytes) = (copied.files + 1, copied.bytes + bytes.len() as u64);
         }

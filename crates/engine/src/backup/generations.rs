@@ -3,6 +3,7 @@
 //! A run deletes what its manifests have left behind. A tree and its restored copy with the same appends merge them
 //! each in its own way, so one may still need what the other has left. Its backup then goes to a new folder, whose
 //! **generation** is the version of the first record that names it. A folder that was left is never used again.
+//! So does a run that meets a clash on its `shelf`.
 
 use std::sync::Arc;
 

@@ -136,11 +136,11 @@ impl Image {
             && izip!(&self.partitions, &earlier.partitions).all(|(part, earlier)| part.has_log_of(earlier))
     }
 
-    /// The committed one, and the version of its record, which is 0 if there is none.
+    /// The committed one, and the version of its record. A first backup may have left a record with no snapshot.
     pub async fn load(backup: &Storage) -> Result<(u64, Option<Image>)> {
         let record: BackupRecord = backup.store.load(&names::BACKUP_RECORD.into(), &Trace::default()).await?;
-        if record.version == 0 {
-            return Ok((0, None));
+        if record.descriptor.is_empty() {
+            return Ok((record.version, None));
         }
         let image = Image::decode(&record).ok_or_else(|| Fault::Damaged(names::BACKUP_RECORD.into()))?;
         Ok((record.version, Some(image)))

@@ -3,23 +3,30 @@
 //! A copy is recorded before it adds a node, and a record of nodes that are not there does no harm. So the records'
 //! snapshot is taken after the tree's, and committed or published before it: wherever a run dies, the tree is covered.
 //! Runs that overlap are decided at the tree's record before that, so that the loser's records are not committed.
+//! Two may stop each other there, so one that was stopped tries again unless the tree has a new snapshot.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result, copies_target, copies_tree};
+use tokio::time::sleep;
 
 use super::claim::free_name;
 use super::image::Image;
 use super::restore::{restore, restore_after};
-use super::save::stage;
+use super::save::{overtaken, stage};
 use super::{Copied, files, no_backup, storages};
 use crate::base::fault::Fault;
-use crate::base::{Environment, Trace};
+use crate::base::{Backoff, Environment, Trace};
 use crate::catalog::lifecycle::{begin_drop, finish_drop};
 use crate::catalog::{Tree, load_descriptor, unknown_tree};
 use crate::format::descriptor::State;
+
+const MOST_TRIES: usize = 6;
+/// Leaves the other run the time to commit.
+const PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
 
 /// What has become of them.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,10 +42,34 @@ pub async fn back_up_with_records(
     backups: Arc<dyn ObjectStore>,
     tree: &str,
 ) -> Result<(Copied, Records)> {
-    let (mut staged, mut records) = (stage(&environment, backups.clone(), tree).await?, Records::None);
+    let ([_, backup], mut pauses) = (storages(&environment, backups.clone(), tree)?, PAUSES);
+    let last_snapshot =
+        async || Image::load(&backup).await.map(|(_, image)| image.map(|image| image.record(0)));
+    let at_first = last_snapshot().await?;
+    for tries in 1..=MOST_TRIES {
+        match back_up_both(&environment, backups.clone(), tree).await {
+            Err(error) if error.message.ends_with(&overtaken().message) => {}
+            // The other run has committed the records of its own history.
+            Err(error) if error.code == Code::Conflict && tries > 1 => break,
+            done => return done,
+        }
+        sleep(pauses.pause(&backup.runtime)).await;
+        if last_snapshot().await? != at_first {
+            break;
+        }
+    }
+    Err(overtaken())
+}
+
+async fn back_up_both(
+    environment: &Environment,
+    backups: Arc<dyn ObjectStore>,
+    tree: &str,
+) -> Result<(Copied, Records)> {
+    let (mut staged, mut records) = (stage(environment, backups.clone(), tree).await?, Records::None);
     if let Some(name) = copies_tree(tree) {
         let back_up = async {
-            let records = stage(&environment, backups, &name).await?;
+            let records = stage(environment, backups, &name).await?;
             staged.shut_others_out().await?;
             records.commit().await
         };

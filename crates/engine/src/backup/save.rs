@@ -9,7 +9,7 @@ use object_store::ObjectStore;
 use rootline_protocol::{Error, Result};
 
 use super::copier::{Copier, Destination, Origin};
-use super::files;
+use super::files::{self, Listed};
 use super::generations::{can_share_folder, delete_left_folders, folder};
 use super::image::{Image, PartitionImage};
 use super::inventory::replaced_files;
@@ -32,52 +32,95 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
 
 pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Staged> {
     let [source, backup] = storages(environment, backups, tree)?;
-    let tree = Catalog::new(source.clone()).open(tree, &Trace::default()).await?;
+    let tree = Catalog::new(source).open(tree, &Trace::default()).await?;
     backup.store.probe_conditional_writes().await?;
     let (version, previous) = Image::load(&backup).await?;
-    let (mut there, mut archived_to, mut generation) = (Vec::new(), Vec::new(), 0);
-    if let Some(previous) = &previous {
-        check_history(&tree, &backup, previous).await?;
-        there = unless_damaged(files::recent(&backup, &previous.partitions).await)?.unwrap_or_default();
-        if can_share_folder(&tree, previous, &there).await? {
-            archived_to = previous.partitions.iter().map(|part| part.manifest.archive.end).collect();
-            generation = previous.generation;
-        } else {
-            tracing::info!(
-                "the last backup is of a copy that has merged its files otherwise; copying all of them"
-            );
-            (there, generation) = (Vec::new(), version + 1);
+    let run = Run { tree, backup, version, previous };
+    if let Some(place) = run.usual_place().await? {
+        if let Ok(staged) = run.copy_to(place).await? {
+            return Ok(staged);
         }
+        tracing::warn!("a file that is left in the backup is in the way; copying all to a new folder");
     }
-    let shelf = Shelf::new(backup.clone(), version + 1);
-    let from = Origin { storage: source, displaced: Default::default() };
-    let copier =
-        Copier::new(from, (Destination::Backup(shelf.clone()), folder(tree.salt, generation)), there);
-    let copy = async {
-        let whole = match copy_all(&tree, &shelf, &copier, previous.as_ref(), archived_to).await? {
-            Some(whole) => whole,
-            None => {
-                tracing::warn!(
-                    "files of the backup are lost or damaged; comparing each, and copying those again"
-                );
-                copier.doubt_what_is_there();
-                let whole = copy_all(&tree, &shelf, &copier, previous.as_ref(), Vec::new()).await?;
-                whole.ok_or_else(|| {
-                    Error::unavailable("something deletes or damages the backup's files as they are copied")
-                })?
-            }
+    match run.copy_to(Place { generation: version + 1, ..Place::default() }).await? {
+        Ok(staged) => Ok(staged),
+        // This gives the next run another folder.
+        Err(clash) => raise_version(&run.backup, version).await.and(Err(clash)),
+    }
+}
+
+struct Run {
+    tree: Arc<Tree>,
+    backup: Arc<Storage>,
+    version: u64,
+    previous: Option<Image>,
+}
+
+/// A folder to copy to, and what the last snapshot has there.
+#[derive(Default)]
+struct Place {
+    generation: u64,
+    manifests: Vec<Arc<Manifest>>,
+    recent: Vec<Listed>,
+}
+
+impl Run {
+    /// The last snapshot's, if the tree can share it.
+    async fn usual_place(&self) -> Result<Option<Place>> {
+        let (Run { tree, backup, .. }, Some(previous)) = (self, &self.previous) else {
+            return Ok(Some(Place::default()));
         };
-        // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
-        copier.copy_names((tree.id, tree.salt), |_| ready(Ok(true))).await.map(|()| whole)
-    };
-    let copied = copy.await;
-    // A dropped tree's objects vanish, also from listings.
-    if !copied.as_ref().is_err_and(Error::is_retryable) && !tree.is_still_live().await? {
-        return Err(unknown_tree(&tree.name));
+        let has_its_archive = check_history(tree, backup, previous).await?;
+        let recent = unless_damaged(files::recent(backup, &previous.partitions).await)?.unwrap_or_default();
+        if !has_its_archive || !can_share_folder(tree, previous, &recent).await? {
+            tracing::info!(
+                "the last backup may be of a copy that has merged its files otherwise; copying all of them"
+            );
+            return Ok(None);
+        }
+        let manifests = previous.partitions.iter().map(|part| part.manifest.clone()).collect();
+        Ok(Some(Place { generation: previous.generation, manifests, recent }))
     }
-    let (mut image, replaced) = copied?;
-    (image.displaced, image.generation) = (shelf.displaced(), generation);
-    Ok(Staged { tree, shelf, version, image, replaced, copied: copier.copied() })
+
+    /// The inner error is a clash in that folder.
+    async fn copy_to(&self, Place { generation, manifests, recent }: Place) -> Result<Result<Staged>> {
+        let (tree, version, previous) = (self.tree.clone(), self.version, &self.previous);
+        let archived_to = manifests.iter().map(|manifest| manifest.archive.end).collect();
+        let shelf = Shelf::new(self.backup.clone(), version + 1, manifests);
+        let from = Origin { storage: tree.storage.clone(), displaced: Default::default() };
+        let copier =
+            Copier::new(from, (Destination::Backup(shelf.clone()), folder(tree.salt, generation)), recent);
+        let copy = async {
+            let whole = match copy_all(&tree, &shelf, &copier, previous.as_ref(), archived_to).await? {
+                Some(whole) => whole,
+                None => {
+                    tracing::warn!(
+                        "files of the backup are lost or damaged; comparing each, and copying those again"
+                    );
+                    copier.doubt_what_is_there();
+                    let whole = copy_all(&tree, &shelf, &copier, previous.as_ref(), Vec::new()).await?;
+                    whole.ok_or_else(|| {
+                        Error::unavailable(
+                            "something deletes or damages the backup's files as they are copied",
+                        )
+                    })?
+                }
+            };
+            // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
+            copier.copy_names((tree.id, tree.salt), |_| ready(Ok(true))).await.map(|()| whole)
+        };
+        let copied = copy.await;
+        // A dropped tree's objects vanish, also from listings.
+        if !copied.as_ref().is_err_and(Error::is_retryable) && !tree.is_still_live().await? {
+            return Err(unknown_tree(&tree.name));
+        }
+        let (mut image, replaced) = match copied {
+            Err(clash) if shelf.has_clash() => return Ok(Err(clash)),
+            copied => copied?,
+        };
+        (image.displaced, image.generation) = (shelf.displaced(), generation);
+        Ok(Ok(Staged { tree, shelf, version, image, replaced, copied: copier.copied() }))
+    }
 }
 
 /// A snapshot of which the backup has every file.
@@ -92,24 +135,9 @@ pub struct Staged {
 }
 
 impl Staged {
-    /// Writes the last snapshot again under a later version, so that no other run that has begun can commit.
-    /// Two that do so at the same moment may both go on. A first backup has nothing to write.
+    /// No other run that has begun can commit after this. Two that do so at the same moment may both go on.
     pub async fn shut_others_out(&mut self) -> Result<()> {
-        if self.version == 0 {
-            return Ok(());
-        }
-        let mut written = None;
-        let raise = |stored: &mut BackupRecord| {
-            if self.version == stored.version {
-                // A swap writes only what has changed, and adds one itself.
-                stored.version += 1;
-                written = Some(BackupRecord { version: stored.version + 1, ..stored.clone() });
-            } else if written.as_ref() != Some(stored) {
-                return Err(overtaken());
-            }
-            Ok(())
-        };
-        self.version = self.shelf.storage.store.swap(&names::BACKUP_RECORD.into(), raise).await?.version;
+        self.version = raise_version(&self.shelf.storage, self.version).await?;
         Ok(())
     }
 
@@ -132,18 +160,36 @@ impl Staged {
     }
 }
 
-fn overtaken() -> Error {
+/// Writes the last snapshot, or that there is none, again under a later version.
+async fn raise_version(backup: &Storage, version: u64) -> Result<u64> {
+    let mut written = None;
+    let raise = |stored: &mut BackupRecord| {
+        if version == stored.version {
+            // A swap writes only what has changed, and adds one itself.
+            stored.version += 1;
+            written = Some(BackupRecord { version: stored.version + 1, ..stored.clone() });
+        } else if written.as_ref() != Some(stored) {
+            return Err(overtaken());
+        }
+        Ok(())
+    };
+    Ok(backup.store.swap(&names::BACKUP_RECORD.into(), raise).await?.version)
+}
+
+pub fn overtaken() -> Error {
     Error::unavailable("another backup of this tree has finished meanwhile, or is about to")
 }
 
 /// The tree must go on from the backup: one that was dropped, or put back to an older copy, does not replace it.
-async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> Result<()> {
+/// Says whether the tree is known to have the backup's archived runs.
+async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> Result<bool> {
     let trace = &Trace::default();
     tree.prove_all(trace).await?;
     let ends = previous.partitions.iter().map(|part| (part.key.number, part.end())).collect();
     if previous.descriptor.salt != tree.salt || !tree.has_history(ends, previous.history, trace).await? {
         return Err(another_history());
     }
+    let mut is_known = true;
     // The same slots may have been merged in another way, into other files of the same names.
     for part in previous.partitions.iter().filter(|part| part.manifest.archive.end > 0) {
         let partition = tree.partition(part.key.number);
@@ -158,11 +204,13 @@ async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> 
         let in_tree = || last_run(&tree.storage, partition.key, partition.known().manifest.clone());
         let in_tree = partition.despite_compaction(trace, in_tree).await?;
         let saved = unless_damaged(last_run(backup, part.key, part.manifest.clone()).await)?;
-        if saved.is_some_and(|saved| saved != in_tree) {
-            return Err(another_history());
+        match saved {
+            Some(saved) if saved != in_tree => return Err(another_history()),
+            Some(_) => {}
+            None => is_known &= partition.known().manifest.archive == part.manifest.archive,
         }
     }
-    Ok(())
+    Ok(is_known)
 }
 
 /// What the backup has lost is copied again.

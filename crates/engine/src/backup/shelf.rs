@@ -4,22 +4,28 @@
 //! between them. So until then none is replaced, not even one that reads as damaged, for only the reads may be. A copy
 //! whose key is taken is **displaced** to a key of its own, which the record names. After the commit no other history
 //! can follow, and the copy takes its place.
+//!
+//! A data file cannot be displaced. One that reads as damaged is replaced only if the last snapshot has that very file.
+//! Otherwise the folder has a **clash**, and the run must go to another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Error, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::files::COPIES_IN_FLIGHT;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::backup::BackupRecord;
-use crate::format::names;
+use crate::format::manifest::Manifest;
+use crate::format::names::{self, FileKey, Folder};
 use crate::format::soundness::if_sound;
 use crate::lsm::Storage;
 
@@ -30,6 +36,9 @@ pub struct Shelf {
     /// Of the record that is to name the copies.
     version: u64,
     displaced: Mutex<BTreeMap<String, String>>,
+    /// Those of the last snapshot, if it has this folder. The tree has been compared with them.
+    manifests: Vec<Arc<Manifest>>,
+    has_clash: AtomicBool,
 }
 
 #[derive(PartialEq)]
@@ -47,8 +56,12 @@ enum Damage {
 }
 
 impl Shelf {
-    pub fn new(storage: Arc<Storage>, version: u64) -> Arc<Self> {
-        Arc::new(Shelf { storage, version, displaced: Mutex::default() })
+    pub fn new(storage: Arc<Storage>, version: u64, manifests: Vec<Arc<Manifest>>) -> Arc<Self> {
+        Arc::new(Shelf { storage, version, displaced: Mutex::default(), manifests, has_clash: false.into() })
+    }
+
+    pub fn has_clash(&self) -> bool {
+        self.has_clash.load(Relaxed)
     }
 
     pub fn displaced(&self) -> BTreeMap<String, String> {
@@ -66,19 +79,27 @@ impl Shelf {
             Placed::KeyIsTaken => {
                 let aside = names::displaced(self.version, xxh3_128(&bytes));
                 self.displaced.lock().insert(path.to_string(), aside.to_string());
-                self.put_in_place(&aside, bytes).await
+                self.put_in_place(&aside, bytes, Damage::Replace).await
             }
             placed => Ok(placed == Placed::Now),
         }
     }
 
-    /// The same for a data file, whose name no two histories should share.
-    pub async fn put_in_place(&self, path: &Path, bytes: Bytes) -> Result<bool> {
-        match self.place(path, &bytes, Damage::Replace).await? {
-            Placed::KeyIsTaken => Err(Code::Conflict.error(format!(
-                "the backup there has {path} from another history of this tree; it is left as it is, so back up to \
-                 another prefix"
-            ))),
+    /// The same for a data file.
+    pub async fn put_data(&self, file: FileKey, bytes: Bytes) -> Result<bool> {
+        let Folder::Partition(key) = file.folder else { unreachable!("the levels are not copied") };
+        let manifest = self.manifests.get(usize::from(key.number));
+        let is_in_snapshot = manifest.is_some_and(|manifest| !manifest.jobs.accounts_for(file.name));
+        self.put_in_place(&file.path(), bytes, if is_in_snapshot { Damage::Replace } else { Damage::Spare })
+            .await
+    }
+
+    async fn put_in_place(&self, path: &Path, bytes: Bytes, damage: Damage) -> Result<bool> {
+        match self.place(path, &bytes, damage).await? {
+            Placed::KeyIsTaken => {
+                self.has_clash.store(true, Relaxed);
+                Err(Error::unavailable(format!("the backup's {path} is damaged, or of another history")))
+            }
             placed => Ok(placed == Placed::Now),
         }
     }

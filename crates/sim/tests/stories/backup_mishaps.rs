@@ -433,6 +433,41 @@ fn a_backup_replaces_no_copy_whose_reads_are_garbled() {
     });
 }
 
+/// The damaged file may be another history's, whose backup has just committed it, and only the reads may be bad.
+#[test]
+fn a_backup_overwrites_no_damaged_file_that_its_last_snapshot_lacks() {
+    for has_snapshot in [false, true] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            fall_silent(&cluster).await;
+            if has_snapshot {
+                back_up(&tree).await.unwrap();
+            }
+            let committed = copies_in(&world, "/data/");
+            pen.write_slowly(3).await;
+            fall_silent(&cluster).await;
+            let death = world.store.trap_all(Mishap::Error, commits_backup);
+            back_up(&tree).await.unwrap_err();
+            death.release();
+
+            let left = copies_in(&world, "/data/").into_iter().rfind(|key| !committed.contains(key)).unwrap();
+            world.store.bucket.lock().damage(&left, |bytes| bytes[0] ^= 1);
+            let damaged = world.store.bucket.lock().get(&left).unwrap().1;
+            let commit = hold(&world, "backup", commits_backup);
+            let look = async {
+                commit.sprung().await;
+                assert!(world.store.bucket.lock().get(&left).unwrap().1 == damaged, "{left} was overwritten");
+                commit.release();
+            };
+            let (done, ()) = futures::join!(back_up(&tree), look);
+            let (backup, acknowledged) = done.unwrap();
+            assert_eq!(copies_in(&world, "/data/").len(), world.stored(Object::Data).len());
+            assert_restores(&tree, backup, acknowledged).await;
+        });
+    }
+}
+
 #[test]
 fn a_restore_that_meets_garbled_reads_keeps_the_tokens() {
     stories(0..2, |world| async move {

@@ -1,0 +1,8 @@
+# `newest` is wrong after a restore from a cluster whose time was ahead (open)
+
+- **Found in** the project's own journal, as what [the cluster's time](bug-newest-around-a-step-of-the-clock.md) rests on.
+- **Shows as** counts that name a restored node as the newest, after a later one was acknowledged. It lasts as long as the old cluster was ahead.
+- **Cause.** `newest` goes by the slots' stamps, which a restore keeps.
+- **Rejected on paper; no code was tried.** Moving the new cluster's time up makes `newest_ms` wrong in all its other trees, for a thousand times the difference. Stamping no earlier than the last restored stamp
+  gives all new slots one time, and so misorders partitions. Files cannot be stamped anew without rewriting them all. An offset for each tree would do, but needs a new format, and every lag is a stamp's age.
+- **Test.** The script `newest_is_wrong_after_a_restore_from_a_later_time`, which is expected to fail.
