@@ -8,8 +8,8 @@
 - **What failed.** At first the lowest level's tries went first. They were always due again, so the lists above were never tried, and grew in number. Now the oldest goes first.
 - **The exits in `loss.py`.** A partition's lost manifest stops every node that had read it, as a restore does: five in each such episode. No other exit showed in 16 episodes, which passed.
 - **Rejected on paper.** Failing the job stops all building for one lost file. A new field needs a new format. A note in memory dies with its node, and two builders would pass a list back and forth.
-- **Cost.** A tree that stays damaged is never idle, and its lag rises. With 64 pieces put off, its levels stop. Until the next try, `verify` counts the spans as not built yet.
+- **Cost.** A tree that stays damaged is never idle, and its lag rises. [With 64 pieces put off, its levels stop.](bug-much-damage-stops-the-levels.md) Until the next try, `verify` counts the spans as not built yet.
   A builder of 0.5.0 or earlier revokes such a claim and leaves the hole, which `verify --repair` fills, as it does those that are there already.
 - **Left.** A merge of a level's own table still drops a file of rows that is missing, or unreadable for five minutes. That needs `verify --repair`, like any damage to the levels' files.
 - **Tests.** In `stories/levels.rs`, the four from `garbled_reads_that_outlast_a_builders_patience_leave_no_hole_in_the_levels` on; the script `builder_skips_a_file_that_comes_back`.
-  The seeds that lose objects no longer repair the levels. Two stories of `repairs.rs` need such holes, and get them from builders with no patience, which give up as 0.4.0's did.
+  The seeds that lose objects no longer repair the levels. Two stories of `repairs.rs` need such holes, and get them from a repair that meets the damage.

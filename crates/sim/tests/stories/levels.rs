@@ -781,6 +781,51 @@ fn tries_of_what_is_put_off_do_not_keep_new_nodes_from_their_spans() {
     });
 }
 
+/// The levels are begun on a tree that lacks all of its first 600 runs, and then a sound path is written.
+async fn beside_many_missing_runs(world: &Arc<World>) -> (Arc<Tree>, [NodeId; 2], Vec<impl FnOnce()>) {
+    let (_, tree) = scene_with(world, [1, 1, 1], Settings { full_run_bytes: 1, ..Settings::tiny() }).await;
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+    let (mut old, mut new) = (Pen::open(&tree, "query-0").await, Pen::open(&tree, "query-0").await);
+    for _ in 0..600 {
+        old.write_alike(8, None, b"step").await;
+        wait(1.0).await;
+    }
+    let runs = world.stored(Object::Data).into_iter().filter(|key| world.inspect(key).contains(" entries ("));
+    let runs = Vec::from_iter(runs);
+    new.write_alike(1, None, b"step").await;
+    wait(5.0).await;
+    let put_back = Vec::from_iter(runs.into_iter().map(|key| take_away(world, key)));
+    stuck.release();
+    tree.cluster.restart("compact-0").await;
+    wait(120.0).await;
+    new.write_alike(400, None, b"step").await;
+    wait(60.0).await;
+    (tree, [old.leaf(), new.leaf()], put_back)
+}
+
+#[test]
+#[should_panic(expected = "the sound path has no spans")] // A known issue.
+fn the_levels_go_on_however_much_is_put_off() {
+    stories(0..1, |world| async move {
+        let (tree, [_, sound], _) = beside_many_missing_runs(&world).await;
+        assert!(reads_of(&cold_path(&tree, sound).await, Object::Spans) > 0, "the sound path has no spans");
+    });
+}
+
+#[test]
+fn levels_that_have_put_off_all_they_can_go_on_when_the_files_come_back() {
+    stories(0..1, |world| async move {
+        let (tree, leaves, put_back) = beside_many_missing_runs(&world).await;
+        let manifest = world.inspect(&world.stored(Object::LevelsManifest)[0]);
+        assert!((64..70).contains(&manifest.matches("holder").count()), "{manifest}");
+        put_back.into_iter().for_each(|put_back| put_back());
+        assert_intact(&tree).await;
+        for leaf in leaves {
+            assert_served_by_levels(&tree, leaf).await;
+        }
+    });
+}
+
 #[test]
 fn a_list_of_nodes_that_is_missing_for_a_while_leaves_no_hole_in_the_levels() {
     story(|world| async move {

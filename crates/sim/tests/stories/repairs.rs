@@ -225,10 +225,10 @@ fn files_that_were_lost_while_the_levels_above_were_built_serve_again_once_they_
     });
 }
 
-/// A path whose first block could not be read while the levels were built, by builders that give up as 0.4.0's did.
+/// A path whose first block could not be read while the levels were built. The builders put its spans off, the lists
+/// of those are lost, and a repair meets the damage too. It gives up, and leaves what 0.4.0's builders did.
 async fn built_past_damage(world: &Arc<World>, stored_levels: [u32; 4]) -> (Arc<Tree>, NodeId) {
     let settings = Settings { merge_fan_in: 1000, full_run_files: usize::MAX, ..Settings::tiny() };
-    let settings = Settings { damage_patience: Duration::ZERO, ..settings };
     let without_excerpts = Settings { rare_kinds_share: usize::MAX, stored_levels, ..settings };
     let (cluster, tree) = scene_with(world, [1, 1, 1], without_excerpts).await;
     let begin = hold(world, "compact-0", |request| request.writes(Object::LevelsManifest));
@@ -250,9 +250,25 @@ async fn built_past_damage(world: &Arc<World>, stored_levels: [u32; 4]) -> (Arc<
     let flip = || world.store.bucket.lock().damage(&key, |bytes| bytes[first_body] ^= 1);
     flip();
     begin.release();
-    fall_silent(&cluster).await;
+    wait(60.0).await;
+    cluster.kill("compact-0");
+    wait(1.0).await;
     flip();
 
+    let lists =
+        world.stored(Object::Rows).into_iter().filter(|key| world.inspect(key).contains("wait for spans"));
+    lists.for_each(|key| spoil(world, &key, true));
+    let first_job = hold(world, "verify", |request| request.writes(Object::LevelsManifest));
+    let damage_again = async {
+        first_job.sprung().await;
+        flip();
+        first_job.release();
+    };
+    let (repaired, ()) = tokio::join!(biased; cluster.repair("main"), damage_again);
+    assert!(!repaired.unwrap().level_problems.is_empty());
+    flip();
+    cluster.restart("compact-0").await;
+    fall_silent(&cluster).await;
     (tree, leaf)
 }
 

@@ -128,10 +128,8 @@ impl Job {
 
     /// Leaves these nodes, whose spans it cannot build, to a later job if damage may be the cause. Says whether it does.
     fn put_off(&self, level: usize, nodes: impl IntoIterator<Item = Link>) -> bool {
-        // A repair reports what is left. With no patience it is given up, as in 0.4.0, so that tests can repair that.
-        let is_put_off = self.has_met_damage.load(Relaxed)
-            && self.damaged.is_empty()
-            && !self.tree.storage.settings.damage_patience.is_zero();
+        // A repair reports what is left.
+        let is_put_off = self.has_met_damage.load(Relaxed) && self.damaged.is_empty();
         if is_put_off {
             self.put_off[level].lock().extend(nodes);
         }
