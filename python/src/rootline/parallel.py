@@ -1,5 +1,6 @@
 """Calls on threads of their own. A `ThreadPoolExecutor` takes no work once the main thread has ended."""
 
+import _thread
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -13,26 +14,45 @@ R = TypeVar("R")
 
 def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) -> Iterator[R]:
     """At most `at_once` results are being made, waiting, or in the caller's hands."""
-    if sys.is_finalizing():  # No thread starts any more, and Python 3.11 would wait for it.
-        yield from map(call, arguments)
-        return
-    finished: SimpleQueue[R | BaseException] = SimpleQueue()
+    finished: SimpleQueue[tuple[int, R | BaseException]] = SimpleQueue()
 
-    def run(argument: T) -> None:
+    def run(number: int, argument: T) -> None:
         try:
-            finished.put(call(argument))
+            finished.put((number, call(argument)))
         except BaseException as error:
-            finished.put(error)
+            finished.put((number, error))
 
-    waiting, running = iter(arguments), 0
+    waiting = enumerate(arguments)
+    running: dict[int, T] = {}
     while True:
-        for argument in islice(waiting, at_once - running):
-            threading.Thread(target=run, args=[argument], name="rootline-reader").start()
-            running += 1
+        for number, argument in islice(waiting, at_once - len(running)):
+            running[number] = argument
+            if not sys.is_finalizing():
+                _start(threading.Thread(target=run, args=[number, argument], name="rootline-reader"))
         if not running:
             return
-        result = finished.get()
-        running -= 1
+        if sys.is_finalizing() and finished.empty():  # No other thread starts or goes on any more.
+            run(*next(iter(running.items())))
+        number, result = finished.get()
+        del running[number]
         if isinstance(result, BaseException):
             raise result
         yield result
+
+
+def _start(thread: threading.Thread) -> None:
+    """From a thread that gets no signals. An interrupt inside `Thread.start` can leave a lock held that the
+    new thread needs, and Python waits for that thread at its exit."""
+    outcome: SimpleQueue[BaseException | None] = SimpleQueue()
+
+    def start() -> None:
+        try:
+            thread.start()
+        except BaseException as error:
+            outcome.put(error)
+        else:
+            outcome.put(None)
+
+    _thread.start_new_thread(start, ())
+    if error := outcome.get():
+        raise error

@@ -7,8 +7,6 @@ Expected: the program ends, with the nodes or with an error.
 --control begins the export in the destructor.
 """
 
-# Open: A destructor that runs at shutdown and goes on with an export of over 8 parts, which was begun earlier, hangs the process.
-
 from rig import *
 
 PROGRAM = """
