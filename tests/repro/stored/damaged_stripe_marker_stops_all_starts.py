@@ -8,8 +8,6 @@ Expected: after `verify --repair` at the latest, the tree can be backed up.
 --control damages nothing.
 """
 
-# Open: A damaged or lost `stripe` object keeps every node from starting and stops `verify` and `backup`, and nothing mends it.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

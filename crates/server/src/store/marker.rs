@@ -4,6 +4,7 @@
 //! Each store, even a lone one, holds a `stripe` object that names its set and its place in it. Stores
 //! are known by these and not by their URLs, which may change. The first store is marked first, and gets
 //! a copy, `stripe-complete`, last. So a set that is still being marked differs from one that lost a store.
+//! Either of the first store's two stands in for the other, if that is lost or damaged.
 
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ const STRIPE: &str = "stripe";
 const COMPLETE: &str = "stripe-complete";
 const MAGIC_AND_VERSION: &str = "rootline-stripe 1";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A marker is damaged once so many reads give the same wrong bytes.
+const READS_BEFORE_DAMAGED: usize = 3;
 
 /// Stored as one line: `rootline-stripe 1 SET INDEX COUNT CHECKSUM`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +48,27 @@ impl Marker {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Found {
+    Nothing,
+    Damage,
+    Sound(Marker),
+}
+
+impl Found {
+    fn unless_damaged(self, index: usize) -> Result<Option<Marker>> {
+        match self {
+            Found::Nothing => Ok(None),
+            Found::Sound(marker) => Ok(Some(marker)),
+            Found::Damage => Err(Code::BadRequest.error(format!(
+                "the marker {STRIPE:?} of store {} is damaged: delete {COMPLETE:?} and every store's {STRIPE:?}, \
+                 then start a node with the same --endpoint list as before, which writes them again",
+                index + 1
+            ))),
+        }
+    }
+}
+
 /// Describes a `stripe` object for a person; `None` if these bytes are something else.
 pub fn describe_marker(object: &[u8]) -> Option<String> {
     let Marker { set, index, count } = Marker::decode(object)?;
@@ -55,10 +79,11 @@ impl Striped {
     /// Checks the stores' markers, and says whether all are there. Errors that may pass are retryable.
     pub async fn check(&self) -> Result<bool> {
         // Read in the reverse of the order of writing, so that whatever is seen implies what came before.
-        let complete = self.read(0, COMPLETE).await?.is_some();
-        let count = self.stores.len();
-        let mut markers = try_join_all((1..count).map(|index| self.read(index, STRIPE))).await?;
-        markers.insert(0, self.read(0, STRIPE).await?);
+        let copy = self.read(0, COMPLETE).await?;
+        let (complete, count) = (copy != Found::Nothing, self.stores.len());
+        let read = async |index| self.read(index, STRIPE).await?.unless_damaged(index);
+        let mut markers = try_join_all((1..count).map(read)).await?;
+        markers.insert(0, self.first_marker(copy).await?);
         for (index, &marker) in markers.iter().enumerate() {
             let problem = match (marker, markers[0]) {
                 (None, _) if complete => "is empty, but the first store belongs to a finished set".to_owned(),
@@ -91,21 +116,40 @@ impl Striped {
         self.create(0, COMPLETE, first).await.map(drop)
     }
 
-    async fn read(&self, index: usize, key: &str) -> Result<Option<Marker>> {
-        let read = async { self.stores[index].get(&key.into()).await?.bytes().await };
-        match within_timeout(read).await? {
-            Ok(bytes) => Marker::decode(&bytes).map(Some).ok_or_else(|| {
-                Error::unavailable(format!("the object {key:?} of store {} is damaged", index + 1))
-            }),
-            Err(StoreError::NotFound { .. }) => Ok(None),
-            Err(error) => Err(diagnose(error)),
+    async fn first_marker(&self, copy: Found) -> Result<Option<Marker>> {
+        let (marker, sound, other) = match (self.read(0, STRIPE).await?, copy) {
+            (Found::Nothing | Found::Damage, Found::Sound(marker)) => (marker, COMPLETE, STRIPE),
+            (Found::Sound(marker), Found::Damage) => (marker, STRIPE, COMPLETE),
+            (Found::Nothing, Found::Damage) => return copy.unless_damaged(0),
+            (found, _) => return found.unless_damaged(0),
+        };
+        tracing::warn!("the first store's object {other:?} is lost or damaged; copy {sound:?} over it");
+        Ok(Some(marker))
+    }
+
+    async fn read(&self, index: usize, key: &str) -> Result<Found> {
+        let mut refused = Vec::new();
+        for _ in 0..READS_BEFORE_DAMAGED {
+            let read = async { self.stores[index].get(&key.into()).await?.bytes().await };
+            match within_timeout(read).await? {
+                Ok(bytes) => match Marker::decode(&bytes) {
+                    Some(marker) => return Ok(Found::Sound(marker)),
+                    None => refused.push(bytes),
+                },
+                Err(StoreError::NotFound { .. }) => return Ok(Found::Nothing),
+                Err(error) => return Err(diagnose(error)),
+            }
         }
+        if refused.iter().any(|bytes| *bytes != refused[0]) {
+            return Err(Error::unavailable(format!("store {} garbles the reads of {key:?}", index + 1)));
+        }
+        Ok(Found::Damage)
     }
 
     /// Writes the marker unless one is there, and returns the one that stands.
     async fn create(&self, index: usize, key: &str, marker: Marker) -> Result<Marker> {
         let created = self.put_if_absent(index, key, marker).await?;
-        let stored = self.read(index, key).await?;
+        let stored = self.read(index, key).await?.unless_damaged(index)?;
         let stored = stored.ok_or_else(|| Error::unavailable("the store refused a write for now"))?;
         if created && self.limit_rewrites {
             tokio::time::sleep(REWRITE_INTERVAL).await;
@@ -191,7 +235,44 @@ mod tests {
         striped.create(0, STRIPE, Marker { set: 7, index: 0, count: 2 }).await.unwrap();
         assert!(!striped.check().await.unwrap());
         striped.claim().await.unwrap();
-        assert_eq!(striped.read(1, STRIPE).await.unwrap(), Some(Marker { set: 7, index: 1, count: 2 }));
+        let second = Marker { set: 7, index: 1, count: 2 };
+        assert_eq!(striped.read(1, STRIPE).await.unwrap(), Found::Sound(second));
+    }
+
+    #[tokio::test]
+    async fn either_marker_of_the_first_store_stands_in_for_the_other() {
+        for (key, is_lost) in [(STRIPE, false), (STRIPE, true), (COMPLETE, false), (COMPLETE, true)] {
+            let [a, b, x, y, empty] = &stores();
+            claim(&[a, b]).await.unwrap();
+            claim(&[x, y]).await.unwrap();
+            match is_lost {
+                true => a.delete(&key.into()).await.unwrap(),
+                false => drop(a.put(&key.into(), "damage".into()).await.unwrap()),
+            }
+            claim(&[a, b]).await.unwrap();
+            let wrong: [&[_]; 4] = [&[a], &[b, a], &[a, y], &[a, empty]];
+            for list in wrong {
+                assert!(!claim(list).await.unwrap_err().is_retryable());
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn other_damage_is_no_outage_and_its_remedy_works() {
+        for damaged in [&[(1, STRIPE)][..], &[(0, STRIPE), (0, COMPLETE)]] {
+            let striped = Striped::new(stores::<2>().into());
+            striped.claim().await.unwrap();
+            for &(index, key) in damaged {
+                striped.stores[index].put(&key.into(), "damage".into()).await.unwrap();
+            }
+            let error = striped.claim().await.unwrap_err();
+            assert!(!error.is_retryable() && error.message.contains("delete"), "{error}");
+            for (index, key) in [(0, COMPLETE), (0, STRIPE), (1, STRIPE)] {
+                striped.stores[index].delete(&key.into()).await.unwrap();
+            }
+            striped.claim().await.unwrap();
+            assert!(striped.check().await.unwrap());
+        }
     }
 
     #[test]
