@@ -9,7 +9,6 @@ Expected: exit 0.
 --control gives a connection 40 MB/s.
 """
 
-# Open: Where one connection to the bucket carries only a few MB/s, `backup` exits with 75 after some 500 MB, however wide the link is.
 # By hand: it writes 2 GB, and takes over a minute.
 
 import base64

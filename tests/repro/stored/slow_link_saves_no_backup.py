@@ -10,8 +10,6 @@ Expected: exit 0 after as long as the link needs, or at least some files kept fo
 --control has a link that is four times as fast.
 """
 
-# Open: On a link that needs over 28 s for the first 256 MiB, all uploads of a `backup` or a `restore` time out together, and no run saves any.
-
 import base64
 
 from rig_store import *

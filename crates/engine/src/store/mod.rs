@@ -9,14 +9,15 @@ mod probe;
 mod replace;
 mod replies;
 mod slots;
+mod solo;
 mod suspects;
 mod traffic;
 mod witness;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,6 +64,8 @@ struct Inner {
     objects: Arc<dyn ObjectStore>,
     traffic: Traffic,
     suspects: Suspects,
+    /// Set in a command.
+    floor: OnceLock<solo::Floor>,
     written_late: Mutex<BTreeSet<Folder>>,
 }
 
@@ -77,6 +80,7 @@ impl Store {
             objects,
             traffic: Traffic::new(runtime, settings, role),
             suspects: Suspects::default(),
+            floor: OnceLock::new(),
             written_late: Mutex::default(),
         }))
     }
@@ -210,8 +214,9 @@ impl Store {
 
     /// Creates an object that never changes. The same bytes may be there already, but no others are replaced.
     pub async fn upload(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        let attempt = || {
-            let (store, path, bytes) = (self.clone(), path.clone(), bytes.clone());
+        let request = Request { class: Class::Bulk.outside_jobs(), bytes: bytes.len(), written: Some(path) };
+        let attempt = move |store: Store, path: Path| {
+            let bytes = bytes.clone();
             async move {
                 if store.clone().put(path.clone(), bytes.clone(), PutMode::Create).await? {
                     return Ok(true);
@@ -222,7 +227,7 @@ impl Store {
             }
         };
         for _ in 0..READS_BEFORE_DAMAGED {
-            if self.write(Class::Bulk.outside_jobs(), path, bytes.len(), attempt).await? {
+            if self.transfer(path, request, attempt.clone()).await? {
                 return Ok(());
             }
         }
@@ -297,9 +302,10 @@ impl Store {
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<T> {
         for _ in 0..READS_BEFORE_DAMAGED {
-            let attempt = || self.clone().get(path.clone(), extent, trace.clone());
+            let traced = trace.clone();
+            let attempt = move |store: Store, path| store.get(path, extent, traced.clone());
             let bytes = extent.map_or(0, |extent| extent.len as usize);
-            let fetched = self.0.traffic.run(Request { class, bytes, written: None }, attempt).await?;
+            let fetched = self.transfer(path, Request { class, bytes, written: None }, attempt).await?;
             trace.add_rounds(1);
             tracing::trace!(%path, ?extent, round = trace.rounds(), "read");
             match decode(fetched.ok_or_else(|| Fault::Missing(path.to_string()))?) {

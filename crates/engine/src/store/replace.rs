@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Class, Fetched, Store};
+use super::{Class, Fetched, Request, Store};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
@@ -70,7 +70,8 @@ impl Store {
     /// False if the object has changed since it was `found`, perhaps by an attempt of this very call.
     pub async fn replace<T>(&self, path: &Path, found: Examined<T>, bytes: Bytes) -> Result<bool> {
         let Examined { unchanged, .. } = found;
-        let attempt = || self.clone().put(path.clone(), bytes.clone(), unchanged.clone());
-        self.write(Class::Bulk.outside_jobs(), path, bytes.len(), attempt).await
+        let request = Request { class: Class::Bulk.outside_jobs(), bytes: bytes.len(), written: Some(path) };
+        self.transfer(path, request, move |store, path| store.put(path, bytes.clone(), unchanged.clone()))
+            .await
     }
 }

@@ -70,6 +70,7 @@ impl Default for VerifyOptions {
 
 pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
     let storage = Storage::new(&environment, options.settings, Role::Ingest);
+    storage.store.repeat_slow_transfers_solo();
     let tree = match Catalog::new(storage).open(tree, &Trace::default()).await {
         Ok(tree) => tree,
         Err(error) => return Ok(Verification { problems: vec![as_problem(error)?], ..Default::default() }),

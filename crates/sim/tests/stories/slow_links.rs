@@ -10,6 +10,7 @@ use rootline_sim::workload::fall_silent;
 use rootline_sim::{Tree, persist};
 use tokio::time::sleep;
 
+use crate::backups::{back_up, lose_the_store};
 use crate::kit::*;
 
 /// Numbers a root that does not compress.
@@ -111,5 +112,37 @@ fn searches_that_share_a_slow_link_are_answered_in_turn() {
             searches.await.into_iter().for_each(Result::unwrap);
             sleep(Duration::from_secs(60)).await;
         }
+    });
+}
+
+/// The files need the link for two minutes, and each for three seconds.
+#[test]
+fn a_backup_and_a_restore_finish_on_a_link_that_cannot_carry_their_files_at_once() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        for _ in 0..40 {
+            let root = large_root(&tree, &pen, 60_000);
+            pen.send(root).await;
+        }
+        ["backup", "restore"].iter().for_each(|name| world.network.links.limit(name, Some(20_000)));
+        let (backup, acknowledged) = back_up(&tree).await.unwrap();
+        assert_eq!(backup.nodes, acknowledged.0 as u64);
+        lose_the_store(&tree).await;
+        assert_eq!(tree.cluster.restore("main").await.unwrap().nodes, backup.nodes);
+        tree.cluster.add(rootline_protocol::Role::Compact).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_backup_whose_uploads_are_all_lost_does_not_wait_for_each_in_turn() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await.write_slowly(20).await;
+        let _uploads =
+            hold(&world, "backup", |request| request.is_write() && request.key.as_ref().contains("/log/"));
+        let outcome = tokio::time::timeout(Duration::from_secs(50), back_up(&tree)).await;
+        assert!(outcome.expect("it is still waiting").unwrap_err().is_retryable());
     });
 }
