@@ -7,8 +7,6 @@ Expected: a backup that can be restored, or an error that gives the way out, if 
 --control deletes the object instead.
 """
 
-# Open: A damaged `snapshot` object in a backup stops all later backups to that prefix, and no message says how to go on.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

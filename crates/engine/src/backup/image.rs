@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use itertools::{Itertools, izip};
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Error, Result};
 
 use super::generations::folder;
 use crate::base::Trace;
@@ -138,11 +138,16 @@ impl Image {
 
     /// The committed one, and the version of its record. A first backup may have left a record with no snapshot.
     pub async fn load(backup: &Storage) -> Result<(u64, Option<Image>)> {
-        let record: BackupRecord = backup.store.load(&names::BACKUP_RECORD.into(), &Trace::default()).await?;
+        let record: BackupRecord =
+            backup
+                .store
+                .load(&names::BACKUP_RECORD.into(), &Trace::default())
+                .await
+                .map_err(|error| if error.code == Code::Corrupt { unreadable_record() } else { error })?;
         if record.descriptor.is_empty() {
             return Ok((record.version, None));
         }
-        let image = Image::decode(&record).ok_or_else(|| Fault::Damaged(names::BACKUP_RECORD.into()))?;
+        let image = Image::decode(&record).ok_or_else(unreadable_record)?;
         Ok((record.version, Some(image)))
     }
 
@@ -189,4 +194,13 @@ impl Image {
             generation,
         })
     }
+}
+
+/// Only the record could tell whether the files there hold appends that the tree has lost.
+fn unreadable_record() -> Error {
+    Code::Corrupt.error(format!(
+        "the backup's object `{}` is damaged, or in a newer format than this version reads, so the backup is left \
+         as it is. Put back the bucket's newest sound version of that object, or use another prefix",
+        names::BACKUP_RECORD
+    ))
 }
