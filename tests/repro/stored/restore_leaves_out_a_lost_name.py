@@ -7,8 +7,6 @@ Expected: the nodes once, or a restore that fails and names the object.
 --control loses nothing.
 """
 
-# Open: A stream's name that a backup's bucket has lost is left out by `restore` without a word, and a job that is run again doubles its nodes.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

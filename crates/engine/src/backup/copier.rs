@@ -163,14 +163,12 @@ impl Copier {
                 Ok(sound) => sound,
                 Err(fault) => {
                     let second = names::stream_name_copies(from_tree).join(name.as_str());
-                    store.examine(&second, decode).await?.content.map_err(|_| fault)?
+                    store.examine(&self.from.locate(second), decode).await?.content.map_err(|_| fault)?
                 }
             };
             if is_wanted(stream).await? {
                 self.to.write(&names::stream_name(to_tree, &name), bytes.clone()).await?;
-                if let Destination::Tree(storage) = &self.to {
-                    storage.store.upload(&names::stream_name_copies(to_tree).join(name), bytes).await?;
-                }
+                self.to.write(&names::stream_name_copies(to_tree).join(name), bytes).await?;
             }
             Ok(())
         };

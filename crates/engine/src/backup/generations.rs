@@ -90,12 +90,12 @@ pub async fn delete_left_folders(backup: &Arc<Storage>, image: &Image, version: 
 }
 
 async fn empty(backup: &Storage, id: u64) -> Result<()> {
-    let (folder, streams) = (names::tree_folder(id), names::stream_names(id));
+    // The partitions sort before the names' copies, and those before the names.
+    let (folder, kept) = (names::tree_folder(id), names::stream_name_copies(id));
     let mut after = folder.clone();
     loop {
         let page = backup.store.list_page(&folder, &after, PAGE_OBJECTS).await?;
-        let files =
-            page.into_iter().map(|object| object.location).filter(|path| *path < streams).collect_vec();
+        let files = page.into_iter().map(|object| object.location).filter(|path| *path < kept).collect_vec();
         backup.store.delete(&files).await?;
         let Some(last) = files.get(PAGE_OBJECTS - 1) else { return Ok(()) };
         after = last.clone();
