@@ -12,7 +12,7 @@ labels:
 images:
   - name: rootline
     newName: registry.example.com/rootline
-    newTag: 0.5.1
+    newTag: 0.6.0
 
 configMapGenerator:
   - name: rootline
