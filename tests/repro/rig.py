@@ -65,6 +65,14 @@ def is_stopped(pid):
     return all(stat.rsplit(")")[-1].split()[0] in "TZ" for stat in threads)
 
 
+def birth(pid):
+    """When a process began, which tells it from a later one with its id."""
+    try:
+        return open(f"/proc/{pid}/stat").read().rsplit(")")[-1].split()[19]
+    except OSError:
+        return None
+
+
 class Cluster:
     """`rootline up --port 0` in a temporary folder. Processes are named like query0 and store0."""
 
@@ -83,8 +91,15 @@ class Cluster:
             if os.path.exists(self.dir + "/cluster.json"):
                 break
             time.sleep(0.1)
+        self.read_processes()
+
+    def read_processes(self):
         for p in json.load(open(self.dir + "/cluster.json"))["processes"]:
-            self.procs[p["role"] + str(len(self.names(p["role"])))] = p
+            self.procs[p["role"] + str(len(self.names(p["role"])))] = p | {"birth": birth(p["pid"])}
+
+    def has_its_id(self, name):
+        p = self.procs[name]
+        return p["birth"] is not None and birth(p["pid"]) == p["birth"]
 
     def names(self, role):
         return [n for n in self.procs if n.startswith(role)]
@@ -93,7 +108,7 @@ class Cluster:
         return self.procs[name]["url"]
 
     def signal(self, name, number):
-        if self.procs[name]["pid"]:
+        if self.has_its_id(name):
             try:
                 os.kill(self.procs[name]["pid"], number)
             except ProcessLookupError:
@@ -103,7 +118,8 @@ class Cluster:
 
     def alive(self, name):
         try:
-            return open(f"/proc/{self.procs[name]['pid']}/stat").read().rsplit(")")[1].split()[0] != "Z"
+            state = open(f"/proc/{self.procs[name]['pid']}/stat").read().rsplit(")")[1].split()[0]
+            return state != "Z" and self.has_its_id(name)
         except OSError:
             return False
 
@@ -126,7 +142,7 @@ class Cluster:
             stderr=log,
             start_new_session=p["role"] in ("store", "ingest"),
         )
-        p["pid"] = self.mine[name].pid
+        p["pid"], p["birth"] = self.mine[name].pid, birth(self.mine[name].pid)
         for _ in range(300 if wait else 0):
             if call(p["url"], "GET", "/healthz", timeout=2)[0] == 200:
                 break

@@ -32,8 +32,7 @@ class Up(Cluster):
         )
         atexit.register(self.close)
         assert wait_for(lambda: os.path.exists(self.dir + "/cluster.json"), 60)
-        for p in json.load(open(self.dir + "/cluster.json"))["processes"]:
-            self.procs[p["role"] + str(len(self.names(p["role"])))] = p
+        self.read_processes()
 
 
 def are_free(ports):
