@@ -67,3 +67,32 @@ and each failed request that it showed had got "the node is starting".
     wide rc0 67s load 10.9+7.09s us 0.114 st 0.427 | q 3.77/57.9 qps 23691 reply 173341 rate 1.50M ack 271/490 retry 0 lag 4.40/10.8/10.1/12.0 mlag 5.96 us 0.233 st 0.462 get/s 3656 puts 4054 $/h 8.11 cores 5.3/8.5/0.3 mem 1.5 | rare 317/377 rd 282 ack 512 | all 602/690 rd 535 ack 468 | warn 19
     hubs rc0 84s load 28.3+7.59s us 0.586 st 0.400 | q 9.02/58.2 qps 16633 reply 240459 rate 1.50M ack 354/584 retry 0 lag 4.34/10.7/8.92/11.4 mlag 6.46 us 0.188 st 0.407 get/s 1756 puts 4144 $/h 5.42 cores 5.8/8.2/0.3 mem 1.6 | rare 233/349 rd 1604 ack 595 | all 524/626 rd 3468 ack 579 | warn 15
     trickle rc0 72s load 12.5+11.1s us 2.13 st 1.28 | q 6.07/43.2 qps 25095 reply 183587 rate 16002 ack 198/405 retry 0 lag 4.67/7.89/14.4/18.7 mlag 10.7 us 12.5 st 1.28 get/s 1664 puts 3666 $/h 4.95 cores 2.5/10.8/0.2 mem 1.7 | rare 322/404 rd 4987 ack 426 | all 822/950 rd 9198 ack 361 | warn 15
+
+## 0.5.0 against `ce60f03`, the engine of 0.5.1
+
+Three alternating runs of `compare-releases target/release/rootline 7 search relay`. The later build's machine waited longer for its host in two of the three.
+
+| | 0.5.0 | `ce60f03` |
+|---|---|---|
+| `search`, million nodes/s | 1.50, 1.50, 1.50 | 1.50, 1.50, 1.50 |
+| its acknowledgement p99, ms | 622, 646, 581 | 486, 500, 493 |
+| its store writes | 3,961, 3,975, 3,952 | 5,979, 5,910, 5,940 |
+| `relay`, million nodes/s | 1.21, 1.24, 1.16 | 1.12, 1.07, 1.08 |
+| its query p99, ms | 536, 397, 402 | 412, 400, 386 |
+
+## Small machines
+
+`on_small_machines` of `tests/repro/rig_bench.py` with `SECONDS = 150`, on 32 otherwise idle cores: three alternating runs of release builds. Every answer was right, and no run had a retry.
+
+| | 0.4.0 | 0.5.1 |
+|---|---|---|
+| `shuffle`, million nodes/s of 1 | 1.00, 1.00, 1.00 | 1.00, 1.00, **0.96** |
+| its acknowledgement p99, ms | 307, 1,187, 296 | 511, 519, **6,744** |
+| its query p99, ms | 451, 581, 374 | 421, 426, 510 |
+| its pack lag in the first and last quarter, s | 34 to 105, 32 to 96, 33 to 79 | 34 to 114, 34 to 93, 34 to 107 |
+| `scatter`, million nodes/s of 1 | 1.00, 1.00, 1.00 | 1.00, 1.00, 1.00 |
+| its acknowledgement p99, ms | 291, 290, 287 | 410, 412, 402 |
+| its query p99, ms | 231, 250, 239 | 266, 234, 258 |
+| its pack lag in the first and last quarter, s | 24 to 130, 23 to 123, 23 to 114 | 24 to 120, 24 to 111, 24 to 123 |
+
+So the levels fall behind on one machine too, and as fast as with 0.4.0. The retries of `scatter` did not show in either release, but these runs are a quarter as long as the scripts'.
