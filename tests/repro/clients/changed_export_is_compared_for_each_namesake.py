@@ -8,8 +8,6 @@ Expected: the second import takes about as long as the first.
 --control: each node has a key of its own.
 """
 
-# Open: If an export's first key names many nodes, importing a changed copy of the same size reads the earlier import once for each of them.
-
 from rig import *
 
 NODES = 4000

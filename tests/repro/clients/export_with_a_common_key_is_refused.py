@@ -8,8 +8,6 @@ Expected: exit 0, and two more nodes.
 --control: the tree has a thousand nodes with that key.
 """
 
-# Open: An export is refused if its first key names over a million nodes of the tree, also when an interrupted import is run again.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "2GiB")

@@ -7,8 +7,6 @@ Expected: the node is imported.
 --control: the root with the id before it.
 """
 
-# Open: The CSV of `path` for a lone root with several events is refused by `import` if its id ends in zeros.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

@@ -4,10 +4,9 @@
 //! those. Such a stream is found by a key, and compared by a hash that no order changes.
 
 use std::ops::Range;
-use std::pin::pin;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use rootline_protocol::{Code, Leaves, NodeId, PathQuery, PathsQuery, Rows, limits};
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,17 +18,25 @@ use crate::nodes::exists;
 const STREAMS_IN_FLIGHT: usize = 8;
 
 /// Whether the stream of one of the `members` holds just the plan's nodes.
-pub(super) async fn has_twin(upload: &Upload<'_>, members: &[NodeId]) -> Result<bool> {
-    let streams = stream::iter(members).map(|&member| stream_of_equal_size(upload, member));
-    let (mut streams, mut ours) = (pin!(streams.buffered(STREAMS_IN_FLIGHT)), None);
-    while let Some(stream) = streams.try_next().await? {
-        let Some(ids) = stream else { continue };
-        let (contents, hash) = match &mut ours {
-            Some(ours) => ours,
-            None => ours.insert(block_in_place(|| contents_and_hash(upload))?),
-        };
-        if hash_of_stream(upload, ids, contents).await? == Some(*hash) {
-            return Ok(true);
+pub(super) async fn has_twin(upload: &Upload<'_>, mut members: Vec<NodeId>) -> Result<bool> {
+    members.sort_unstable();
+    let (mut rest, mut ours) = (&members[..], None);
+    while !rest.is_empty() {
+        let (next, later) = rest.split_at(rest.len().min(STREAMS_IN_FLIGHT));
+        let streams = try_join_all(next.iter().map(|&member| stream_of_equal_size(upload, member))).await?;
+        let mut streams: Vec<_> = streams.into_iter().flatten().collect();
+        // A stream is compared once, however many members it has.
+        streams.dedup();
+        rest = later;
+        for ids in streams {
+            rest = &rest[rest.partition_point(|&member| member < ids.end)..];
+            let (contents, hash) = match &mut ours {
+                Some(ours) => ours,
+                None => ours.insert(block_in_place(|| contents_and_hash(upload))?),
+            };
+            if hash_of_stream(upload, ids, contents).await? == Some(*hash) {
+                return Ok(true);
+            }
         }
     }
     Ok(false)

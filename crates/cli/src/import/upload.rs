@@ -41,16 +41,19 @@ pub(super) struct Upload<'a> {
 pub async fn upload(client: &Client, tree: &str, plan: &Plan, progress: &Progress) -> Result<Uploaded> {
     let upload = Upload { client, tree, plan, progress };
     let first_id = stream_of(client, tree, plan.digest).await?;
-    let (saved, mut others) =
+    let (saved, namesakes) =
         tokio::try_join!(saved_nodes(client, tree, first_id, plan.nodes), upload.nodes_with_first_key())?;
+    let is_common = namesakes.is_none();
+    let mut others = namesakes.unwrap_or_default();
     others.retain(|id| !(first_id..first_id + u64::from(plan.nodes)).contains(id));
-    if saved == 0 && has_twin(&upload, &others).await? {
-        return Ok(Uploaded { saved_before: plan.nodes, shares_keys: others.len() > 1 });
+    let count = others.len();
+    if saved == 0 && has_twin(&upload, others).await? {
+        return Ok(Uploaded { saved_before: plan.nodes, shares_keys: count > 1 });
     }
     progress.begin("Sending", plan.nodes.into());
     progress.bar.set_position(saved.into());
     upload.send(first_id, saved..plan.nodes).await?;
-    Ok(Uploaded { saved_before: saved, shares_keys: !others.is_empty() })
+    Ok(Uploaded { saved_before: saved, shares_keys: is_common || count > 0 })
 }
 
 pub fn is_conflict(error: &anyhow::Error) -> bool {
@@ -83,13 +86,17 @@ pub(super) async fn saved_nodes(client: &Client, tree: &str, first_id: NodeId, n
 }
 
 impl Upload<'_> {
-    pub async fn nodes_with_first_key(&self) -> Result<Vec<NodeId>> {
+    /// `None` if they are more than a lookup gives.
+    pub async fn nodes_with_first_key(&self) -> Result<Option<Vec<NodeId>>> {
         for batch in self.plan.batches(0, 0..self.plan.nodes)? {
             if let Some(key) = batch?.payloads.iter().find_map(|payload| payload.key()) {
-                return Ok(self.client.find_key(self.tree, key).await?);
+                return match self.client.find_key(self.tree, key).await {
+                    Err(error) if error.code == Code::TooLarge => Ok(None),
+                    found => Ok(Some(found?)),
+                };
             }
         }
-        Ok(Vec::new())
+        Ok(Some(Vec::new()))
     }
 
     pub async fn send(&self, first_id: NodeId, positions: Range<u32>) -> Result<()> {

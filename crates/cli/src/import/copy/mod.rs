@@ -124,7 +124,7 @@ async fn add_missing(
 
     let (upload, mut shares_keys) = (Upload { client, tree, plan, progress }, false);
     if plan.nodes > 0 {
-        shares_keys = !upload.nodes_with_first_key().await?.is_empty();
+        shares_keys = upload.nodes_with_first_key().await?.is_none_or(|ids| !ids.is_empty());
         progress.begin("Sending", plan.nodes.into());
         upload.send(first_id, 0..plan.nodes).await?;
     }

@@ -25,11 +25,11 @@ impl Ids {
         }
     }
 
-    /// A single id is round by chance once in some hundred times. So it is believed under a header that still has an
-    /// export's quotes, which a spreadsheet drops.
-    pub fn check(&self, quotes_header: bool) -> Result<()> {
+    /// A single id is round by chance once in some hundred times. So `trusts_one` holds for a path, which has one
+    /// root, and under a header that still has an export's quotes, which a spreadsheet drops.
+    pub fn check(&self, trusts_one: bool) -> Result<()> {
         ensure!(
-            self.has_all_digits || !(self.has_other || (self.has_same && !quotes_header)),
+            self.has_all_digits || !(self.has_other || (self.has_same && !trusts_one)),
             "no id has more than {KEPT_DIGITS} digits before its zeros, as in {}, so they may have lost digits; in a \
              spreadsheet, load id and parent as text; if it is one node, give it a shorter id",
             self.round.as_deref().unwrap_or_default()

@@ -62,7 +62,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
         lines.row.clear();
     }
     table.keys.check()?;
-    table.ids.check(table.dialect.quotes_header)
+    table.ids.check(table.dialect.quotes_header || table.header.links == Links::Order)
 }
 
 impl Table {
