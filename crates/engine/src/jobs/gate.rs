@@ -52,9 +52,14 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     pub async fn look(&self) -> Result<Arc<T>> {
         let (storage, folder, version) = (self.storage.clone(), self.folder, self.version);
         let read = |trace: Trace| async move {
-            let (path, beside) = (folder.manifest(), trace.fork());
+            let (path, beside, failures) =
+                (folder.manifest(), trace.fork(), storage.metrics.store_errors.get());
             let confirm = storage.witness.confirm(Duration::ZERO, &beside);
             let (mut root, ()) = try_join(storage.store.load::<T>(&path, &trace), confirm).await?;
+            // The confirmation may have waited out an outage, and the root be of the store from before.
+            if storage.metrics.store_errors.get() != failures {
+                root = storage.store.load(&path, &trace).await?;
+            }
             if *root.version() < version { Err(gone_back(&path).into()) } else { Ok(Arc::new(root)) }
         };
         self.looks.fresh(&self.storage.runtime, &Trace::default(), read).await

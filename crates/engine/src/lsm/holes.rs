@@ -66,9 +66,11 @@ impl Partition {
     pub async fn set_strays_aside(self: &Arc<Self>, trace: &Trace) -> Result<Vec<String>> {
         let (doubtful, recorded) = self.past_the_view(MOST_STRAYS as usize + 1, trace).await?;
         let end = self.prove_up_to_a_hole(trace).await?.end();
+        // A stray record may have replaced one that showed the hole. It was sent after its slots had landed.
+        let record: LogEnd = self.storage.store.load(&self.key.log_end(), trace).await?;
         if recorded > end
             || doubtful.len() > MOST_STRAYS as usize
-            || doubtful.iter().any(|&number| number < end)
+            || doubtful.iter().any(|&number| number < end.max(record.end))
         {
             return Ok(Vec::new());
         }

@@ -38,6 +38,7 @@ mod properties;
 mod reads;
 mod refusals;
 mod repairs;
+mod replica_lag;
 mod requests;
 mod restores;
 mod rival_restores;
