@@ -1,0 +1,66 @@
+"""An owner takes a partition over and commits four slots in a fifth of a second, while the write of the log's end is slow. The store fails over to a
+replica from just before the takeover, and the records arrive there. The owner puts its four commits back, but not the fence before them. So the
+tree is `corrupt`, and the way out that the error and the manual give no longer works: `verify --repair` sets aside at most two slots.
+
+Promises: "A failover by a fraction of a second no longer leaves a busy tree corrupt, unless its owner ends at that moment or a later append has
+lost its parent" (the changelog); "Deleting that record mends the tree" (docs/promises.md, "What is not promised").
+
+Cause: ingest/log.rs keeps only commits, and `put_back_if_lost` does not look whether the slot before the first lost one is there. A slot that it
+had no memory for leaves the same gap. lsm/holes.rs, `set_strays_aside`, then finds more than `MOST_STRAYS`.
+
+Expected: the tree answers, at the latest after the record is deleted and `verify --repair` has run.
+--control makes the replica after the takeover."""
+
+# Open: An owner puts slots back behind a fence that a failover has lost, and then deleting the record and `verify --repair` do not mend the tree.
+
+from rig_gateway import *
+
+
+def is_beyond_repair():
+    c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+    ingest, query, gateway = c.url("ingest0"), c.url("query0"), Gateway(c)
+    must(ingest, "PUT", "/v1/trees/t?partitions=1")
+    a, *streams = [stream(ingest, "t") for _ in range(5)]
+    append(ingest, "t", [node(a, None, ("log", "root"))])
+    c.stop("ingest0", signal.SIGTERM)
+    c.start("ingest0")
+    must(ingest, "PUT", "/v1/trees/other?partitions=1")
+    stream(ingest, "t" if "--control" in sys.argv else "other")
+    gateway.replicate()
+    first_write = threading.Lock()
+
+    def holds(method, path):
+        """Copies that race the slow write are slower still."""
+        is_record = method == "PUT" and "/ends/" in path and not gateway.released.is_set()
+        if is_record and not first_write.acquire(False):
+            time.sleep(2)
+        return is_record
+
+    gateway.holds = holds
+    pool, began = ThreadPoolExecutor(4), time.time()
+    for first in streams:
+        slots = metric(c, "ingest0", "rootline_log_slots_total")
+        pool.submit(call, ingest, "POST", "/v1/trees/t/nodes", {"nodes": [node(first, a, ("log", "late"))]})
+        wait_for(lambda n=slots: metric(c, "ingest0", "rootline_log_slots_total") > n, 5, pause=0.01)
+    print(f"the failover comes {time.time() - began:.2f} s after the first append began")
+    gateway.fail_over(lands_before=False)
+    wait_for(lambda: not c.alive("ingest0"), 8)
+    gateway.restart_nodes()
+    status, said, _ = call(query, "GET", "/v1/trees/t/counts")
+    print(status, said[:300].decode())
+    if status != 200:
+        record = re.search(r"delete (\S+) and run", said.decode())[1]
+        assert call(gateway.store, "DELETE", f"/rootline/{record}")[0] == 204
+        print(run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store))
+        gateway.restart_nodes()
+        status = call(query, "GET", "/v1/trees/t/counts")[0]
+        print("after the repair:", status)
+    c.close()
+    return status != 200
+
+
+# The witness may happen to be raised in between.
+verdict(
+    any(is_beyond_repair() for _ in range(3)),
+    "after a short failover the tree stays corrupt, although its record was deleted and verify --repair has run",
+)
