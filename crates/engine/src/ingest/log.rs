@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::end::EndRecorder;
 use super::footing::Footing;
 use super::pace::Pace;
-use super::put_back::{Sent, lost_among};
+use super::put_back::{Sent, lost_among, without_a_gap};
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Reservation, Runtime, Trace};
@@ -380,7 +380,7 @@ impl Log {
             later.iter().flat_map(|slot| slot.ties.iter()).collect()
         };
         if ties.is_empty() || self.nudger.tree.store_has_parents(&ties).await? {
-            for (number, bytes) in lost {
+            for (number, bytes) in without_a_gap(&self.partition, lost, &sent).await? {
                 store.upload(&key.slot(number).path(), bytes).await?;
             }
         }

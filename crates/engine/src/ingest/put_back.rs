@@ -16,7 +16,7 @@ use crate::format::epoch::Epoch;
 use crate::format::log_end::LogEnd;
 use crate::format::manifest::Manifest;
 use crate::format::ties::Ties;
-use crate::lsm::Partition;
+use crate::lsm::{MOST_STRAYS, Partition};
 
 /// A slot that may have landed.
 pub struct Sent {
@@ -43,4 +43,25 @@ pub async fn lost_among(partition: &Partition, epoch: Epoch, sent: &[Sent]) -> R
         absent.retain(|(number, _)| is_recorded(*number) && !manifest.closed);
     }
     Ok(absent)
+}
+
+/// Those of the `lost` slots that would follow the store's log. Behind a gap they would hide it, since only a few strays
+/// are looked past.
+pub async fn without_a_gap(
+    partition: &Partition,
+    mut lost: Vec<(u64, Bytes)>,
+    sent: &[Sent],
+) -> Result<Vec<(u64, Bytes)>> {
+    let (store, key, trace) = (&partition.storage.store, partition.key, &Trace::default());
+    let Some(&(first, _)) = lost.first() else { return Ok(lost) };
+    let manifest: Manifest = store.load(&key.manifest(), trace).await?;
+    let before = first.saturating_sub(MOST_STRAYS + 1).max(manifest.floor)..first;
+    let unkept = sent.iter().filter(|slot| slot.spare.is_none() && slot.number > first);
+    for number in before.chain(unkept.map(|slot| slot.number)).collect_vec() {
+        if store.slot_nonce(&key.slot(number).path(), trace).await?.is_none() {
+            lost.retain(|&(earlier, _)| earlier < number);
+            break;
+        }
+    }
+    Ok(lost)
 }

@@ -28,7 +28,7 @@ use crate::format::file::{SlotHeader, SlotKind, Voucher};
 use crate::format::log_end::LogEnd;
 
 /// The write that a restore overtakes, and the next, beside which its writer looks for the slots before.
-pub(super) const MOST_STRAYS: u64 = 2;
+pub const MOST_STRAYS: u64 = 2;
 /// How many slots one listing names.
 const LISTED_SLOTS: usize = 16;
 

@@ -30,6 +30,7 @@ pub use block_cache::{BlockCache, ParentBlock};
 pub use body::{Body, BodyPart};
 pub use bulk::{Section, Visit, Visitor};
 pub use file_blocks::{FileBlocks, StampedHead};
+pub use holes::MOST_STRAYS;
 pub use partition::Partition;
 pub use region::{Region, RegionFile};
 pub use storage::Storage;
