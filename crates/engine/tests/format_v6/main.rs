@@ -14,11 +14,11 @@ mod suite;
 use rootline_engine::inspect;
 use rootline_protocol::NodeId;
 
-const WRITERS_SEED: u64 = 14300;
+const WRITERS_SEED: u64 = 14020;
 /// The first ids of the streams that have names.
-const STREAMS: [NodeId; 3] = [3404721305436629036, 3422735703946111020, 3404721309731596332];
+const STREAMS: [NodeId; 3] = [3350678071422874143, 3332663672913392159, 3350678075717841439];
 /// Taken before the second owner's appends.
-const SINCE: &str = "sqbaS4-Tc6_WNAQJiYeWWzrS2sLTh3gEKJ6cG";
+const SINCE: &str = "s7O66-eLlyNrBAQJhYsyzw67dweCqRIjwkGo";
 
 #[tokio::test]
 async fn slots_and_manifests_have_ties() {
