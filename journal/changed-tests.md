@@ -71,3 +71,16 @@ A tester who did not write the change gave each verdict.
 | `lost_store_during_drain_exits_with_0` | It deletes every object, since a lost witness alone is written again | the same assertion, on a larger fault |
 | The rig's SIGSTOP, `old_upload_overwrites_new_run` | A store is copied only once it is still | as strict |
 | `no_delete_harms_a_replica_whose_lag_is_allowed`, `record_outlives_its_writer_in_a_restore` | No case with a drop; the record is deleted by hand | **weaker**. Both were new, and follow the undoing of part of their fix |
+
+## Since 0.5.1
+
+A tester who did not write the change gave each verdict. The Rust tests were judged by reading.
+
+| test | change | verdict |
+|---|---|---|
+| Both scripts of a restart behind a cut link | A proxy that does not scan every socket; they assert that the cut struck | at least as strict. They still fail on the releases that had the bugs |
+| `an_abandoned_opening_goes_to_one_caller_…` | Either of two callers at once may get it | stricter; the old order was not promised |
+| `slow_question_never_answers_on_the_cli`, `sync_with_delete_keeps_later_objects` | A second node for the events; the manual's new commands | as strict |
+| `built_past_damage`, the tests of markers, admission and the client's mock | Holes come from a repair; new signatures | as strict |
+| The simulation's network | It signals that a forward has arrived | no check is weaker, but it is kinder than the real system |
+| `a_backup_whose_uploads_are_all_lost_…` | New | narrower than its name: it holds only for uploads under 4 KiB |

@@ -11,8 +11,6 @@ had no memory for leaves the same gap. lsm/holes.rs, `set_strays_aside`, then fi
 Expected: the tree answers, at the latest after the record is deleted and `verify --repair` has run.
 --control makes the replica after the takeover."""
 
-# Open: An owner puts slots back behind a fence that a failover has lost, and then deleting the record and `verify --repair` do not mend the tree.
-
 from rig_gateway import *
 
 

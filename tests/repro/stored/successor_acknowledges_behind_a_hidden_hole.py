@@ -10,8 +10,6 @@ Cause: `confirm_view` (lsm/continuity.rs) looks at `MOST_STRAYS` + 1 slots. `put
 Expected: what is acknowledged after the failover can be read after a restart.
 --control makes the replica after the takeover."""
 
-# Open: Slots that are put back behind a lost fence hide the hole from a successor, whose acknowledged appends then cannot be read.
-
 from rig_gateway import *
 
 
