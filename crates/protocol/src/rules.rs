@@ -118,9 +118,14 @@ pub(crate) fn at_most(found: usize, limit: usize, whole: &str, unit: &str) -> Re
     if found <= limit { Ok(()) } else { Err(too_large(limit, whole, unit)) }
 }
 
-/// Unknown fields are ignored, so a misspelt optional one would lose its data unseen. This refuses
-/// `unknown` if it looks like `absent`.
+/// Unknown fields are ignored, so a misspelt or misplaced one would lose its data unseen. This refuses
+/// `unknown` if it looks like `absent`, or belongs inside it.
 pub(crate) fn check_spelling(unknown: &str, absent: &str) -> Result<()> {
+    if absent == "events" && ["kind", "body", "body_base64"].contains(&unknown) {
+        return Err(bad_request(format!(
+            "\"{unknown}\" belongs to an event, and would be lost; put it in the list \"events\""
+        )));
+    }
     if unknown.len() <= 32 && strsim::jaro_winkler(&unknown.to_lowercase(), absent) > 0.85 {
         return Err(bad_request(format!("unknown field {}; did you mean \"{absent}\"?", quoted(unknown))));
     }

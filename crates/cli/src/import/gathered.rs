@@ -23,8 +23,10 @@ pub struct Gathered {
     /// The encoded rows that have an event, with their numbers.
     rows: Vec<(u64, Vec<u8>)>,
     pub event_bytes: usize,
-    /// The last row's [`Row::export`].
-    export: Option<u64>,
+    /// The last row's [`Row::part`].
+    part: u64,
+    is_export: bool,
+    has_other_parts: bool,
     /// Where a later export has the node again, how many of its events that has given.
     repeated: Option<usize>,
     has_other_parents: bool,
@@ -43,7 +45,9 @@ impl Gathered {
             place: row.place,
             rows: Vec::new(),
             event_bytes: 0,
-            export: row.export,
+            part: row.part,
+            is_export: row.is_export,
+            has_other_parts: false,
             repeated: None,
             has_other_parents: false,
             reading,
@@ -73,7 +77,9 @@ impl Gathered {
         self.check_same(is_former || row.key() == self.key())?;
         self.has_other_parents |= row.parent != self.parent;
         self.was_misread |= row.was_misread();
-        if std::mem::replace(&mut self.export, row.export) != row.export && !is_former {
+        let begins_part = std::mem::replace(&mut self.part, row.part) != row.part;
+        self.has_other_parts |= begins_part;
+        if begins_part && self.is_export && !is_former {
             self.check_repeat_is_whole()?;
             self.repeated = Some(0);
         }
@@ -106,6 +112,7 @@ impl Gathered {
             self.check_repeat_is_whole()?;
             self.check_lies_together()?;
             self.drop_repeats_of_other_parents()?;
+            self.check_parts_differ()?;
         }
         let mut payloads =
             Payloads::with_capacity(1, self.name.len() + self.event_bytes + 16 * self.rows.len());
@@ -147,13 +154,33 @@ impl Gathered {
     fn check_lies_together(&self) -> Result<()> {
         // An export has a node's rows together. Rows that lie apart were reordered, or are the node again.
         let mut runs = self.rows.chunk_by(|(a, _), (b, _)| a + 1 == *b);
-        if let (Some(_), Some(first), Some(second)) = (self.export, runs.next(), runs.next()) {
+        if let (true, Some(first), Some(second)) = (self.is_export, runs.next(), runs.next()) {
             ensure!(
                 self.events(first)? != self.events(second)?,
                 "the node {:?} has the same events in two places; if exports were joined, keep the header of each",
                 self.name
             );
         }
+        Ok(())
+    }
+
+    /// Edge lists that were joined may each have the trunk that they share.
+    fn check_parts_differ(&self) -> Result<()> {
+        if !self.has_other_parts {
+            return Ok(());
+        }
+        let mut parts = HashMap::<_, Vec<_>>::new();
+        for (_, row) in &self.rows {
+            let row = postcard::from_bytes::<Row<'_>>(row)?.in_reading(self.reading);
+            let event = row.event().map(|event| (event.kind, event.time, event.body));
+            parts.entry(row.part).or_default().extend(event);
+        }
+        ensure!(
+            parts.values().collect::<HashSet<_>>().len() == parts.len(),
+            "the node {:?} comes again with the same events, which may be meant once or twice; remove the \
+             repeat, or for twice give all of them under one header or in one list",
+            self.name
+        );
         Ok(())
     }
 

@@ -45,6 +45,20 @@ async fn no_row_is_taken_for_a_title() {
 }
 
 #[tokio::test]
+async fn a_trunk_that_joined_edge_lists_share_is_not_doubled() {
+    let world = World::start().await;
+    let trunk = "a,,log,boot\na,,log,ready\n";
+    let joined = format!("{CSV}{trunk}b,a,pass,\n{CSV}{trunk}z,a,crash,\n");
+    assert_refused(&world, joined, &[], &["\"a\" comes again with the same events"]).await;
+    let line = "{\"key\": \"z\", \"events\": [{\"kind\": \"log\", \"body\": \"x\"}]}\n";
+    assert_refused(&world, line.repeat(2), &[], &["\"z\" comes again with the same events"]).await;
+
+    for file in [format!("{CSV}z,,log,x\nz,,log,x\n"), format!("{CSV}z,,log,x\n{CSV}z,,log,y\n")] {
+        assert_eq!(imported(&world, file, &[]).await[0][1].as_array().unwrap().len(), 2);
+    }
+}
+
+#[tokio::test]
 async fn keys_that_were_rounded_are_refused() {
     let world = World::start().await;
     for key in ["9007199254740992.0", "1.2676506002282294e+30", "1.0E16", "\"1,23457E+14\""] {

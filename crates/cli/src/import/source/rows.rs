@@ -18,7 +18,7 @@ pub struct Cells<'a> {
     pub has_key: bool,
     /// The parent is the first of a list, so it is one name whatever it holds.
     pub has_parent_list: bool,
-    /// Differs between the exports that a file may have been joined from.
+    /// Differs between the files that this one may have been joined from.
     pub part: u64,
     /// Where 0.4.0 may have read something else.
     former: [Option<&'a [u8]>; Column::ALL.len()],
@@ -98,8 +98,10 @@ pub struct Row<'a> {
     pub parent: &'a str,
     /// See [`Cells::has_parent_list`].
     pub has_parent_list: bool,
-    /// For an export's row, its [`Cells::part`]. Each part that has a node has all of it.
-    pub export: Option<u64>,
+    /// See [`Cells::part`].
+    pub part: u64,
+    /// Each part of an export that has a node has all of it.
+    pub is_export: bool,
     #[serde(borrow)]
     key: RowKey<'a>,
     kind: &'a str,
@@ -273,13 +275,13 @@ impl<'a> Row<'a> {
         let limit = limits::KIND_BYTES;
         ensure!(kind.len() <= limit, "the kind has {} bytes, and the limit is {limit}", kind.len());
         ensure!(!kind.contains(','), "the kind {kind:?} has a comma, which a kind may not");
-        let export = (links != Links::Keys).then_some(cells.part);
         Ok(Row {
             place: 0,
             name,
             parent,
             has_parent_list: cells.has_parent_list,
-            export,
+            part: cells.part,
+            is_export: links != Links::Keys,
             key,
             kind,
             time,

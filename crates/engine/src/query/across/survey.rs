@@ -257,8 +257,8 @@ mod tests {
     use crate::catalog::{Catalog, lifecycle};
     use crate::lsm::Storage;
 
-    #[tokio::test(start_paused = true)]
-    async fn large_streams_that_wait_for_their_clients_keep_no_other_answer_from_its_memory() {
+    /// Asks for the largest answers, as streams or whole, each of which takes so many seconds.
+    async fn beside_two_large_streams(others: &[(bool, u64)]) -> Result<()> {
         let (environment, settings) = (testing::environment(Arc::new(InMemory::new()), 1), Settings::tiny());
         let (shares, storage) =
             (settings.shares(Role::Query), Storage::new(&environment, settings, Role::Query));
@@ -275,7 +275,21 @@ mod tests {
         };
         let streams = [largest_answer(true, 0).await.unwrap(), largest_answer(true, 2).await.unwrap()];
         assert!(streams[1].admission.standing.has_large_answer_turn());
-        let _early = largest_answer(false, 0).await.unwrap();
-        let _late = largest_answer(false, 2).await.unwrap();
+        let mut held = Vec::new();
+        for &(is_stream, seconds) in others {
+            held.push(largest_answer(is_stream, seconds).await?);
+        }
+        Ok(())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_streams_that_wait_for_their_clients_keep_no_other_answer_from_its_memory() {
+        beside_two_large_streams(&[(false, 0), (false, 2)]).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a third stream is refused")] // A known issue.
+    async fn large_streams_that_wait_for_their_clients_let_a_third_have_its_turn() {
+        beside_two_large_streams(&[(true, 0)]).await.expect("a third stream is refused");
     }
 }
