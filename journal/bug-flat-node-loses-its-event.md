@@ -1,8 +1,8 @@
 # A node with a flat `kind` and `body` was saved without its event
 
-- **Found by** a tester of the clients, a model, as a lead.
+- **Found by** a tester of the clients, a model, as a lead, and again by the next.
 - **Showed as** 200 for `{"id": "7", "parent": null, "kind": "crash", "body": "disk full"}`, the shape that `import` takes, and for such an Arrow table. The node had no events, for good.
 - **Cause.** Unknown fields are ignored unless their spelling is like that of an absent one.
 - **Fix.** The same check refuses `kind`, `body` and `body_base64` on a node without `events`. Taking them as an event would have been a second format.
 - **Cost.** A program that sends such a field for its own use must now send `events` too, which may be empty.
-- **Tests.** `a_mistake_is_named_with_its_place` and `a_wrong_column_or_value_is_named`.
+- **Tests.** `a_mistake_is_named_with_its_place` and `a_wrong_column_or_value_is_named`; the script `flat_rows_are_appended_without_events`.

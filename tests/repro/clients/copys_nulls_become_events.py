@@ -8,8 +8,6 @@ Expected: the file is refused, or has one event with an empty body.
 --control: `--quoting postgres` is given.
 """
 
-# Open: `import` takes the `\N` of PostgreSQL's `COPY` for a kind or a body if no parent or time is null, unless given `--quoting postgres`.
-
 import rootline
 from rig import *
 

@@ -7,8 +7,6 @@ Expected: 400, or the event is saved.
 --control: the event is in a list named `events`.
 """
 
-# Open: An append whose node has `kind` and `body` in place of `events` is acknowledged, and saved without the event.
-
 import pyarrow as pa
 from rig import *
 

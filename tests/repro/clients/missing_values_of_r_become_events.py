@@ -7,8 +7,6 @@ Expected: the file is refused, or has one event with an empty body.
 --control: `--null NA` is given.
 """
 
-# Open: `import` takes R's bare `NA` for a kind or a body if no parent or time is missing, unless given `--null NA`.
-
 import rootline
 from rig import *
 

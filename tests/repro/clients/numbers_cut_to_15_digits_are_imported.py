@@ -9,8 +9,6 @@ Expected: each file is refused.
 --control: the numbers have all their digits.
 """
 
-# Open: `import` takes a number that was cut to 15 digits, such as `1.77236000012346e+15`, for exact, so times are rounded and keys merge.
-
 import rootline
 from rig import *
 

@@ -8,8 +8,6 @@ Expected: the value is saved, or the file is refused.
 --control: the timestamp is in the year 9999.
 """
 
-# Open: `import` saves Arrow's error message in place of an infinite time inside a Parquet body.
-
 import duckdb
 import rootline
 from rig import *

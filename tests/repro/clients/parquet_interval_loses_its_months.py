@@ -9,8 +9,6 @@ Expected: the months are saved, or the file is refused.
 --control: the two intervals differ in their days.
 """
 
-# Open: `import` drops the years and months of a Parquet INTERVAL.
-
 import duckdb
 import rootline
 from rig import *

@@ -8,8 +8,6 @@ Expected: the bodies are saved as they were, or a file between tabs in which eve
 --control: the file is as `write_tsv(escape = "none")` writes it.
 """
 
-# Open: `import` keeps the doubled quotes that R's `readr::write_tsv` writes into cells without quotes.
-
 import rootline
 from rig import *
 

@@ -10,8 +10,6 @@ Expected: the bodies are saved as they were, or the file is refused.
 --control: `--quoting spark` is given.
 """
 
-# Open: `import` keeps the doubled backslashes of Spark's CSV if no cell has a quote, unless given `--quoting spark`.
-
 import rootline
 from rig import *
 

@@ -9,8 +9,6 @@ Expected: each tree has one node, and a search for the UUID finds it.
 --control: the UUID is cast to text.
 """
 
-# Open: `import` saves a Parquet UUID as raw bytes in a list of events, and without hyphens inside a body.
-
 import duckdb
 import rootline
 from rig import *

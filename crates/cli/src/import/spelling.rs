@@ -40,14 +40,16 @@ pub fn whole_number(text: &str) -> Result<Option<i64>> {
     Ok((exact == Some(number as i128 * 10i128.pow(PLACES as u32))).then_some(number as i64))
 }
 
-/// Spreadsheets write what they show, as in `1.78E+09`, and `printf` keeps six digits, as in `1.77236e+09`.
-/// R, Java and Python leave out only zeros.
+/// Spreadsheets write what they show, as in `1.78E+09`, and `printf` keeps six or seven digits, as in `1.77236e+09`.
+/// R and SQLite keep 15, and Java and Python leave out only zeros.
 fn is_shortened(text: &str) -> bool {
     let Some((mantissa, exponent)) = text.split_once("E+").or_else(|| text.split_once("e+")) else {
         return false;
     };
     let places = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    exponent.parse().is_ok_and(|exponent: usize| places < exponent) && (text.contains('E') || places == 5)
+    exponent.parse().is_ok_and(|exponent: usize| {
+        places < exponent && (text.contains('E') || matches!(places, 5 | 6) || exponent >= 15)
+    })
 }
 
 /// Without a unit, a time is a whole number. With one, it is a date or a number of seconds.
@@ -99,6 +101,7 @@ mod tests {
             ("1e+05", 100_000),
             ("1.2345678E8", 123_456_780),
             ("1.700E+03", 1700),
+            ("1.772360000123456e+15", 1_772_360_000_123_456),
         ];
         for (text, number) in exact {
             assert_eq!(whole_float(text).unwrap(), Some(number), "{text}");
@@ -106,7 +109,9 @@ mod tests {
         for other in ["007", "12e3", "1.5", "1.2.0", "e4+", "."] {
             assert_eq!(whole_float(other).unwrap(), None, "{other}");
         }
-        for rounded in ["9007199254740992.0", "1.15292150460685e+18", "1.78E+09", "1.77236e+09"] {
+        let shortened =
+            ["1.78E+09", "1.77236e+09", "1.772361e+09", "1.77236000012346e+15", "1.7723600001235e+15"];
+        for rounded in shortened.into_iter().chain(["9007199254740992.0", "1.15292150460685e+18"]) {
             assert!(whole_float(rounded).is_err(), "{rounded}");
         }
     }

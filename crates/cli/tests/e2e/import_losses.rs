@@ -59,6 +59,26 @@ async fn a_trunk_that_joined_edge_lists_share_is_not_doubled() {
 }
 
 #[tokio::test]
+async fn doubled_signs_are_text_only_if_the_file_or_the_user_says_so() {
+    let world = World::start().await;
+    let (spark, readr) =
+        (format!("{CSV}z,,log,\"a\\\\b, c\"\n"), CSV.replace(',', "\t") + "z\t\tlog\ta\"\"b\n");
+    assert_refused(&world, &spark, &[], &["line 2", "--quoting spark"]).await;
+    assert_refused(&world, &readr, &[], &["line 2", "--quoting none"]).await;
+    for (file, options, body) in [
+        (spark.clone(), &["--quoting", "spark"][..], "a\\b, c"),
+        (spark.clone(), &["--quoting", "double"], "a\\\\b, c"),
+        (spark.clone() + "y,z,log,\"\"\"\"\n", &[], "a\\\\b, c"),
+        (spark + "y,z,log,\"C:\\x\"\n", &[], "a\\\\b, c"),
+        (readr.clone(), &["--quoting", "none"], "a\"\"b"),
+        (readr + "y\tz\tlog\t5\" disk\n", &[], "a\"\"b"),
+    ] {
+        let saved = imported(&world, &file, options).await.to_string();
+        assert!(saved.contains(&json!(body).to_string()), "{file}: {saved}");
+    }
+}
+
+#[tokio::test]
 async fn keys_that_were_rounded_are_refused() {
     let world = World::start().await;
     for key in ["9007199254740992.0", "1.2676506002282294e+30", "1.0E16", "\"1,23457E+14\""] {

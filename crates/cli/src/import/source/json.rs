@@ -100,6 +100,11 @@ fn read_through(
     }
 }
 
+/// With numbers of the same length in place of Python's words for those that JSON lacks.
+pub fn without_nan(json: &str) -> String {
+    json.replace("NaN", "0.0").replace("Infinity", "0.000000")
+}
+
 /// Finds an object's closing brace. A parser would stop at `NaN`.
 fn object_end() -> impl FnMut(&[u8]) -> Option<usize> {
     let (mut depth, mut is_text, mut is_escaped) = (0, false, false);
@@ -194,7 +199,7 @@ impl Objects {
         let (fields, parsed): (Fields<'_>, _) = match serde_json::from_str(json) {
             Ok(fields) => (fields, json),
             Err(_) => {
-                mended = json.replace("NaN", "0.0").replace("Infinity", "0.000000");
+                mended = without_nan(json);
                 let fields = serde_json::from_str(&mended).map_err(|error| {
                     anyhow!("it is not one whole JSON object: {}", error.to_string().replace("line 1 ", ""))
                 })?;

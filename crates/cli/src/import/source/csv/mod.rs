@@ -1,5 +1,6 @@
 //! CSV and its relatives. The header's known names tell the delimiter, and where the table begins.
 
+mod escapes;
 mod ids;
 mod lines;
 mod nulls;
@@ -13,6 +14,7 @@ use std::io::{self, BufRead, Read};
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
+use self::escapes::Escapes;
 use self::ids::{Ids, Keys};
 use self::lines::Lines;
 use self::nulls::NullWords;
@@ -35,6 +37,7 @@ pub struct Table {
     names: Vec<String>,
     header: Header,
     padding: Option<Padding>,
+    escapes: Escapes,
     null_words: NullWords,
     ids: Ids,
     keys: Keys,
@@ -61,6 +64,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
         emit().with_context(|| format!("line {line}"))?;
         lines.row.clear();
     }
+    table.escapes.check(table.dialect.delimiter)?;
     table.keys.check()?;
     table.ids.check(table.dialect.quotes_header || table.header.links == Links::Order)
 }
@@ -87,6 +91,7 @@ impl Table {
                             names,
                             header,
                             padding,
+                            escapes: Escapes::default(),
                             null_words: NullWords::default(),
                             ids: Ids::default(),
                             keys: Keys::default(),
@@ -117,7 +122,10 @@ impl Table {
             return Ok(());
         }
         utf8(record.as_slice())?;
-        self.dialect.unquote(record, written, self.padding)?;
+        let quoted = self.dialect.unquote(record, written, self.padding)?;
+        if self.dialect.quoting.is_none() && self.header.links == Links::Keys {
+            self.escapes.note(record, &quoted, line);
+        }
         self.check_length(record)?;
         ensure!(
             !(lines.stops_in_row() && self.may_be_cut(record)),
@@ -135,7 +143,7 @@ impl Table {
         }
         let (mut cells, links) = (Cells::default().under(&self.header), self.header.links);
         cells.part = self.headers_seen;
-        for (column, cell) in self.header.columns.iter().zip(&*record) {
+        for (index, (column, cell)) in self.header.columns.iter().zip(&*record).enumerate() {
             let Some(column) = *column else { continue };
             let mut cell = utf8(cell)?;
             cells.set_former(column, self.former_cell(column, cell, rows.options).as_bytes());
@@ -156,7 +164,8 @@ impl Table {
             } else if links != Links::Keys {
                 cell = from_spreadsheet_text(cell);
             } else if rows.options.null.is_none() {
-                self.null_words.note(column, cell, line)?;
+                self.null_words
+                    .note(column, cell, line, || self.dialect.may_mean_null(cell, quoted.contains(&index)))?;
             }
             cells.set(column, cell.as_bytes());
         }

@@ -1,7 +1,7 @@
 //! `NULL` or `NA` is no time and no parent, but may well be a kind or a body. That is in doubt only in a file that
-//! uses the same word for a missing time or parent.
+//! uses the same word for a missing time or parent, or that writes it unlike text.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 
 use crate::import::source::header::Column;
 use crate::import::spelling::is_null_word;
@@ -11,7 +11,13 @@ use crate::import::spelling::is_null_word;
 pub struct NullWords(Vec<(String, [Option<u64>; 2])>);
 
 impl NullWords {
-    pub fn note(&mut self, column: Column, cell: &str, line: u64) -> Result<()> {
+    pub fn note(
+        &mut self,
+        column: Column,
+        cell: &str,
+        line: u64,
+        may_mean_null: impl Fn() -> bool,
+    ) -> Result<()> {
         if !is_null_word(cell) {
             return Ok(());
         }
@@ -20,13 +26,23 @@ impl NullWords {
             self.0.len() - 1
         });
         let lines = &mut self.0[index].1;
-        lines[usize::from(!matches!(column, Column::ParentKey | Column::Time))].get_or_insert(line);
+        let is_text = !matches!(column, Column::ParentKey | Column::Time);
+        lines[usize::from(is_text)].get_or_insert(line);
+        let cure = || {
+            format!("add --null '{cell}' if it always means an empty cell, or --null '' if it is text there")
+        };
         if let [Some(missing), Some(text)] = *lines {
             bail!(
-                "{cell} stands for a missing time or parent (line {missing}), and also as a kind or a body (line {text}); \
-                 add --null '{cell}' if it always means an empty cell, or --null '' if it is text there"
+                "{cell} stands for a missing time or parent (line {missing}), and also as a kind or a body (line {text}); {}",
+                cure()
             );
         }
+        ensure!(
+            !(is_text && may_mean_null()),
+            "{cell} may stand for a missing {}; {}",
+            column.name(),
+            cure()
+        );
         Ok(())
     }
 }

@@ -29,8 +29,13 @@ impl Dialect {
         builder
     }
 
-    /// Finishes what the parser made of the row that was `written`.
-    pub fn unquote(self, record: &mut ByteRecord, written: &[u8], padding: Option<Padding>) -> Result<()> {
+    /// Finishes what the parser made of the row that was `written`. Returns which cells are quoted.
+    pub fn unquote(
+        self,
+        record: &mut ByteRecord,
+        written: &[u8],
+        padding: Option<Padding>,
+    ) -> Result<Vec<usize>> {
         let has = |byte| memchr(byte, written).is_some();
         let mut quoted = Vec::new();
         if matches!(self.quoting, Some(Quoting::Double | Quoting::Spark) | None) && has(b'"') {
@@ -42,7 +47,7 @@ impl Dialect {
         if self.quoting == Some(Quoting::Postgres) && has(b'\\') {
             *record = record.iter().map(unescape).collect::<Result<_>>()?;
         }
-        let is_escape = |pair: &[u8]| pair[0] == b'\\' && b"\\nrt".contains(&pair[1]);
+        let is_escape = |pair: &[u8]| pair[0] == b'\\' && b"\\nrtbfv".contains(&pair[1]);
         ensure!(
             !(self.may_lack_quoting()
                 && self.delimiter == b'\t'
@@ -51,7 +56,15 @@ impl Dialect {
             "between tabs, \\n, \\t and \\\\ may be escapes; add --quoting postgres if they are, or else --quoting none \
              or --quoting double"
         );
-        Ok(())
+        Ok(quoted)
+    }
+
+    /// Whether a word for a missing value is written as only such a value would be: as `COPY` does, or bare among
+    /// quoted text, as R does.
+    pub fn may_mean_null(self, word: &str, is_quoted: bool) -> bool {
+        !is_quoted
+            && !matches!(self.quoting, Some(Quoting::Postgres | Quoting::None))
+            && (word == "\\N" || (self.quotes_header && ["NA", "NULL"].contains(&word)))
     }
 
     /// Many programs put tabs or bars between cells and never quote.
@@ -110,7 +123,7 @@ impl Dialect {
     }
 }
 
-fn has_lone_backslash(cell: &[u8]) -> bool {
+pub fn has_lone_backslash(cell: &[u8]) -> bool {
     let mut bytes = cell.iter();
     while bytes.any(|&byte| byte == b'\\') {
         if bytes.next().is_none_or(|byte| !b"\"\\\r\n".contains(byte)) {

@@ -6,12 +6,13 @@ use serde_json::Value;
 
 use crate::import::Options;
 use crate::import::source::header::{check_row_number, is_asked_to_skip};
+use crate::import::source::json::without_nan;
 
 /// Refuses such an index, unless it holds row numbers, is a column too, or is to be left out.
 pub fn check(file: &FileMetaData, columns: &[&str], options: &Options) -> Result<()> {
     let entry = file.key_value_metadata().into_iter().flatten().find(|entry| entry.key == "pandas");
-    let pandas: Value =
-        entry.and_then(|entry| serde_json::from_str(entry.value.as_ref()?).ok()).unwrap_or_default();
+    let text = entry.and_then(|entry| entry.value.as_deref()).unwrap_or_default();
+    let pandas: Value = serde_json::from_str(&without_nan(text)).unwrap_or_default();
     let indexes = pandas["index_columns"].as_array().into_iter().flatten();
     for index in indexes.filter(|index| index["kind"] == "range") {
         let (name, start) = (index["name"].as_str().unwrap_or_default(), index["start"].to_string());

@@ -49,17 +49,32 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
             )?;
         }
     }
+    for (field, &column) in builder.schema().fields().iter().zip(&header.columns) {
+        ensure!(
+            column != Some(Column::Time)
+                || options.time_unit.is_none()
+                || field.extension_type_name() != Some("pandas.period"),
+            "the time is a pandas period, which counts no seconds; convert it with to_timestamp()"
+        );
+    }
     let mut uuids = Vec::new();
     for (leaf, descriptor) in schema.columns().iter().enumerate() {
         let Some(column) = header.columns[schema.get_column_root_idx(leaf)] else { continue };
         if descriptor.logical_type_ref() == Some(&LogicalType::Uuid) {
+            ensure!(
+                descriptor.path().parts().len() == 1 || column == Column::ParentKey,
+                "the UUID in {} would be saved as its bytes; cast it to text",
+                descriptor.path()
+            );
             uuids.push(column);
         } else if descriptor.physical_type() == Type::INT96 {
             check_int96(file.try_clone()?, leaf)?;
         }
     }
     let known = (0..header.columns.len()).filter(|&index| header.columns[index].is_some());
-    known.clone().try_for_each(|index| footer::refuse_variants(&schema.root_schema().get_fields()[index]))?;
+    known
+        .clone()
+        .try_for_each(|index| footer::refuse_misread_types(&schema.root_schema().get_fields()[index]))?;
     let projection = ProjectionMask::roots(schema, known);
     let all_rows = builder.metadata().file_metadata().num_rows().unsigned_abs();
     progress.set_length(all_rows);

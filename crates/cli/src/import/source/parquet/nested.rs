@@ -6,6 +6,7 @@ use anyhow::Result;
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float64Type;
 use arrow_array::{Array, ArrayRef, Float64Array, LargeBinaryArray, MapArray};
+use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow_schema::{ArrowError, DataType, Field, FieldRef};
 
@@ -28,7 +29,8 @@ pub fn json_text(array: &ArrayRef, reading: Reading) -> Result<LargeBinaryArray>
     Ok((0..array.len()).map(encode).collect())
 }
 
-/// Arrow writes `null` for a float that is not finite, and takes only text for a map's keys.
+/// Arrow writes `null` for a float that is not finite, and its error for a time past its calendar. It takes only
+/// text for a map's keys.
 #[derive(Debug)]
 struct Lossless;
 
@@ -47,6 +49,10 @@ impl EncoderFactory for Lossless {
             let fields = maps.entries().fields();
             let keys = make_encoder(&fields[0], maps.keys(), options)?;
             Box::new(Maps { maps, keys, values: make_encoder(&fields[1], maps.values(), options)? })
+        } else if array.data_type().is_temporal() {
+            let times = ArrayFormatter::try_new(array, &FormatOptions::new())?;
+            (0..array.len()).try_for_each(|index| times.value(index).try_to_string().map(drop))?;
+            return Ok(None);
         } else {
             return Ok(None);
         };

@@ -1,0 +1,68 @@
+//! Some programs double a sign where no parser can tell that from text. One that is left single anywhere in the file
+//! shows that they are text.
+
+use anyhow::{Result, bail};
+use csv::ByteRecord;
+use memchr::{memchr, memchr2};
+
+use super::quoting::has_lone_backslash;
+
+#[derive(Default)]
+pub struct Escapes {
+    /// Inside quotes, where Spark doubles them.
+    backslashes: Doubling,
+    /// Outside quotes, where readr doubles them between tabs.
+    quotes: Doubling,
+}
+
+#[derive(Default)]
+struct Doubling {
+    first_line: Option<u64>,
+    is_text: bool,
+}
+
+impl Escapes {
+    pub fn note(&mut self, record: &ByteRecord, quoted: &[usize], line: u64) {
+        if memchr2(b'"', b'\\', record.as_slice()).is_none() {
+            return;
+        }
+        for (index, cell) in record.iter().enumerate() {
+            let has = |byte| memchr(byte, cell).is_some();
+            if quoted.contains(&index) {
+                // Spark would have put a backslash before a quote.
+                self.backslashes.is_text |= has(b'"') || has_lone_backslash(cell);
+                self.backslashes.note(has(b'\\'), line);
+            } else {
+                let mut runs = cell.split(|&byte| byte != b'"');
+                self.quotes.is_text |= runs.any(|quotes| quotes.len() % 2 == 1);
+                self.quotes.note(has(b'"'), line);
+            }
+        }
+    }
+
+    pub fn check(&self, delimiter: u8) -> Result<()> {
+        if let Some(line) = self.backslashes.doubt() {
+            bail!(
+                "line {line}: each backslash inside quotes may be an escape; add --quoting spark if it is, or else \
+                 --quoting double"
+            );
+        }
+        if let Some(line) = self.quotes.doubt().filter(|_| delimiter == b'\t') {
+            bail!(
+                "line {line}: each quote outside quoted cells is doubled; add --quoting none if they are text, or else \
+                 write the file with quote = \"needed\" in readr"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Doubling {
+    fn note(&mut self, has_sign: bool, line: u64) {
+        self.first_line = self.first_line.or(has_sign.then_some(line));
+    }
+
+    fn doubt(&self) -> Option<u64> {
+        self.first_line.filter(|_| !self.is_text)
+    }
+}

@@ -1,0 +1,8 @@
+# `import` took numbers that were cut to 15 digits for exact
+
+- **Found by** the tester of the clients, a model.
+- **Showed as** exit code 0, rounded microseconds, and two runs under one key, from files of SQLite and R.
+- **Cause.** The rule assumed that R leaves out only zeros. It keeps 15 digits, and whole numbers below 2^53 have up to 16.
+- **Fix.** A number in scientific notation that leaves digits out is refused from 10^15 on, and also with the six places of `%e`.
+- **Cost.** An exact number that R happens to write so, such as `1e+15`, is refused too.
+- **Test.** `a_float_is_whole_only_if_no_digit_was_lost`; the script `numbers_cut_to_15_digits_are_imported`.
