@@ -16,7 +16,7 @@ Then each began when the last was given up, with half of its own time left, and 
 **What was rejected.** To send all at once and withdraw the late ones. After any pause of an owner, thousands would be sent and run twice.
 
 **Cost.** A forwarded batch of 4 KiB or more costs its owner one more write, and a burst after a pause takes a few round trips to get up to speed. An owner of 0.5.1 or earlier sends its head only after the commit.
-So during an upgrade those rounds take a commit each, and if commits take over 2 s, only 64 KiB or one batch goes to such an owner at a time. Two lost batches in a row, or one of over 1 MiB, can hold others back until they are given up. Those get 503 after 14 s.
+Such an owner, a lost batch and slow connections all held others back, until [samples](bug-slow-connections-forward-one-batch-at-a-time.md) told them from a slow link.
 
 **Still open.** Each node paces only its own batches. Those of several nodes, or of clients, share their owner's link, and all can still be given up together. An owner would have to receive bodies in turn.
 `batches_of_many_nodes_that_share_their_owners_slow_link_are_saved` is expected to fail. Seed 1000000811563 fails, and is not in `failed-seeds.txt`: one of its batches misses its 28 s three times,

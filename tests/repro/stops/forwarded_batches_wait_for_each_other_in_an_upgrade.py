@@ -9,7 +9,6 @@ A batch that has overtaken its predecessor waits there for 2 s and fills the wid
 Expected: all are saved within 30 s. --control leaves the query node old too. LAST_ROOTLINE names a build of 0.5.1.
 """
 
-# Open: While a new node forwards to an owner of 0.5.1, a writer's batches that overtake each other take seconds each.
 # Needs: LAST_ROOTLINE
 
 import rig

@@ -9,8 +9,6 @@ Cause: a batch on its way fills the width, and a second may go beside it only up
 Expected: each other append is saved within 8 s. --control loses nothing.
 """
 
-# Open: One silent connection under a forwarded batch of over 1 MiB holds other writers' appends for 14 s, or has them refused.
-
 from rig_cut import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "2GiB")

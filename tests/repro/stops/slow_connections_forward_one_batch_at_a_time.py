@@ -8,8 +8,6 @@ Cause: the width grows only with an arrival within 2 s (engine/src/cluster/forwa
 Expected: all are saved at the first try. --control does not limit the connections.
 """
 
-# Open: If one connection between nodes needs over 2 s for a batch, batches are forwarded one at a time however wide the link is, and many get 503.
-
 from rig_cut import *
 
 BATCHES, BYTES, RATE = 16, 2_000_000, 1e9 if "--control" in sys.argv else 800e3

@@ -3,6 +3,9 @@
 //! Those that are sent at once share a slow link evenly, and all would be given up at the same deadline. So the bytes on
 //! their way to one node have a **width**. It starts small, doubles with each round of quick arrivals, and halves with
 //! a slow one. The time that the owner then takes for a batch plays no part.
+//!
+//! Arrivals are also late if a batch is lost, if each connection is slow on a wide link, or if the owner is of a release
+//! that tells of none. So a batch that waits sends a **sample** of the link, and a quick one widens it too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::base::Peers;
 
@@ -29,6 +32,13 @@ const SLOW: Duration = Duration::from_secs(4);
 const LONGEST_WAIT: Duration = Duration::from_secs(14);
 /// After a slow one it may need nearly all, and would take the link for nothing.
 const WAIT_AFTER_SLOW: Duration = Duration::from_secs(5);
+/// A batch sends no sample before it has waited so long.
+const SAMPLE_AFTER: Duration = Duration::from_millis(200);
+const SAMPLES_IN_A_BATCH: u32 = 16;
+/// The longest that samples let a batch take. An owner cuts no body sooner.
+const LONGEST_PASSAGE: Duration = Duration::from_secs(10);
+/// Samples take from a slow link, so the pause doubles with each late one in a row, up to 8 s.
+const MOST_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
 pub struct Forwards(Mutex<BTreeMap<String, Arc<Queue>>>);
@@ -50,6 +60,9 @@ struct State {
     quick: Option<Instant>,
     /// When the last slow one ended.
     slow: Option<Instant>,
+    /// In a row.
+    late_samples: u32,
+    next_sample: Option<Instant>,
 }
 
 /// Its bytes are on their way until it is dropped.
@@ -66,7 +79,7 @@ impl Forwards {
             return peers.forward(url, call, on_its_way).await;
         }
         let queue = self.queue_to(url);
-        let Ok(Some(passage)) = timeout(LONGEST_WAIT, queue.enter(call.len())).await else {
+        let Ok(Some(passage)) = timeout(LONGEST_WAIT, queue.enter(peers, url, call.len())).await else {
             return Err(Error::unavailable(format!(
                 "the link to {url} is too slow for the appends that wait for it"
             )));
@@ -90,7 +103,7 @@ impl Forwards {
 }
 
 impl Queue {
-    async fn enter(&self, bytes: usize) -> Option<Passage<'_>> {
+    async fn enter(&self, peers: &dyn Peers, url: &str, bytes: usize) -> Option<Passage<'_>> {
         let (asked, _turn) = (Instant::now(), self.turn.lock().await);
         loop {
             let freed = self.freed.notified();
@@ -99,7 +112,33 @@ impl Queue {
             } else if self.state.lock().admit(bytes) {
                 return Some(Passage { queue: self, bytes, began: Instant::now() });
             }
-            freed.await;
+            let due = self.state.lock().next_sample.unwrap_or(asked).max(asked + SAMPLE_AFTER);
+            tokio::select! {
+                biased;
+                () = freed => {}
+                () = sleep_until(due) => self.sample(peers, url, bytes).await,
+            }
+        }
+    }
+
+    /// It gets the share of the link that one more batch would. Every release answers at once that it cannot read it.
+    async fn sample(&self, peers: &dyn Peers, url: &str, waiting: usize) {
+        let (on_their_way, batch) = {
+            let state = self.state.lock();
+            (state.bytes, waiting.max(state.bytes / state.batches.max(1)))
+        };
+        let sample = vec![0; (batch / SAMPLES_IN_A_BATCH as usize).max(LARGE_FORWARD_BYTES)];
+        let (began, patience) = (Instant::now(), LONGEST_PASSAGE / SAMPLES_IN_A_BATCH);
+        let is_in_time = matches!(timeout(patience, peers.call(url, sample.into())).await, Ok(Ok(_)));
+        let mut state = self.state.lock();
+        if is_in_time {
+            // Even if the link is full, so many times the bytes would arrive in time.
+            let growth = patience.div_duration_f64(began.elapsed()).clamp(1.0, 2.0);
+            state.width = state.width.max((on_their_way as f64 * growth) as usize + 1);
+            (state.slow, state.late_samples) = (None, 0);
+        } else {
+            state.next_sample = Some(Instant::now() + Duration::from_secs(1 << state.late_samples));
+            state.late_samples = MOST_DOUBLINGS.min(state.late_samples + 1);
         }
     }
 }
@@ -130,7 +169,7 @@ impl Drop for Passage<'_> {
             } else {
                 state.width.min(2 * state.bytes)
             };
-            state.quick = state.quick.max(Some(self.began));
+            (state.quick, state.late_samples) = (state.quick.max(Some(self.began)), 0);
         } else if took > SLOW && state.quick < Some(self.began) {
             // Had a later one been quick, the connection would be slow and not the link.
             (state.width, state.slow) = (state.width / 2, Some(Instant::now()));
@@ -163,6 +202,33 @@ mod tests {
             sleep(Duration::from_millis(100) * call[0].into()).await;
             drop(on_its_way);
             self.call(url, call).await
+        }
+    }
+
+    /// Loses the calls that begin with 1, and answers the others at once.
+    struct Lossy;
+
+    #[async_trait]
+    impl Peers for Lossy {
+        async fn call(&self, _: &str, _: Bytes) -> Result<Bytes> {
+            Ok(Bytes::new())
+        }
+
+        async fn forward(&self, url: &str, call: Bytes, _on_its_way: oneshot::Sender<()>) -> Result<Bytes> {
+            if call[0] == 1 { std::future::pending().await } else { self.call(url, call).await }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lost_batches_of_any_size_and_number_hold_the_next_for_under_a_second() {
+        for (lost, bytes) in [(1, 2 << 20), (2, 100 << 10), (20, 2 << 20)] {
+            let forwards = Forwards::default();
+            let send = |is_lost: u8| forwards.send(&Lossy, "owner", vec![is_lost; bytes].into());
+            tokio::select! {
+                biased;
+                _ = join_all((0..lost).map(|_| send(1))) => panic!("they are lost"),
+                next = timeout(Duration::from_secs(1), send(0)) => next.unwrap().map(drop).unwrap(),
+            }
         }
     }
 

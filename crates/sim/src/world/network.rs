@@ -41,6 +41,10 @@ pub struct Network {
     pub shut: Mutex<BTreeSet<String>>,
     /// Connections are simulated only if this is set.
     pub has_connections: Mutex<bool>,
+    /// The bytes a second that one call carries, however many there are.
+    pub connection_rate: Mutex<Option<u64>>,
+    /// As with 0.5.1 and earlier, only its reply shows that a batch has arrived.
+    pub tells_no_arrival: Mutex<bool>,
     /// Added to each trip to or from a node.
     pub delays: Mutex<BTreeMap<String, Duration>>,
     /// Addresses that lead to any one of several nodes, as through a load balancer.
@@ -129,7 +133,7 @@ impl Peers for PeerClient {
         let exchange = async move {
             let is_blocked = world.network.unreachable.lock().contains(&to);
             travel(&world, &from, &to, request.len(), is_blocked).await?;
-            drop(on_its_way);
+            let _until_the_reply = world.network.tells_no_arrival.lock().then_some(on_its_way);
             world.note(format_args!("{from} calls {to} {:x}", xxh3_64(&request)));
             let (process, node) = world.network.listener(&to)?;
             let reply = process.call(async move { Ok(node.answer_peer(request).await) }).await?;
@@ -149,6 +153,10 @@ async fn travel(world: &World, from: &str, to: &str, bytes: usize, is_blocked: b
     let (dice, network, faults) = (&world.dice, &world.network, *world.network.faults.lock());
     network.links.carry(from, Direction::Out, bytes).await;
     network.links.carry(to, Direction::In, bytes).await;
+    let connection_rate = *network.connection_rate.lock();
+    if let Some(rate) = connection_rate {
+        sleep(Duration::from_secs_f64(bytes as f64 / rate as f64)).await;
+    }
     let delay: Duration =
         [from, to].iter().filter_map(|&node| network.delays.lock().get(node).copied()).sum();
     sleep(delay + dice.delay(if dice.chance(faults.stall_rate) { STALL_MS } else { faults.latency_ms }))

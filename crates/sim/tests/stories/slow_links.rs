@@ -72,6 +72,42 @@ fn forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_s
     });
 }
 
+#[test]
+fn forwarded_batches_share_a_wide_link_whose_connections_are_slow() {
+    for seconds_each in [3, 5, 9] {
+        story(|world| async move {
+            let (_, tree) = scene(&world, [1, 1, 1]).await;
+            let mut batches = Vec::new();
+            for _ in 0..16 {
+                batches.push(large_root(&tree, &Pen::open(&tree, "query-0").await, 100_000));
+            }
+            *world.network.connection_rate.lock() = Some(100_000 / seconds_each);
+            for saved in join_all(batches.into_iter().map(|ids| tree.append("query-0", ids))).await {
+                saved.unwrap();
+            }
+        });
+    }
+}
+
+/// The owner keeps the later ones until the first has come.
+#[test]
+fn a_batch_is_not_held_back_by_those_that_overtook_it_on_the_way_to_an_old_owner() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let pen = Pen::start(&tree, 5).await;
+        *world.network.tells_no_arrival.lock() = true;
+        let batches = Vec::from_iter((0..8).map(|_| large_root(&tree, &pen, 100_000)));
+        let send = async |(ids, turn)| {
+            wait(0.01 * f64::from(turn)).await;
+            tree.append("query-0", ids).await
+        };
+        join_all(batches.into_iter().rev().zip(0..).map(send))
+            .await
+            .into_iter()
+            .for_each(|saved| drop(saved.unwrap()));
+    });
+}
+
 /// Each node sends only one, but none knows of the others'.
 #[test]
 #[should_panic(expected = "service did not resume")] // A known issue.
