@@ -1,7 +1,12 @@
-# A firewall that forgets connections holds forwarded appends for 28 s (open)
+# A firewall that forgot connections held forwarded appends for 28 s
 
 - **Found by** the core tester, a model.
-- **Shows as** a forwarded append that waits out its deadline, and then gets a retryable error, for each kept connection that has silently died.
-- **Cause.** The probe that looks for a broken link has a connection of its own. A new one works, so the call is taken for slow.
-- **Not fixed,** and no change was built. TCP's keep-alive does not run while data is unacknowledged. `TCP_USER_TIMEOUT` also ends a connection whose receiver is only slow to read, as on a narrow link or under overload, and the batch would be sent again and again.
-- **Test,** expected to fail: the script `forgotten_connections_hold_appends`.
+- **Showed as** a forwarded append that waited out its deadline, and then got a retryable error, for each kept connection that had silently died.
+- **Cause.** The probe that looks for a broken link has a connection of its own. A new one works, so the call was taken for slow.
+- **Fix.** A kept connection must show within 3 s that it lives. A command of up to 64 KiB asks for `100 Continue`, which every release sends before it commits. A larger one follows an empty call.
+  If nothing comes, the idle connections of that time are closed, and the command is sent once more.
+- **What was rejected.** A limit on the wait for the reply: a slow commit or a slow link would have every batch sent twice. `100 Continue` for large batches too: an owner that refuses one would reset the connection, and its 429 be lost.
+  `TCP_USER_TIMEOUT`: it also ends a connection whose receiver is only slow to read, and sees nothing behind a proxy.
+- **Cost.** A small forwarded command costs its owner one more write, and a large one takes one more round trip. An owner that is paused for over 3 s may get a small command twice, as after any retry.
+- **What is left.** A command that is already under way when its connection is forgotten still waits for 28 s, and gets a retryable error.
+- **Tests.** `a_forwarded_command_leaves_forgotten_lines_but_is_not_sent_twice_for_a_slow_commit`; the script `forgotten_connections_hold_appends`.

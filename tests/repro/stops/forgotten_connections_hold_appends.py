@@ -8,9 +8,6 @@ Cause: the call rides a kept connection, and the probe of its link a new one (en
 Expected: the append is saved within 15 s. --control forgets nothing.
 """
 
-# Open: If a firewall silently forgets the open connections between nodes, a forwarded append waits for 28 s.
-# By hand: on a busy machine a late probe can end the wait.
-
 from rig_cut import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "256MiB")

@@ -1,6 +1,9 @@
 //! Connections to other nodes, of which only so many are open, whether in use or idle.
 //!
 //! The HTTP libraries' pools bound the idle ones of each host, and not those of all hosts together.
+//!
+//! A firewall may forget an open one, and drop what is sent on it. Clients wait long for a forwarded command, so a
+//! kept line must first show that it lives, in a way that waits for no commit and no large body.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -9,13 +12,15 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Incoming};
+use hyper::client::conn::TrySendError;
 use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::header::{AUTHORIZATION, HOST};
-use hyper::{Request, StatusCode, Uri};
+use hyper::header::{AUTHORIZATION, EXPECT, HOST, HeaderValue};
+use hyper::{Request, Response, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::rustls::ClientConfig;
 use tokio_util::task::AbortOnDropHandle;
@@ -26,6 +31,11 @@ use super::names::Names;
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Frees the connections that a burst opened.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A kept line that gives no sign of life for so long is taken for forgotten.
+const SILENCE: Duration = Duration::from_secs(3);
+pub const SMALL_BYTES: usize = 64 << 10;
+
+type Outcome = Result<Response<Incoming>, TrySendError<Request<Full<Bytes>>>>;
 
 pub struct Lines {
     connector: HttpsConnector<HttpConnector<Names>>,
@@ -58,7 +68,7 @@ impl Lines {
     }
 
     /// A call that is given up closes its connection.
-    /// `until_head` is dropped when the reply begins.
+    /// A forwarded command has `until_head`, which is dropped when the reply begins.
     pub async fn post(
         &self,
         url: Uri,
@@ -73,26 +83,35 @@ impl Lines {
         if let Some(bearer) = bearer {
             head = head.header(AUTHORIZATION, format!("Bearer {bearer}"));
         }
-        let mut request = head.body(Full::new(body))?;
+        let (request, began) = (head.body(Full::new(body))?, Instant::now());
+        let mut suspects_kept = until_head.is_some();
         loop {
             let (mut line, is_new) = match self.take_idle(&node) {
                 Some(line) => (line, false),
                 None => (Box::pin(self.connect(&url)).await?, true),
             };
-            // One that has closed gives the request back unsent.
-            _ = line.sender.ready().await;
-            match line.sender.try_send_request(request).await {
-                Ok(reply) => {
-                    drop(until_head);
+            let outcome = match suspects_kept && !is_new {
+                true => line.send_if_alive(request.clone()).await,
+                false => Some(line.send(request.clone()).await),
+            };
+            match outcome {
+                Some(Ok(reply)) => {
+                    drop((until_head, request));
                     let (status, body) = (reply.status(), reply.collect().await?.to_bytes());
                     if self.most > 0 {
                         self.idle.lock().entry(node).or_default().push_back((Instant::now(), line));
                     }
                     return Ok((status, body));
                 }
-                Err(mut failure) => {
-                    request =
-                        failure.take_message().filter(|_| !is_new).ok_or_else(|| failure.into_error())?;
+                // One that has closed gives the request back unsent.
+                Some(Err(failure)) if failure.message().is_some() && !is_new => {}
+                Some(Err(failure)) => return Err(failure.into_error().into()),
+                None => {
+                    // The others of that time are forgotten too.
+                    if let Some(lines) = self.idle.lock().get_mut(&node) {
+                        lines.retain(|&(since, _)| since > began);
+                    }
+                    suspects_kept = false;
                 }
             }
         }
@@ -122,6 +141,34 @@ impl Lines {
     }
 }
 
+impl Line {
+    async fn send(&mut self, request: Request<Full<Bytes>>) -> Outcome {
+        _ = self.sender.ready().await;
+        self.sender.try_send_request(request).await
+    }
+
+    /// A small request asks for `100 Continue`, and does not wait for it. A large one follows an empty one, since a
+    /// node that refuses it would not read it to its end if it had asked.
+    async fn send_if_alive(&mut self, mut request: Request<Full<Bytes>>) -> Option<Outcome> {
+        if request.body().size_hint().lower() > SMALL_BYTES as u64 {
+            let knock = async {
+                self.send(request.clone().map(|_| Full::default())).await.ok()?.collect().await.ok()
+            };
+            let _may_have_closed = timeout(SILENCE, knock).await.ok()?;
+            return Some(self.send(request).await);
+        }
+        let heard = Arc::new(Notify::new());
+        let hear = heard.clone();
+        request.headers_mut().insert(EXPECT, HeaderValue::from_static("100-continue"));
+        hyper::ext::on_informational(&mut request, move |_| hear.notify_one());
+        tokio::select! {
+            biased;
+            outcome = self.send(request) => Some(outcome),
+            Err(_silent) = timeout(SILENCE, heard.notified()) => None,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
@@ -143,6 +190,53 @@ mod tests {
                 assert_eq!(Arc::strong_count(&lines.open) - 1, 8);
             }
         }
+    }
+
+    /// Echoes bodies after `commit`, but never reads on the first `forgotten` connections again once they have served a
+    /// call. Returns its address, and the bodies that it has had.
+    async fn owner(forgotten: usize, commit: Duration) -> (Uri, Arc<Mutex<Vec<Bytes>>>) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+        let bodies = Arc::<Mutex<Vec<Bytes>>>::default();
+        let had = bodies.clone();
+        tokio::spawn(async move {
+            for number in 0.. {
+                let (socket, had, is_used) =
+                    (listener.accept().await.unwrap().0, had.clone(), Arc::new(Mutex::new(false)));
+                let echo = hyper::service::service_fn(move |request: Request<Incoming>| {
+                    let (had, was_used) = (had.clone(), std::mem::replace(&mut *is_used.lock(), true));
+                    async move {
+                        if was_used && number < forgotten {
+                            std::future::pending::<()>().await;
+                        }
+                        let body = request.collect().await?.to_bytes();
+                        if !body.is_empty() {
+                            had.lock().push(body.clone());
+                            tokio::time::sleep(commit).await;
+                        }
+                        hyper::Result::Ok(Response::new(Full::new(body)))
+                    }
+                });
+                let socket = hyper_util::rt::TokioIo::new(socket);
+                tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(socket, echo));
+            }
+        });
+        (url, bodies)
+    }
+
+    #[tokio::test]
+    async fn a_forwarded_command_leaves_forgotten_lines_but_is_not_sent_twice_for_a_slow_commit() {
+        let try_one = async |(forgotten, commit, bytes)| {
+            let lines = Lines::new(crate::TlsArgs::default().for_calling().unwrap(), Names::default(), 8);
+            let ((url, bodies), body) = (owner(forgotten, commit).await, Bytes::from(vec![7; bytes]));
+            join_all((0..4).map(|_| lines.post(url.clone(), None, Bytes::new(), None))).await;
+            let reply = lines.post(url, None, body.clone(), Some(oneshot::channel().0));
+            assert!(timeout(Duration::from_secs(25), reply).await.unwrap().unwrap().1 == body);
+            assert_eq!(bodies.lock().len(), 1);
+            assert_eq!(Arc::strong_count(&lines.open) - 1, if forgotten > 0 { 1 } else { 4 });
+        };
+        let cases = [100, 1 << 20].map(|bytes| [(4, Duration::ZERO, bytes), (0, SILENCE * 3 / 2, bytes)]);
+        join_all(cases.into_iter().flatten().map(try_one)).await;
     }
 
     #[tokio::test]

@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::is_exposed;
-use super::lines::{CONNECT_TIMEOUT, Lines};
+use super::lines::{CONNECT_TIMEOUT, Lines, SMALL_BYTES};
 use super::names::Names;
 use crate::admission::{Pool, PoolMetrics, caller, forwarded};
 use crate::reread::Live;
@@ -37,7 +37,6 @@ const PORTS: usize = 16_000;
 const PORT_REST: Duration = Duration::from_secs(60);
 /// How long a call of up to `SMALL_BYTES` outlives its caller.
 const LINGERING: Duration = Duration::from_secs(3);
-const SMALL_BYTES: usize = 64 << 10;
 
 static FAILURES: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 
