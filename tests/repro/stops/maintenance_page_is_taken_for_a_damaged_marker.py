@@ -8,8 +8,6 @@ Cause: three equal replies that are no marker count as damage (server/src/store/
 Expected: the node serves once the gateway is back. --control answers with 503 instead.
 """
 
-# Open: A node that starts while a gateway answers 200 with a page of its own exits, and advises deleting the sound `stripe` markers.
-
 from rig_store import *
 
 PAGE, BAD_REPLIES = b"<html>Down for maintenance</html>", 8

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{Error as StoreError, ObjectStoreExt, PutMode};
 use rootline_engine::REWRITE_INTERVAL;
@@ -21,8 +22,12 @@ const STRIPE: &str = "stripe";
 const COMPLETE: &str = "stripe-complete";
 const MAGIC_AND_VERSION: &str = "rootline-stripe 1";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Nothing writes this key. A reply with content comes from something in front of the store.
+const ABSENT: &str = "stripe-absent";
 /// A marker is damaged once so many reads give the same wrong bytes.
-const READS_BEFORE_DAMAGED: usize = 3;
+const READS_BEFORE_DAMAGED: usize = 10;
+/// The others each follow a read of `ABSENT`. These do not, since a sound gateway may take turns with one that is down.
+const READS_IN_A_ROW: usize = 3;
 
 /// Stored as one line: `rootline-stripe 1 SET INDEX COUNT CHECKSUM`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,8 +66,9 @@ impl Found {
             Found::Nothing => Ok(None),
             Found::Sound(marker) => Ok(Some(marker)),
             Found::Damage => Err(Code::BadRequest.error(format!(
-                "the marker {STRIPE:?} of store {} is damaged: delete {COMPLETE:?} and every store's {STRIPE:?}, \
-                 then start a node with the same --endpoint list as before, which writes them again",
+                "the marker {STRIPE:?} of store {} is damaged: if another client reads the same, delete {COMPLETE:?} \
+                 and every store's {STRIPE:?}, then start a node with the same --endpoint list as before, which \
+                 writes them again",
                 index + 1
             ))),
         }
@@ -129,21 +135,32 @@ impl Striped {
 
     async fn read(&self, index: usize, key: &str) -> Result<Found> {
         let mut refused = Vec::new();
-        for _ in 0..READS_BEFORE_DAMAGED {
-            let read = async { self.stores[index].get(&key.into()).await?.bytes().await };
-            match within_timeout(read).await? {
-                Ok(bytes) => match Marker::decode(&bytes) {
-                    Some(marker) => return Ok(Found::Sound(marker)),
-                    None => refused.push(bytes),
-                },
-                Err(StoreError::NotFound { .. }) => return Ok(Found::Nothing),
-                Err(error) => return Err(diagnose(error)),
+        while refused.len() < READS_BEFORE_DAMAGED {
+            let Some(bytes) = self.get(index, key).await? else { return Ok(Found::Nothing) };
+            match Marker::decode(&bytes) {
+                Some(marker) => return Ok(Found::Sound(marker)),
+                None => refused.push(bytes),
+            }
+            if (READS_IN_A_ROW..READS_BEFORE_DAMAGED).contains(&refused.len())
+                && self.get(index, ABSENT).await?.is_some()
+            {
+                let cause =
+                    format!("something answers in the place of store {}, such as a gateway", index + 1);
+                return Err(Error::unavailable(cause));
             }
         }
         if refused.iter().any(|bytes| *bytes != refused[0]) {
             return Err(Error::unavailable(format!("store {} garbles the reads of {key:?}", index + 1)));
         }
         Ok(Found::Damage)
+    }
+
+    async fn get(&self, index: usize, key: &str) -> Result<Option<Bytes>> {
+        match within_timeout(async { self.stores[index].get(&key.into()).await?.bytes().await }).await? {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(StoreError::NotFound { .. }) => Ok(None),
+            Err(error) => Err(diagnose(error)),
+        }
     }
 
     /// Writes the marker unless one is there, and returns the one that stands.
@@ -273,6 +290,29 @@ mod tests {
             striped.claim().await.unwrap();
             assert!(striped.check().await.unwrap());
         }
+    }
+
+    #[tokio::test]
+    async fn a_page_that_comes_for_any_key_is_an_outage() {
+        for index in 0..2 {
+            let striped = Striped::new(stores::<2>().into());
+            striped.claim().await.unwrap();
+            for key in [STRIPE, COMPLETE, ABSENT] {
+                striped.stores[index].put(&key.into(), "<html>".into()).await.unwrap();
+            }
+            let error = striped.claim().await.unwrap_err();
+            assert!(error.is_retryable() && !error.message.contains("delete"), "{error}");
+        }
+    }
+
+    /// A known issue.
+    #[tokio::test]
+    #[should_panic(expected = "a damaged marker needs no operator")]
+    async fn a_damaged_marker_of_a_further_store_needs_no_operator() {
+        let [a, b] = &stores();
+        claim(&[a, b]).await.unwrap();
+        b.put(&STRIPE.into(), "damage".into()).await.unwrap();
+        claim(&[a, b]).await.expect("a damaged marker needs no operator");
     }
 
     #[test]
