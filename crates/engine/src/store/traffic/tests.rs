@@ -227,6 +227,18 @@ async fn a_jobs_transfer_outlasts_a_slow_link_and_a_spell_of_failures() {
     node.runtime.in_stage(Stage::LogMerge, job).await;
 }
 
+/// The files need the link for 215 s, and a job's request has 112 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "uploads are still given up")] // A known issue.
+async fn jobs_whose_uploads_were_all_given_up_together_finish_when_they_try_again() {
+    for stage in [Stage::LogMerge, Stage::RunMerge, Stage::LowLevel] {
+        let (node, wire) = (traffic(false), Wire::new(1.25e6));
+        let job = async || while wire.upload(&node, Class::Bulk.outside_jobs(), 16 << 20).await.is_err() {};
+        let jobs = node.runtime.in_stage(stage, join_all((0..16).map(|_| job())));
+        assert!(timeout(Duration::from_secs(2 * 215), jobs).await.is_ok(), "uploads are still given up");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_copy_is_known_as_one_and_the_request_goes_on_if_it_is_never_sent() {
     let (node, copies) = (traffic(false), Arc::new(Mutex::new(0)));
