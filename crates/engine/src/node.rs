@@ -11,7 +11,9 @@ use rootline_protocol::{
 use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
-use rootline_protocol::{SearchPage, SearchQuery, TreeDescription, TreeStatus, limits, validate_tree_name};
+use rootline_protocol::{
+    SearchPage, SearchQuery, TreeDescription, TreeStatus, copies_tree, limits, validate_tree_name,
+};
 use tokio::time::sleep;
 
 use crate::base::{Budget, Trace};
@@ -19,8 +21,9 @@ use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged, lifecycle};
 use crate::cluster::{Address, Call, Command, Membership, Reply, Request};
 use crate::compact::Compactor;
-use crate::format::names::Folder;
+use crate::format::descriptor::{Descriptor, State};
 use crate::format::names::PartitionKey;
+use crate::format::names::{self, Folder};
 use crate::format::record::Record;
 use crate::format::roster::Member;
 use crate::ingest::Routed;
@@ -160,14 +163,28 @@ impl Node {
         incarnation_if_damaged(&self.0.storage.store, tree).await
     }
 
-    /// With `only`, a tree of another incarnation is left alone, and counts as unknown.
+    /// Drops its records of copies too. With `only`, a tree of another incarnation is left alone, and counts as unknown.
     pub async fn drop_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
         validate_tree_name(tree)?;
+        let storage = &self.0.storage;
+        self.finish_drop(tree, &lifecycle::begin_drop(storage, tree, only).await?).await?;
+        let Some(name) = copies_tree(tree) else { return Ok(()) };
+        let finish_records = async {
+            let records: Descriptor =
+                storage.store.load(&names::descriptor(&name), &Trace::default()).await?;
+            if records.state == State::Dropping { self.finish_drop(&name, &records).await } else { Ok(()) }
+        };
+        if let Err(error) = finish_records.await {
+            tracing::warn!(%error, "{name} was not dropped with its tree");
+        }
+        Ok(())
+    }
+
+    async fn finish_drop(&self, tree: &str, dropping: &Descriptor) -> Result<()> {
         let Parts { storage, catalog, outbox, .. } = &*self.0;
-        let dropping = lifecycle::begin_drop(storage, tree, only).await?;
         // The compact node collects the files, and finishes the drop should this call not.
-        outbox.nudge(&Tree::new(storage.clone(), tree, &dropping), None);
-        lifecycle::finish_drop(storage, tree, &dropping).await?;
+        outbox.nudge(&Tree::new(storage.clone(), tree, dropping), None);
+        lifecycle::finish_drop(storage, tree, dropping).await?;
         catalog.read(tree, &Trace::default()).await.map(drop)
     }
 

@@ -11,8 +11,6 @@ does not get records of its own: `Records::open` (cli/src/import/copy/records.rs
 Expected: the two runs are two nodes in the target.
 --control wakes the node before the next tree is made."""
 
-# Open: A drop whose node is paused takes the records of copies of the name's next tree.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

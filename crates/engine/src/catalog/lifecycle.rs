@@ -2,14 +2,15 @@
 //!
 //! A drop has three steps, and anyone may finish one that was interrupted:
 //! 1. The descriptor says `Dropping`: reads end once nodes reread it.
-//! 2. Each log gets a closing fence: no append can commit, not even a stalled owner's.
+//! 2. Each log gets a closing fence: no append can commit, not even a stalled owner's. The tree's records of
+//!    copies take step 1.
 //! 3. The descriptor says `Absent`. It keeps the banks and the count of streams, so that a new tree of the
 //!    same name starts after them. The old incarnation is left to the collector.
 
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rootline_protocol::{Code, Error, Result, limits};
+use rootline_protocol::{Code, Error, Result, copies_tree, limits};
 
 use super::closing::close;
 use super::damaged::give_up_if_damaged;
@@ -134,6 +135,7 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
     }
     let tree = Tree::new(storage.clone(), name, dropping);
     let streams = try_join_all((0..tree.partition_count()).map(|number| close(&tree, number))).await?;
+    begin_to_drop_records(&tree).await?;
     let change = |descriptor: &mut Descriptor| {
         if descriptor.state == State::Live && descriptor.current.id == tree.id {
             return Err(tree.has_gone_back());
@@ -145,4 +147,27 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
         Ok(())
     };
     storage.store.swap(&names::descriptor(name), change).await.map(drop)
+}
+
+/// The name's next tree would adopt them, so they go before the name is free. Damaged ones stay, and show in the list.
+async fn begin_to_drop_records(tree: &Tree) -> Result<()> {
+    let Some(name) = copies_tree(&tree.name) else { return Ok(()) };
+    let load = async |name: &str| {
+        tree.storage.store.load::<Descriptor>(&names::descriptor(name), &Trace::default()).await
+    };
+    let begin = async {
+        let records = load(&name).await?;
+        if records.state == State::Live {
+            // Only records that were there during this drop are not the next tree's.
+            let now = load(&tree.name).await?;
+            if now.state == State::Dropping && now.current.id == tree.id {
+                begin_drop(&tree.storage, &name, Some(records.current.id)).await?;
+            }
+        }
+        Ok(())
+    };
+    match begin.await {
+        Err(Error { code: Code::Corrupt | Code::UnknownTree, .. }) => Ok(()),
+        begun => begun,
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use axum::Json;
 use rootline_protocol::identity::{Incarnation, TreeIncarnation};
 use rootline_protocol::json::TreeList;
-use rootline_protocol::{Code, TreeDescription, TreeStatus, copies_target, copies_tree, query_string};
+use rootline_protocol::{Code, TreeDescription, TreeStatus, copies_target, query_string};
 use serde::Serialize;
 
 use super::call::Call;
@@ -95,18 +95,7 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
     let only = query_string::parse_incarnation(call.query())?;
-    // Learned first, so that the records of the name's next tree stay. Any that are left over show in the list.
-    let mut records = None;
-    if let Some(name) = copies_tree(call.tree()?) {
-        records = node.incarnation(&name).await.ok().map(|incarnation| (name, incarnation));
-    }
     node.drop_tree(call.tree()?, only.map(|Incarnation(number)| number)).await?;
-    if let Some((name, incarnation)) = records
-        && let Err(error) = node.drop_tree(&name, Some(incarnation)).await
-        && error.code != Code::UnknownTree
-    {
-        tracing::warn!(%error, "{name} was not dropped with its tree");
-    }
     Ok(Json(Done {}))
 }
 
