@@ -6,3 +6,4 @@
 - **Fix.** The same check refuses `kind`, `body` and `body_base64` on a node without `events`. Taking them as an event would have been a second format.
 - **Cost.** A program that sends such a field for its own use must now send `events` too, which may be empty.
 - **Tests.** `a_mistake_is_named_with_its_place` and `a_wrong_column_or_value_is_named`; the script `flat_rows_are_appended_without_events`.
+- **The first fix was too narrow,** as a tester of the fixes showed with `flat_event_beside_empty_events_is_lost`: a record type writes `"events": null`. A body on a node is now refused whatever its events are, so a program must rename such a field of its own.

@@ -7,3 +7,4 @@
 - **What no fix can see.** Files that were joined without their headers have the same bytes as a node whose events came twice.
 - **Cost.** Such parts of one table need their further headers removed.
 - **Test.** `a_trunk_that_joined_edge_lists_share_is_not_doubled`.
+- **The first fix was too narrow,** as a tester of the fixes showed with `joined_lists_double_a_grown_trunk`. A list that begins with all of another is now refused too.

@@ -6,3 +6,5 @@
 - **Fix.** It is also in doubt if it is written unlike text: `\N`, or a bare `NA` or `NULL` under a quoted header. Between tabs, `\b`, `\f` and `\v` now count as possible escapes too.
 - **Cost.** Such files need `--null`, or `--quoting postgres`.
 - **Test.** The scripts `copys_nulls_become_events` and `missing_values_of_r_become_events`.
+- **A tester of the fixes** showed that exports had none of these checks (`exports_nulls_become_events`), and that `--null NA` also emptied the quoted text of R (`null_option_empties_quoted_text`).
+  An export is now refused if it has one word both for a parent or a time and as text. A word that `--null` names is refused if it is both bare and quoted, under a quoted header.

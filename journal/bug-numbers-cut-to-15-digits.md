@@ -6,3 +6,6 @@
 - **Fix.** A number in scientific notation that leaves digits out is refused from 10^15 on, and also with the six places of `%e`.
 - **Cost.** An exact number that R happens to write so, such as `1e+15`, is refused too.
 - **Test.** `a_float_is_whole_only_if_no_digit_was_lost`; the script `numbers_cut_to_15_digits_are_imported`.
+- **A tester of the fixes** showed eight digits, as PostgreSQL writes a `real` (`floats_of_32_bits_pass_in_text`). Those are refused too.
+- **The cost is larger than I thought.** PostgreSQL and pyarrow write exact microseconds that end in 0 just as R writes rounded ones, so nearly every such column of floats is refused. It has to be written as integers.
+  I kept the fix, since the old bug was silent. Numbers with up to five digits, or with nine to fifteen below 10^15, still pass: R and pyarrow write exact ones so.

@@ -121,13 +121,21 @@ pub(crate) fn at_most(found: usize, limit: usize, whole: &str, unit: &str) -> Re
 /// Unknown fields are ignored, so a misspelt or misplaced one would lose its data unseen. This refuses
 /// `unknown` if it looks like `absent`, or belongs inside it.
 pub(crate) fn check_spelling(unknown: &str, absent: &str) -> Result<()> {
-    if absent == "events" && ["kind", "body", "body_base64"].contains(&unknown) {
-        return Err(bad_request(format!(
-            "\"{unknown}\" belongs to an event, and would be lost; put it in the list \"events\""
-        )));
+    if absent == "events" && unknown.eq_ignore_ascii_case("kind") {
+        return Err(misplaced(unknown));
     }
     if unknown.len() <= 32 && strsim::jaro_winkler(&unknown.to_lowercase(), absent) > 0.85 {
         return Err(bad_request(format!("unknown field {}; did you mean \"{absent}\"?", quoted(unknown))));
     }
     Ok(())
+}
+
+/// Refuses an event's body among a node's unknown fields, whatever its events are.
+pub(crate) fn check_is_no_body(unknown: &str) -> Result<()> {
+    let is_body = ["body", "body_base64"].iter().any(|body| unknown.eq_ignore_ascii_case(body));
+    if is_body { Err(misplaced(unknown)) } else { Ok(()) }
+}
+
+fn misplaced(field: &str) -> Error {
+    bad_request(format!("\"{field}\" belongs to an event, and would be lost; put it in the list \"events\""))
 }

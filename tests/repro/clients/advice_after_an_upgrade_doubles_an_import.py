@@ -7,7 +7,6 @@ Expected: the file is refused, or nothing is added.
 --control: the earlier release is given the option too.
 """
 
-# Open: A file that an earlier release misread is saved again with the option that its refusal now advises.
 # Needs: LAST_ROOTLINE
 
 from rig import *

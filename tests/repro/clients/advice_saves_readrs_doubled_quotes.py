@@ -8,8 +8,6 @@ Expected: the file is refused with `--quoting double` too, or the first refusal 
 --control: the file is as `write_tsv(quote = "needed")` writes it.
 """
 
-# Open: `import --quoting double`, which a refusal advises, saves the doubled quotes of readr's TSV.
-
 import rootline
 from rig import *
 

@@ -7,8 +7,6 @@ Expected: the file is refused, or the body is saved as it was.
 --control: `--quoting postgres` is given.
 """
 
-# Open: `import` saves the escapes of PostgreSQL's `COPY` if its delimiter is not a tab.
-
 import rootline
 from rig import *
 

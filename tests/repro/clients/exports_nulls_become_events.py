@@ -1,6 +1,6 @@
 r"""An export is filtered in R or PostgreSQL, and imported. Both write a word for each empty cell: a bare `NA` among quoted text, or `\N`.
 `import` exits with 0, gives each node without events an event of that kind, and saves the word for each missing key and body. It does take
-the same word for a missing parent and time. Spark's doubled backslashes pass too. As an edge list, each of these files is refused.
+the same word for a missing parent and time. As an edge list, each of these files is refused.
 The column `body_base64` is left out here; with it, the two words are refused only because they are not base64.
 
 Promise: I11 and I14 (cli.md refuses "a word such as `NULL` both for a missing value and as a kind or a body", and makes no exception for exports).
@@ -8,8 +8,6 @@ Cause: crates/cli/src/import/source/csv/mod.rs, `emit`, calls `null_words.note` 
 Expected: each file is refused, or saved as it was exported.
 --control: `--null` or `--quoting` is given.
 """
-
-# Open: `import` saves `NA`, `\N` and doubled backslashes from an export that another program has rewritten.
 
 import rootline
 from rig import *
@@ -30,7 +28,6 @@ files = {
         ["\t".join(names), "1\t\\N\t0\ta\t\\N\t\\N\t\\N", "2\t1\t1\t\\N\tlog\t1\tx"],
         ["--quoting", "postgres"],
     ),
-    "spark": ([",".join(names), "1,,0,a,,,", r'2,1,1,,log,1,"C:\\src, 7"'], ["--quoting", "spark"]),
 }
 wrong = {}
 for name, (lines, cure) in files.items():

@@ -7,8 +7,6 @@ Expected: 400, or the event is saved.
 --control: the field is left out.
 """
 
-# Open: An event's `kind` and `body` on a node are lost unseen if its `events` is null or empty.
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

@@ -7,8 +7,6 @@ Expected: the file is refused.
 --control: the time has all its digits.
 """
 
-# Open: `import` saves a time that was shortened to eight digits, as in `1.7723601e+09`.
-
 import rootline
 from rig import *
 

@@ -8,8 +8,6 @@ Expected: the file is refused, or each event is saved once.
 --control: both lists have the same events for the trunk.
 """
 
-# Open: `import` doubles the events that joined edge lists share, if one list has more of them for that node.
-
 import rootline
 from rig import *
 

@@ -7,8 +7,6 @@ Expected: with `--null NA` the quoted body is saved, or the file is refused.
 --control: the body is "EU".
 """
 
-# Open: `import --null NA` empties a quoted `"NA"` in a file whose missing values are bare.
-
 import rootline
 from rig import *
 

@@ -38,8 +38,9 @@ first = do("copy-paths", "from", "to", one, "--url", url)
 do("backup", *BACKUP)
 
 # The pause comes just as the descriptor says that the tree is being dropped, or for a restore that it is gone.
+# The records' descriptor is written between the two.
 c.faults(
-    hold={"method": "PUT", "key_contains": "catalog/to", "at": "reply", "skip": int("--restore" in sys.argv)}
+    hold={"method": "PUT", "key_contains": "catalog/to", "at": "reply", "skip": 2 * ("--restore" in sys.argv)}
 )
 drop = subprocess.Popen([BIN, "drop", "to", "--yes", "--url", dropper], env=KEYS)
 atexit.register(drop.kill)

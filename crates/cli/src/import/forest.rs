@@ -135,10 +135,10 @@ impl Nodes {
         let (mut were_misread, mut longer_names, mut further_names) = (false, Sorter::new(), Sorter::new());
         self.find_parents(children, &mut parents, progress, |cell, child, place, origin| {
             let (first, is_one_name) =
-                (first_name(cell, options), origin == FROM_LIST && reading == Reading::Present);
+                (first_name(cell, options), origin == FROM_LIST && reading.keeps_names_whole());
             let written = if is_one_name { cell } else { first };
             were_misread |= written != first;
-            let is_cut = reading == Reading::Present && written != cell;
+            let is_cut = reading.keeps_names_whole() && written != cell;
             let is_in_doubt = is_cut && may_be_one_name(cell);
             let note =
                 |names: &mut Sorter, name| names.push(&numbered(name, child.into()), &place.to_be_bytes());
@@ -154,10 +154,8 @@ impl Nodes {
             }
             let former = former::whole_float(written);
             let whole = match reading {
-                Reading::Present | Reading::V0_5 => {
-                    whole_float(written).with_context(|| format!("{} {place}", self.place))?
-                }
                 Reading::Former => former,
+                _ => whole_float(written).with_context(|| format!("{} {place}", self.place))?,
             };
             were_misread |= whole != former;
             let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());

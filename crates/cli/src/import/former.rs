@@ -10,11 +10,17 @@ pub enum Reading {
     Former,
     /// As at present, except that it cut a list's first parent, and let `skip` take a namesake. So did 0.4.0.
     V0_5,
+    /// As at present, but without `--null` and the escapes of `--quoting`. Up to 0.6.0, fewer files needed those.
+    Unadvised,
     Present,
 }
 
 impl Reading {
-    pub const EARLIER: [Reading; 2] = [Reading::Former, Reading::V0_5];
+    pub const EARLIER: [Reading; 3] = [Reading::Former, Reading::V0_5, Reading::Unadvised];
+
+    pub fn keeps_names_whole(self) -> bool {
+        matches!(self, Reading::Unadvised | Reading::Present)
+    }
 }
 
 /// It left `1e5` as written, and rounded to 18 places. What it refused as inexact is refused now too.

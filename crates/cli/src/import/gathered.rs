@@ -112,6 +112,8 @@ impl Gathered {
             self.check_repeat_is_whole()?;
             self.check_lies_together()?;
             self.drop_repeats_of_other_parents()?;
+        }
+        if self.reading == Reading::Present {
             self.check_parts_differ()?;
         }
         let mut payloads =
@@ -164,19 +166,21 @@ impl Gathered {
         Ok(())
     }
 
-    /// Edge lists that were joined may each have the trunk that they share.
+    /// Edge lists that were joined may each have the trunk that they share, and a later one may have more of its events.
     fn check_parts_differ(&self) -> Result<()> {
         if !self.has_other_parts {
             return Ok(());
         }
         let mut parts = HashMap::<_, Vec<_>>::new();
         for (_, row) in &self.rows {
-            let row = postcard::from_bytes::<Row<'_>>(row)?.in_reading(self.reading);
+            let row = postcard::from_bytes::<Row<'_>>(row)?;
             let event = row.event().map(|event| (event.kind, event.time, event.body));
             parts.entry(row.part).or_default().extend(event);
         }
+        let mut lists = Vec::from_iter(parts.values());
+        lists.sort_unstable();
         ensure!(
-            parts.values().collect::<HashSet<_>>().len() == parts.len(),
+            !lists.windows(2).any(|pair| pair[1].starts_with(pair[0])),
             "the node {:?} comes again with the same events, which may be meant once or twice; remove the \
              repeat, or for twice give all of them under one header or in one list",
             self.name

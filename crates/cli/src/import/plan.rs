@@ -21,8 +21,8 @@ const BATCH_NODES: usize = 16_384;
 const BATCH_BYTES: usize = 2 << 20;
 /// Ordering takes five numbers for each node.
 const MEMORY_PER_NODE: u64 = 20;
-const MISREAD: &str = "the tree has these nodes as Rootline 0.4.0 misread them, or 0.5.0: with NaN or a column left out, a cell \
-    trimmed, --null passed over, events doubled or a key respelled. Saved nodes cannot be mended, so import it into another tree";
+const MISREAD: &str = "the tree has these nodes as Rootline 0.4.0 misread them, or a later import: with NaN or a column left out, a cell \
+    trimmed, --null or --quoting passed over, events doubled or a key respelled. Saved nodes cannot be mended, so import it into another tree";
 
 /// The file's nodes by position: the same for the same forest, whatever the format and the order of its nodes.
 pub struct Plan {
@@ -102,7 +102,7 @@ impl Plan {
                     continue;
                 }
                 ensure!(!has_begun(former)?, MISREAD);
-                if reading == Reading::V0_5 && !nodes.are_ranked {
+                if reading != Reading::Former && !nodes.are_ranked {
                     drop(positions);
                     let (parents, positions) = ranking::positions(&nodes, parents)?;
                     ensure!(!has_begun(digest(&nodes, &parents, &positions)?)?, MISREAD);
@@ -225,7 +225,7 @@ impl Batches<'_> {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::import::options::Roots;
+    use crate::import::options::{Quoting, Roots};
 
     fn try_plan(text: &str, options: &Options, has_begun: impl Fn(u128) -> Result<bool>) -> Result<Plan> {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -265,6 +265,31 @@ pub(super) mod tests {
         for (text, options, saved) in cases {
             assert!(try_plan(text, options, |_| Ok(false)).is_ok());
             let refusal = try_plan(text, options, |digest| Ok(digest == saved)).err();
+            assert_eq!(refusal.map(|error| error.to_string()).as_deref(), Some(MISREAD), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_file_that_was_imported_without_its_option_is_refused_with_it() {
+        let quoting = |quoting| Options { quoting: Some(quoting), ..Options::default() };
+        let null = |word: &str| Options { null: Some(word.into()), ..Options::default() };
+        let cases = [
+            (
+                "key,parent_key,kind,body\na,,log,\"x\\\\y\"\nb,a,log,x\\y\n",
+                quoting(Quoting::Double),
+                quoting(Quoting::Spark),
+            ),
+            (
+                "key|parent_key|kind|body\na|\\N|log|x\\ny\n",
+                quoting(Quoting::None),
+                quoting(Quoting::Postgres),
+            ),
+            ("key,parent_key,kind,body\na,,NA,NA\n", null(""), null("NA")),
+        ];
+        for (text, as_text, advised) in cases {
+            let saved = try_plan(text, &as_text, |_| Ok(false)).unwrap().digest;
+            assert_ne!(try_plan(text, &advised, |_| Ok(false)).unwrap().digest, saved);
+            let refusal = try_plan(text, &advised, |digest| Ok(digest == saved)).err();
             assert_eq!(refusal.map(|error| error.to_string()).as_deref(), Some(MISREAD), "{text}");
         }
     }

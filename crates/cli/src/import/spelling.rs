@@ -40,7 +40,7 @@ pub fn whole_number(text: &str) -> Result<Option<i64>> {
     Ok((exact == Some(number as i128 * 10i128.pow(PLACES as u32))).then_some(number as i64))
 }
 
-/// Spreadsheets write what they show, as in `1.78E+09`, and `printf` keeps six or seven digits, as in `1.77236e+09`.
+/// Spreadsheets write what they show, as in `1.78E+09`, and `printf` and 32-bit floats keep six to eight digits, as in `1.77236e+09`.
 /// R and SQLite keep 15, and Java and Python leave out only zeros.
 fn is_shortened(text: &str) -> bool {
     let Some((mantissa, exponent)) = text.split_once("E+").or_else(|| text.split_once("e+")) else {
@@ -48,7 +48,7 @@ fn is_shortened(text: &str) -> bool {
     };
     let places = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     exponent.parse().is_ok_and(|exponent: usize| {
-        places < exponent && (text.contains('E') || matches!(places, 5 | 6) || exponent >= 15)
+        places < exponent && (text.contains('E') || matches!(places, 5..=7) || exponent >= 15)
     })
 }
 

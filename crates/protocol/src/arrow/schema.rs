@@ -7,7 +7,7 @@ use arrow_schema::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use crate::Result;
 use crate::collector::Side;
 use crate::error::{bad_request, quoted};
-use crate::rules::check_spelling;
+use crate::rules::{check_is_no_body, check_spelling};
 
 pub(super) static EVENT_FIELDS: LazyLock<Fields> = LazyLock::new(|| {
     Fields::from(vec![
@@ -67,6 +67,7 @@ pub(super) fn with_payload(mut fields: Vec<Field>) -> SchemaRef {
 /// UTF-8 are then found where their place is known, and after lengths are checked: a million views of
 /// one long string would take Arrow's own validation hours.
 pub(super) fn for_decoding(schema: &Schema, side: Side) -> Result<SchemaRef> {
+    schema.fields().iter().try_for_each(|field| check_is_no_body(field.name()))?;
     check_names(schema.fields(), &["id", side.link_name()], &["key", "events"])?;
     let fields = loosen_all(schema.fields())?;
     if let Some((_, events)) = fields.find("events")

@@ -356,6 +356,10 @@ impl Visitor<'_> for Name<'_> {
         let Name(object, side, misspelt) = self;
         let field = object.field(name, side);
         if field.is_none() {
+            // No node has the field `body`, so this is always refused.
+            if object == Slot::Node && misspelt.iter().all(|(meant, _)| *meant != Slot::Body) {
+                misspelt.extend(rules::check_is_no_body(name).err().map(|error| (Slot::Body, error)));
+            }
             for &optional in object.fields(side).1 {
                 if misspelt.iter().all(|(meant, _)| *meant != optional) {
                     misspelt

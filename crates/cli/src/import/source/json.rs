@@ -297,8 +297,8 @@ pub fn cell<'a>(column: Column, json: &'a str, options: &Options, reading: Readi
         }
         [b'[' | b'{', ..] => bail!("it must be a string or a number"),
         _ => match reading {
-            Reading::Present | Reading::V0_5 => whole_number(json)?,
             Reading::Former => former::whole_float(json),
+            _ => whole_number(json)?,
         }
         .map_or(json.into(), |whole| whole.to_string().into()),
     })

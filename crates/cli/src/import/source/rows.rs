@@ -22,6 +22,8 @@ pub struct Cells<'a> {
     pub part: u64,
     /// Where 0.4.0 may have read something else.
     former: [Option<&'a [u8]>; Column::ALL.len()],
+    /// See [`Reading::Unadvised`].
+    unadvised: [Option<&'a [u8]>; Column::ALL.len()],
     /// See [`Header::once_skipped`].
     once_skipped: [bool; Column::ALL.len()],
 }
@@ -33,6 +35,10 @@ impl<'a> Cells<'a> {
 
     pub fn set_former(&mut self, column: Column, cell: &'a [u8]) {
         self.former[column as usize] = Some(cell);
+    }
+
+    pub fn set_unadvised(&mut self, column: Column, cell: &'a [u8]) {
+        self.unadvised[column as usize] = Some(cell);
     }
 
     /// For a row's header, and then for that of an item of its events.
@@ -48,11 +54,13 @@ impl<'a> Cells<'a> {
     /// Only if they differ.
     fn former(&self, reading: Reading) -> Option<Cells<'a>> {
         let cells = std::array::from_fn(|column| match self.former[column] {
+            _ if reading == Reading::Unadvised => self.unadvised[column].unwrap_or(self.cells[column]),
             _ if self.once_skipped[column] => b"",
             Some(former) if reading == Reading::Former => former,
             _ => self.cells[column],
         });
-        let has_key = self.has_key && !self.once_skipped[Column::Key as usize];
+        let has_key =
+            self.has_key && (reading == Reading::Unadvised || !self.once_skipped[Column::Key as usize]);
         (cells != self.cells).then_some(Cells { cells, has_key, ..*self })
     }
 

@@ -5,7 +5,8 @@ use anyhow::{Result, bail};
 use csv::ByteRecord;
 use memchr::{memchr, memchr2};
 
-use super::quoting::has_lone_backslash;
+use super::quoting::{Dialect, has_copys_escape, has_lone_backslash};
+use crate::import::options::Quoting;
 
 #[derive(Default)]
 pub struct Escapes {
@@ -13,6 +14,9 @@ pub struct Escapes {
     backslashes: Doubling,
     /// Outside quotes, where readr doubles them between tabs.
     quotes: Doubling,
+    /// Outside quotes, where a file with the nulls of `COPY` may have its other escapes too.
+    first_escape: Option<u64>,
+    has_copys_null: bool,
 }
 
 #[derive(Default)]
@@ -36,18 +40,31 @@ impl Escapes {
                 let mut runs = cell.split(|&byte| byte != b'"');
                 self.quotes.is_text |= runs.any(|quotes| quotes.len() % 2 == 1);
                 self.quotes.note(has(b'"'), line);
+                self.has_copys_null |= cell == b"\\N";
+                self.first_escape = self.first_escape.or(has_copys_escape(cell).then_some(line));
             }
         }
     }
 
-    pub fn check(&self, delimiter: u8) -> Result<()> {
-        if let Some(line) = self.backslashes.doubt() {
+    /// An export's own backslashes look just like Spark's.
+    pub fn check(&self, dialect: Dialect, is_export: bool) -> Result<()> {
+        let is_unsaid = dialect.quoting.is_none();
+        if let Some(line) = self.first_escape.filter(|_| is_unsaid && self.has_copys_null) {
+            bail!(
+                "line {line}: beside \\N, a backslash may be an escape; add --quoting postgres if it is, or else \
+                 --quoting double"
+            );
+        }
+        if let Some(line) = self.backslashes.doubt().filter(|_| is_unsaid && !is_export) {
             bail!(
                 "line {line}: each backslash inside quotes may be an escape; add --quoting spark if it is, or else \
                  --quoting double"
             );
         }
-        if let Some(line) = self.quotes.doubt().filter(|_| delimiter == b'\t') {
+        let may_be_readrs = dialect.delimiter == b'\t'
+            && !dialect.quotes_header
+            && matches!(dialect.quoting, None | Some(Quoting::Double));
+        if let Some(line) = self.quotes.doubt().filter(|_| may_be_readrs) {
             bail!(
                 "line {line}: each quote outside quoted cells is doubled; add --quoting none if they are text, or else \
                  write the file with quote = \"needed\" in readr"

@@ -64,7 +64,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
         emit().with_context(|| format!("line {line}"))?;
         lines.row.clear();
     }
-    table.escapes.check(table.dialect.delimiter)?;
+    table.escapes.check(table.dialect, table.header.links != Links::Keys)?;
     table.keys.check()?;
     table.ids.check(table.dialect.quotes_header || table.header.links == Links::Order)
 }
@@ -122,10 +122,9 @@ impl Table {
             return Ok(());
         }
         utf8(record.as_slice())?;
+        let with_escapes = self.dialect.with_escapes(record, written);
         let quoted = self.dialect.unquote(record, written, self.padding)?;
-        if self.dialect.quoting.is_none() && self.header.links == Links::Keys {
-            self.escapes.note(record, &quoted, line);
-        }
+        self.escapes.note(record, &quoted, line);
         self.check_length(record)?;
         ensure!(
             !(lines.stops_in_row() && self.may_be_cut(record)),
@@ -148,7 +147,15 @@ impl Table {
             let mut cell = utf8(cell)?;
             cells.set_former(column, self.former_cell(column, cell, rows.options).as_bytes());
             let is_name = column == if links == Links::Keys { Column::Key } else { Column::Id };
+            let is_quoted = || quoted.contains(&index);
+            if let Some(escaped) = with_escapes.as_ref().and_then(|record| record.get(index)) {
+                cells.set_unadvised(column, escaped);
+            }
             if rows.options.null.as_deref() == Some(cell) {
+                if !cell.is_empty() && self.dialect.quotes_header {
+                    self.null_words.note_named(cell, is_quoted())?;
+                }
+                cells.set_unadvised(column, cell.as_bytes());
                 cell = "";
             } else if is_name {
                 // Rounding may have given several nodes this name.
@@ -161,11 +168,16 @@ impl Table {
                 } else {
                     self.keys.note(cell.trim());
                 }
-            } else if links != Links::Keys {
-                cell = from_spreadsheet_text(cell);
-            } else if rows.options.null.is_none() {
-                self.null_words
-                    .note(column, cell, line, || self.dialect.may_mean_null(cell, quoted.contains(&index)))?;
+            } else {
+                if rows.options.null.is_none() {
+                    // An export leaves such text bare itself.
+                    let may_mean_null =
+                        || links == Links::Keys && self.dialect.may_mean_null(cell, is_quoted());
+                    self.null_words.note(column, cell, line, may_mean_null)?;
+                }
+                if links != Links::Keys {
+                    cell = from_spreadsheet_text(cell);
+                }
             }
             cells.set(column, cell.as_bytes());
         }

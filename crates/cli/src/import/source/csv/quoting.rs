@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
-use memchr::memchr;
+use memchr::{memchr, memchr_iter};
 
 use super::padding::Padding;
 use crate::import::options::Quoting;
@@ -47,16 +47,29 @@ impl Dialect {
         if self.quoting == Some(Quoting::Postgres) && has(b'\\') {
             *record = record.iter().map(unescape).collect::<Result<_>>()?;
         }
-        let is_escape = |pair: &[u8]| pair[0] == b'\\' && b"\\nrtbfv".contains(&pair[1]);
         ensure!(
-            !(self.may_lack_quoting()
-                && self.delimiter == b'\t'
-                && has(b'\\')
-                && written.windows(2).any(is_escape)),
+            !(self.may_lack_quoting() && self.delimiter == b'\t' && has_copys_escape(written)),
             "between tabs, \\n, \\t and \\\\ may be escapes; add --quoting postgres if they are, or else --quoting none \
              or --quoting double"
         );
         Ok(quoted)
+    }
+
+    /// The row as it reads without `--quoting`, if that can differ. `parsed` has not been through [`Self::unquote`].
+    pub fn with_escapes(self, parsed: &ByteRecord, written: &[u8]) -> Option<ByteRecord> {
+        let escape = |(index, cell): (usize, &[u8]), quoted: &[usize]| {
+            let backslash = if quoted.contains(&index) { &b"\\\\"[..] } else { b"\\" };
+            Vec::from_iter(cell.split(|&byte| byte == b'\\')).join(backslash)
+        };
+        memchr(b'\\', written)?;
+        match self.quoting? {
+            Quoting::Postgres => Some(parsed.clone()),
+            Quoting::Spark => {
+                let quoted = self.check_quotes(parsed, written, false).ok()?;
+                Some(parsed.iter().enumerate().map(|cell| escape(cell, &quoted)).collect())
+            }
+            Quoting::Double | Quoting::None => None,
+        }
     }
 
     /// Whether a word for a missing value is written as only such a value would be: as `COPY` does, or bare among
@@ -121,6 +134,10 @@ impl Dialect {
         }
         (written.get(at) == Some(&b'"')).then_some(at + 1)
     }
+}
+
+pub fn has_copys_escape(text: &[u8]) -> bool {
+    memchr_iter(b'\\', text).any(|at| text.get(at + 1).is_some_and(|next| b"\\nrtbfv".contains(next)))
 }
 
 pub fn has_lone_backslash(cell: &[u8]) -> bool {

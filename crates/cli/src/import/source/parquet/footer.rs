@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::{ConvertedType, LogicalType};
+use parquet::basic::LogicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::schema::types::Type;
 
@@ -69,17 +69,13 @@ fn holds(mut file: &File, start: u64, bytes: u64, mark: &[u8]) -> Result<bool> {
     Ok(false)
 }
 
-/// Arrow would read a VARIANT as a struct of its encoded parts, and an INTERVAL without its months.
-pub fn refuse_misread_types(field: &Type) -> Result<()> {
-    let (name, types) = (field.name(), field.get_basic_info());
+/// Arrow would read one as a struct of its encoded parts.
+pub fn refuse_variants(field: &Type) -> Result<()> {
     ensure!(
-        !matches!(types.logical_type_ref(), Some(LogicalType::Variant { .. })),
-        "the {name} column has the type VARIANT; cast it to JSON"
-    );
-    ensure!(
-        types.converted_type() != ConvertedType::INTERVAL,
-        "the {name} column has the type INTERVAL; cast it to text or to a number"
+        !matches!(field.get_basic_info().logical_type_ref(), Some(LogicalType::Variant { .. })),
+        "the {} column has the type VARIANT; cast it to JSON",
+        field.name()
     );
     let children = if field.is_group() { field.get_fields() } else { &[] };
-    children.iter().try_for_each(|child| refuse_misread_types(child))
+    children.iter().try_for_each(|child| refuse_variants(child))
 }

@@ -15,14 +15,14 @@ use arrow_schema::{DataType, Fields};
 use indicatif::ProgressBar;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::basic::{LogicalType, Type};
+use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::column::reader::get_typed_column_reader;
 use parquet::data_type::{Int96, Int96Type};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use self::text::Texts;
-use super::header::{Column, Header, check_row_number, would_be_lost};
+use super::header::{Column, Header, check_row_number, is_asked_to_skip, would_be_lost};
 use super::rows::{Cells, Rows};
 use crate::import::Options;
 
@@ -60,6 +60,17 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     let mut uuids = Vec::new();
     for (leaf, descriptor) in schema.columns().iter().enumerate() {
         let Some(column) = header.columns[schema.get_column_root_idx(leaf)] else { continue };
+        // As in events.list.element.body.
+        let of_event = descriptor.path().parts().get(3).filter(|_| column == Column::Events);
+        if of_event.is_some_and(|field| is_asked_to_skip(field, &[], options)) {
+            continue;
+        }
+        // Arrow would leave out its months.
+        ensure!(
+            descriptor.converted_type() != ConvertedType::INTERVAL,
+            "{} has the type INTERVAL; cast it to text or to a number",
+            descriptor.path()
+        );
         if descriptor.logical_type_ref() == Some(&LogicalType::Uuid) {
             ensure!(
                 descriptor.path().parts().len() == 1 || column == Column::ParentKey,
@@ -72,9 +83,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         }
     }
     let known = (0..header.columns.len()).filter(|&index| header.columns[index].is_some());
-    known
-        .clone()
-        .try_for_each(|index| footer::refuse_misread_types(&schema.root_schema().get_fields()[index]))?;
+    known.clone().try_for_each(|index| footer::refuse_variants(&schema.root_schema().get_fields()[index]))?;
     let projection = ProjectionMask::roots(schema, known);
     let all_rows = builder.metadata().file_metadata().num_rows().unsigned_abs();
     progress.set_length(all_rows);
