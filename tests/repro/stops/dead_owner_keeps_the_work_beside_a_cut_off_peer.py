@@ -9,8 +9,6 @@ Cause: the work goes to the role's last seat (engine/src/cluster/roster.rs, `las
 Expected: appends resume within seconds. --control stops the second node with SIGTERM, so that it gives its seat up.
 """
 
-# Open: If an ingest node dies while the coordinator cannot call its only peer, appends stop for up to a minute.
-
 from rig_cut import *
 
 c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memory", "256MiB")

@@ -9,8 +9,6 @@ Its heartbeats then make it a living rival, so the first gets no seat again.
 Expected: appends resume. --control has no second node.
 """
 
-# Open: An ingest node with a wrong `--advertise` keeps the work from one that restarts while only the coordinator cannot call it.
-
 from rig_cut import *
 
 c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memory", "256MiB")

@@ -228,9 +228,8 @@ impl Coordinator {
             let earlier = roster.seats.iter().find(|seat| seat.member.url == member.url);
             let is_taken = earlier.is_some_and(|seat| seat.member == *member || self.answers(&seat.member));
             let is_heard = pulse.has_answered && self.answers(member);
-            if (is_heard || self.is_last_hope(roster, member))
+            if ((is_heard && !is_taken) || self.is_last_hope(roster, member))
                 && !self.is_leaving(roster, member)
-                && !is_taken
             {
                 let strikes = earlier.map_or(0, |seat| seat.strikes.saturating_add(seat.is_serving.into()));
                 let is_serving = is_heard
@@ -242,12 +241,19 @@ impl Coordinator {
         }
     }
 
-    /// One that the coordinator cannot call gets the work of a role that shows no other sign of life. Others may reach it.
+    /// Where none of a role serves or answers, the last seat has the work. One that the coordinator cannot call takes that
+    /// seat from one that shows less promise, whether or not it has a seat already.
     fn is_last_hope(&self, roster: &StoredRoster, member: &Member) -> bool {
-        let calls = |life: &Member| self.of(life).pulse.is_calling();
+        let pulse = &self.of(member).pulse;
         let is_rival = |seat: &&Seat| seat.member.role == member.role || seat.member.url == member.url;
-        let is_alive = |seat: &Seat| seat.is_serving || calls(&seat.member) || self.answers(&seat.member);
-        calls(member) && !self.answers(member) && !roster.seats.iter().filter(is_rival).any(is_alive)
+        let is_heard = |seat: &Seat| seat.is_serving || self.answers(&seat.member);
+        let holder = last_resorts(roster).filter(|last| last.role == member.role);
+        let twin =
+            roster.seats.iter().map(|seat| &seat.member).filter(|&at| at.url == member.url && at != member);
+        pulse.is_calling()
+            && !self.answers(member)
+            && !roster.seats.iter().filter(is_rival).any(is_heard)
+            && holder.chain(twin).all(|ousted| self.of(ousted).pulse.promise() < pulse.promise())
     }
 
     /// Ends the suspension of those that have proven themselves, or are needed.

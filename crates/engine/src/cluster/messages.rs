@@ -67,6 +67,8 @@ pub enum Request {
     CallBack,
     /// From a coordinator that has failed to write the roster: can you read it?
     ReadRoster,
+    /// From the coordinator, which cannot call this node: can you?
+    Reach(Member),
 }
 
 /// What an owner has committed lately.
@@ -180,7 +182,7 @@ pub enum Reply {
     Tail(Tail),
     /// To a trial.
     Took(Duration),
-    /// To a request for a call back.
+    /// To a request to call a node.
     Reached(bool),
     /// Since 1970, unless it is only a guess.
     Time(Option<Duration>),

@@ -16,6 +16,7 @@ pub struct Pulse {
     answers: VecDeque<Answer>,
     was_late: Option<Instant>,
     called: Option<Instant>,
+    reached: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -37,6 +38,7 @@ impl Pulse {
             answers: VecDeque::new(),
             was_late: None,
             called: None,
+            reached: None,
         }
     }
 
@@ -61,6 +63,16 @@ impl Pulse {
 
     pub fn is_calling(&self) -> bool {
         self.called.is_some_and(|called| called.elapsed() <= SILENT_AFTER)
+    }
+
+    /// A third member's probe has reached it.
+    pub fn note_reached(&mut self) {
+        self.reached = Some(Instant::now());
+    }
+
+    /// Ranks nodes that do not answer: first those that a third reaches, then those that call.
+    pub fn promise(&self) -> (bool, bool) {
+        (self.reached.is_some_and(|reached| reached.elapsed() <= 3 * SILENT_AFTER), self.is_calling())
     }
 
     /// Whether it has given no sign of life at all, while its observer ran.

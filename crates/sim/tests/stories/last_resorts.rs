@@ -93,3 +93,60 @@ fn a_node_that_nobody_can_call_gets_the_work_only_once_the_last_has_died() {
         assert_soon_saved_by(&mut pen, "ingest-1").await;
     });
 }
+
+#[test]
+fn a_node_that_others_reach_takes_the_work_back_from_one_that_nobody_can_call() {
+    story(|world| async move {
+        let mut pen = pen_beside_a_cut(&world).await;
+        world.network.unreachable.lock().insert("ingest-1".into());
+        pen.tree.cluster.add(Role::Ingest).await;
+        for absence in [4.0, 90.0] {
+            pen.tree.cluster.kill("ingest-0");
+            wait(absence).await;
+            pen.tree.cluster.restart("ingest-0").await;
+            for _ in 0..10 {
+                assert_soon_saved_by(&mut pen, "ingest-0").await;
+                wait(1.0).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_dead_owner_leaves_the_work_to_one_of_its_peers_that_the_coordinator_cannot_call() {
+    for (peers, is_both_ways) in [(1, false), (1, true), (2, true)] {
+        story(|world| async move {
+            let mut pen = pen_beside_a_cut(&world).await;
+            let cluster = pen.tree.cluster.clone();
+            // With these, most members still hear the coordinator.
+            for _ in 0..3 {
+                cluster.add(Role::Query).await;
+            }
+            for _ in 1..peers {
+                let peer = cluster.add(Role::Ingest).await;
+                wait(5.0).await;
+                world.network.cut("compact-0", &peer);
+            }
+            if is_both_ways {
+                cluster
+                    .named(|role| role == Role::Ingest)
+                    .iter()
+                    .for_each(|peer| world.network.cut(peer, "compact-0"));
+            }
+            let victim = cluster.add(Role::Ingest).await;
+            wait(8.0).await;
+            assert_soon_saved_by(&mut pen, &victim).await;
+            cluster.kill(&victim);
+            let began = Instant::now();
+            pen.write(1).await;
+            assert!(began.elapsed().as_secs() < 10, "{:?}", began.elapsed());
+            wait(5.0).await;
+            pen.write(1).await;
+            let heir = pen.owner.clone();
+            for _ in 0..70 {
+                wait(1.0).await;
+                assert_soon_saved_by(&mut pen, &heir).await;
+            }
+        });
+    }
+}

@@ -6,9 +6,9 @@ use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::Membership;
-use crate::cluster::Reply;
 use crate::cluster::messages::Liveness;
 use crate::cluster::timing::{LATE_AFTER, SLOW_WINDOW};
+use crate::cluster::{Reply, Request};
 use crate::format::roster::Member;
 
 impl Membership {
@@ -22,6 +22,11 @@ impl Membership {
                     coordinator.note_report(&from, report);
                     coordinator.pulse(&from).note_call();
                     wants_store_check = coordinator.wants_store_check(&state.stored, from.role);
+                    if coordinator.pulse(&from).is_silent()
+                        && state.stored.serving().all(|other| other.role != from.role)
+                    {
+                        self.runtime().spawn(self.clone().probe_by_a_third(from.clone()));
+                    }
                     self.runtime().spawn(self.clone().probe(from));
                 }
                 Ok(Reply::Roster {
@@ -60,5 +65,22 @@ impl Membership {
         {
             coordinator.pulse(&member).note_answer(sent.elapsed());
         }
+    }
+
+    /// Tells a cut between this node and the member from an address that leads nowhere.
+    async fn probe_by_a_third(self: Arc<Self>, member: Member) {
+        let Some(third) = self.some_others(1, |other| other.url != member.url).pop() else { return };
+        let reply = self.messenger.ask(&third, Request::Reach(member.clone()), SLOW_WINDOW).await;
+        if matches!(reply, Ok(Reply::Reached(true)))
+            && let Some(coordinator) = &mut self.state.lock().coordinator
+        {
+            coordinator.pulse(&member).note_reached();
+        }
+    }
+
+    /// Answers [`Request::Reach`]. As for a heartbeat, only a node on this store is probed, since the call carries the token.
+    pub async fn reach(&self, member: &Member) -> Result<Reply> {
+        let probe = self.messenger.ask_directly(member, Liveness::Probe, SLOW_WINDOW / 2);
+        Ok(Reply::Reached(self.shares_store_with(member.id).await? && probe.await.is_ok()))
     }
 }
