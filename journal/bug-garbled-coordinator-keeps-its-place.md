@@ -10,5 +10,5 @@
   Then its second read waited out the store's 7 s of retries, which was too slow for the new story.
 - **Rejected on paper.** To have it step down. If all nodes read badly nobody could follow it, and nobody would announce a dead owner.
 - **Cost.** 128 KiB of traffic for each read of a roster that fails its checksum. Nodes of 0.5.1 do not know the new call, so they show up nobody.
-- **Not covered.** Such a node stays a member, and if it is an ingest node it gets partitions again. A coordinator that reads the roster and alone cannot write it keeps its place.
+- **Not covered.** Such a node stays a member, and if it is an ingest node it gets partitions again. A coordinator that alone cannot write the roster was [mended later](bug-coordinator-that-cannot-write-keeps-its-place.md).
 - **Tests.** `a_coordinator_that_alone_cannot_read_the_roster_is_replaced_and_learns_of_it`, and `a_roster_that_nobody_can_read_or_write_moves_nothing` for what must stay; the scripts `garbled_reads_overwrite_the_roster` and `garbled_coordinator_keeps_its_place`.

@@ -9,8 +9,6 @@ Expected: another node coordinates, and appends go on.
 --control loses all of its uploads, which is noticed.
 """
 
-# Open: A coordinator that reads the roster but cannot write it is not replaced while its small test of the store passes, so no new node gets a seat.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

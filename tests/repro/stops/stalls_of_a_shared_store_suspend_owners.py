@@ -9,7 +9,6 @@ it, and an owner that is unlucky twice, around a peer that is not, takes itself 
 Expected: all go on serving. --control has no stalls.
 """
 
-# Open: A store that stalls some requests of all nodes alike gets sound owners suspended.
 # By hand: the stalls are random, so a run may miss it.
 
 from rig_store import *

@@ -102,25 +102,44 @@ impl Store {
     }
 
     /// What it takes this node to upload `bytes` to each of its `stores`, if that is within the `limit`.
-    /// It waits in no queue, and has no copies.
-    pub async fn time_trial(self, stores: usize, bytes: usize, limit: Duration) -> Option<Duration> {
+    /// It waits in no queue. Each upload is sent up to so many `times`, spread over the limit, since any one may stall.
+    pub async fn time_trial(
+        self,
+        stores: usize,
+        bytes: usize,
+        limit: Duration,
+        times: u32,
+    ) -> Option<Duration> {
         let (began, bytes) = (Instant::now(), Bytes::from(vec![0; bytes]));
-        let uploads = (0..stores).map(|stripe| self.uploads_by(began + limit, stripe, stores, &bytes));
+        let uploads = (0..stores).map(|stripe| self.uploads_by(began + limit, stripe, stores, &bytes, times));
         join_all(uploads).await.into_iter().all(|is_done| is_done).then(|| began.elapsed())
     }
 
-    async fn uploads_by(&self, deadline: Instant, stripe: usize, stores: usize, bytes: &Bytes) -> bool {
+    async fn uploads_by(
+        &self,
+        deadline: Instant,
+        stripe: usize,
+        stores: usize,
+        bytes: &Bytes,
+        times: u32,
+    ) -> bool {
         let Ok(path) = timeout_at(deadline, self.quick_key_in(stripe, stores)).await else { return false };
-        let upload = async {
+        let (began, spacing) = (Instant::now(), deadline.duration_since(Instant::now()) / times);
+        let upload = async |turn| {
+            if turn > 0 {
+                sleep(spacing * turn).await;
+            }
             while self.clone().put(path.clone(), bytes.clone(), PutMode::Create).await.is_err() {
                 sleep(NEXT_TRY).await;
             }
         };
-        let is_done = timeout_at(deadline, upload).await.is_ok();
+        let is_done =
+            timeout_at(deadline, FuturesUnordered::from_iter((0..times).map(upload)).next()).await.is_ok();
+        let may_land = !is_done || began.elapsed() >= spacing;
         self.0.traffic.pacer.note_write(&path);
         let store = self.clone();
         self.runtime().spawn(async move {
-            sleep(LANDED_AFTER * (!is_done).into()).await;
+            sleep(LANDED_AFTER * may_land.into()).await;
             store.delete(&[path]).await
         });
         is_done

@@ -36,6 +36,7 @@ pub struct Request {
     pub verb: Verb,
     pub key: Path,
     pub range: Option<Range<u64>>,
+    pub uploaded_bytes: usize,
 }
 
 impl Request {

@@ -24,7 +24,7 @@ pub(super) struct StoreClient {
 
 impl StoreClient {
     fn request(&self, verb: Verb, key: &Path) -> Request {
-        Request { caller: self.caller.clone(), verb, key: key.clone(), range: None }
+        Request { caller: self.caller.clone(), verb, key: key.clone(), range: None, uploaded_bytes: 0 }
     }
 
     /// A body, at the pace of the link.
@@ -70,7 +70,8 @@ impl ObjectStore for StoreClient {
             PutMode::Create => Verb::Create,
             PutMode::Update(_) => Verb::Swap,
         };
-        let (request, key) = (self.request(verb, key), key.clone());
+        let request = Request { uploaded_bytes: payload.content_length(), ..self.request(verb, key) };
+        let key = key.clone();
         self.world.network.links.carry(&self.caller, Direction::Out, payload.content_length()).await;
         self.world.store.imitate_s3(Some(payload.content_length()), &self.world.dice).await;
         let e_tag = send(self.world.clone(), request, move |world, _| {

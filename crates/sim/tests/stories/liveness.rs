@@ -348,6 +348,36 @@ fn a_coordinator_that_alone_cannot_read_the_roster_is_replaced_and_learns_of_it(
 }
 
 #[test]
+fn a_coordinator_that_alone_cannot_upload_the_roster_is_replaced() {
+    for mishap in [Mishap::Error, Mishap::SlowRequest] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            // The one that stays becomes the coordinator.
+            for node in ["ingest-0", "compact-0"] {
+                cluster.drain(node).await;
+            }
+            wait(5.0).await;
+            for node in ["ingest-0", "compact-0"] {
+                cluster.restart(node).await;
+            }
+            wait(5.0).await;
+            let fault = world
+                .store
+                .trap_all(mishap, |request| request.is_from("query-0") && request.uploaded_bytes > 60);
+            let newcomer = cluster.add(Role::Ingest).await;
+            wait(25.0).await;
+            assert_eq!(fault.sprung().await.key.as_ref(), "members/roster");
+            for via in ["compact-0", "query-0"] {
+                assert!(serving(&cluster, via).await.contains(&newcomer), "{via}");
+            }
+            fault.release();
+            Pen::start(&tree, 3).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
 fn a_roster_that_nobody_can_read_or_write_moves_nothing() {
     for verb in [Verb::Get, Verb::Swap] {
         story(|world| async move {

@@ -112,6 +112,19 @@ fn a_store_that_all_have_lost_moves_nothing() {
 }
 
 #[test]
+fn stores_that_stall_some_requests_of_all_nodes_move_nothing() {
+    for_each_victim(3, |world, mut pen, victim| async move {
+        world.store.faults.lock().rates = vec![(Mishap::SlowRequest, 0.2)];
+        let fences_before = fences(&world);
+        for _ in 0..200 {
+            wait(1.0).await;
+            pen.write(1).await;
+            assert_eq!((&pen.owner[..], fences(&world)), (victim, fences_before));
+        }
+    });
+}
+
+#[test]
 fn a_busy_owner_keeps_its_partitions_beside_idle_peers_whose_links_are_as_slow() {
     for bytes_per_s in [300_000, 1_500_000] {
         for_each_victim(1, |world, mut pen, victim| async move {

@@ -127,7 +127,7 @@ impl Membership {
         state
             .silent
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
-        (state.stored, state.learned, state.unread) = (stored, Instant::now(), None);
+        (state.stored, state.learned, state.without_roster) = (stored, Instant::now(), None);
         self.publish(&state.expected());
     }
 

@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 use super::{Membership, State};
 use crate::cluster::messages::{Report, Request};
 use crate::cluster::timing::{LATEST_RENEWAL, RENEWAL, STORE_CHECK, WRITE_GAP};
+use crate::format::record::Record;
 use crate::format::roster::{Member, StoredRoster};
 
 const READERS_ASKED: usize = 2;
@@ -36,19 +37,18 @@ impl Membership {
         state.is_at_store = true;
         let membership = self.clone();
         self.runtime().spawn(async move {
-            if let Err(error) =
-                membership.write_roster(StoredRoster { coordinator_has_clients, ..next }).await
-            {
+            let next = StoredRoster { coordinator_has_clients, ..next };
+            if let Err(error) = membership.write_roster(next.clone()).await {
                 membership.store.metrics().failed_heartbeats.inc();
                 tracing::warn!(%error, "cannot write the roster, which is the coordinator's heartbeat");
-                membership.compare_reads().await;
+                membership.compare_reads(next).await;
             }
             membership.state.lock().is_at_store = false;
         });
     }
 
     /// If it fails to read the roster just after another has read it, it reports a wait for the store, and is replaced.
-    async fn compare_reads(self: &Arc<Self>) {
+    async fn compare_reads(self: &Arc<Self>, unwritten: StoredRoster) {
         let others = self.some_others(READERS_ASKED, |_| true);
         let ask = async |other: &Member| {
             // It cannot read of its successor either.
@@ -59,12 +59,30 @@ impl Membership {
             self.runtime().spawn(self.clone().send_heartbeat(other.clone(), version, report));
             self.messenger.ask(other, Request::ReadRoster, STORE_CHECK).await
         };
-        let is_alone = !others.is_empty()
-            && select_ok(others.iter().map(|other| ask(other).boxed())).await.is_ok()
-            && timeout(2 * STORE_CHECK, self.read_roster()).await != Ok(Ok(()));
+        if others.is_empty() || select_ok(others.iter().map(|other| ask(other).boxed())).await.is_err() {
+            return;
+        }
+        if timeout(2 * STORE_CHECK, self.read_roster()).await == Ok(Ok(())) {
+            // The next write does not wait for this.
+            self.runtime().spawn(self.clone().compare_uploads(unwritten));
+        } else {
+            self.give_way(unwritten.version);
+        }
+    }
+
+    /// The same if another passes a `trial` of the roster's size, which this node fails.
+    async fn compare_uploads(self: Arc<Self>, unwritten: StoredRoster) {
+        let stamped = StoredRoster { written_ms: Some(self.runtime().unix_ms()), ..unwritten };
+        if self.is_outdone(stamped.encode().len(), |_| true).await {
+            self.give_way(stamped.version);
+        }
+    }
+
+    /// Unless a roster has been written since this `version`.
+    fn give_way(&self, version: u64) {
         let mut state = self.state.lock();
-        if is_alone && state.coordinator.is_some() {
-            state.unread.get_or_insert_with(Instant::now);
+        if state.coordinator.is_some() && state.stored.version == version {
+            state.without_roster.get_or_insert_with(Instant::now);
         }
     }
 }

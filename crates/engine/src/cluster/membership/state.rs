@@ -34,8 +34,8 @@ pub struct State {
     pub outdone: Option<Instant>,
     /// Since when others have failed to `call_back`.
     pub shut: Option<Instant>,
-    /// Since when it has led without the roster, which others can read.
-    pub unread: Option<Instant>,
+    /// Since when it has led without the roster, which others can read or write.
+    pub without_roster: Option<Instant>,
     /// When this node last stood still, or did not reach the store.
     pub troubled: Option<Instant>,
     pub last_client: Option<Instant>,
@@ -58,7 +58,7 @@ impl State {
             store_checks: StoreChecks::default(),
             outdone: None,
             shut: None,
-            unread: None,
+            without_roster: None,
             troubled: None,
             last_client: None,
             twin_rosters: 0,
@@ -88,7 +88,7 @@ impl State {
     }
 
     fn unfit_since(&self) -> Option<Instant> {
-        [self.outdone, self.shut, self.unread].into_iter().flatten().min()
+        [self.outdone, self.shut, self.without_roster].into_iter().flatten().min()
     }
 
     pub fn has_left(&self, me: MemberId) -> bool {

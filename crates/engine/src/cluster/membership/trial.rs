@@ -24,6 +24,9 @@ const MOST_BYTES: usize = 2 << 20;
 const PEERS_ASKED: usize = 2;
 /// A peer that takes longer is no better place for the work.
 const PEERS_LIMIT: Duration = Duration::from_secs(2);
+/// The trial that decides sends each upload up to so many times, as a commit would: a store may stall some requests of
+/// all nodes. The others send no copies, which would add load where all is slow, and lengthen the peer's time.
+const DECIDING_TRIES: u32 = 8;
 /// Of the link: the trial's own, and an allowance for what this node sends to other nodes.
 const OTHER_SHARES: u32 = 4;
 const PAUSE: Duration = Duration::from_secs(2);
@@ -39,7 +42,7 @@ impl Membership {
                 continue;
             }
             let mut began = Instant::now();
-            while self.is_outdone(bytes).await {
+            while self.is_outdone(bytes, |other| other.role == self.me.role).await {
                 if *self.state.lock().outdone.get_or_insert(began) == began {
                     tracing::warn!(bytes, "this node's uploads fail, or are far slower than its peers'");
                 }
@@ -53,13 +56,13 @@ impl Membership {
 
     /// Answers [`Request::Trial`].
     pub async fn stand_trial(&self, bytes: usize) -> Result<Reply> {
-        let took = self.trial(bytes, PEERS_LIMIT).await;
+        let took = self.trial(bytes, PEERS_LIMIT, 1).await;
         took.map(Reply::Took).ok_or_else(|| Error::unavailable("the object store is slow here too"))
     }
 
-    async fn is_outdone(&self, bytes: usize) -> bool {
-        let peers = self.some_others(PEERS_ASKED, |other| other.role == self.me.role);
-        if peers.is_empty() || self.trial(bytes, STORE_CHECK).await.is_some() {
+    pub(super) async fn is_outdone(&self, bytes: usize, is_peer: impl Fn(&Member) -> bool) -> bool {
+        let peers = self.some_others(PEERS_ASKED, is_peer);
+        if peers.is_empty() || self.trial(bytes, STORE_CHECK, 1).await.is_some() {
             return false;
         }
         let ask = async |peer: &Member| self.messenger.ask(peer, Request::Trial { bytes }, SLOW_WINDOW).await;
@@ -68,13 +71,13 @@ impl Membership {
         };
         // An idle peer has all of its link, and would be as slow with this node's work.
         let shares = OTHER_SHARES + self.store.uploads_in_flight();
-        self.trial(bytes, STORE_CHECK.max(WORSE * shares * theirs)).await.is_none()
+        self.trial(bytes, STORE_CHECK.max(WORSE * shares * theirs), DECIDING_TRIES).await.is_none()
     }
 
-    async fn trial(&self, bytes: usize, limit: Duration) -> Option<Duration> {
+    async fn trial(&self, bytes: usize, limit: Duration, tries: u32) -> Option<Duration> {
         let stores = self.witness.stores();
         // It goes on to delete its keys.
-        let trial = self.store.clone().time_trial(stores, bytes.min(MOST_BYTES / stores), limit);
+        let trial = self.store.clone().time_trial(stores, bytes.min(MOST_BYTES / stores), limit, tries);
         self.runtime().spawn_detached(trial).await
     }
 }
