@@ -23,6 +23,6 @@ It moves at most two slots out of the log and keeps their bytes. It refuses if t
 
 **A record that a restore overtakes**, if its writer ends, or has sent a later slot whose parent is lost: `corrupt` until that record is deleted. [Its file](bug-record-overtaken-by-a-failover.md) has the proof.
 
-**A delete that reaches a copy older than `--replica-lag`**, if its node ends: see [its file](bug-delete-overtaken-by-a-failover.md). [An overtaken swap](bug-overtaken-swap-publishes-lost-files.md) that publishes a job's lost files gives `corrupt` too.
+**A delete that reaches a copy older than `--replica-lag`**, if its node ends: see [its file](bug-delete-overtaken-by-a-failover.md).
 
 A commit that outlived its parent is [fixed](bug-commit-outlives-its-parent.md), by the writer, which this page had called impossible.

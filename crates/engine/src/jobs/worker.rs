@@ -10,14 +10,20 @@
 //! 4. The root goes back to before a claim. Later jobs have later numbers, and a worker knows its own by their tokens.
 //! 5. The store goes back to after a claim, and loses what the job has uploaded. The swap that publishes it first looks
 //!    for each of its files. It need not look again after it has merely lost to another swap.
+//! 6. The store goes back after that look. Before it, a swap has given the claim a new token, its **seal**, and the job is
+//!    published only under that. A seal that came before the restore is younger than the uploads, so a copy has it only
+//!    with them. One that went to the copy is older than the look. No two requests carry the same seal, so none did both.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{RemoteHandle, select_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
+use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout};
@@ -69,9 +75,7 @@ pub(super) async fn swap<T: Root>(
 ) -> Result<T> {
     let path = folder.manifest();
     let change = |root: &mut T| {
-        if *root.version() < seen {
-            return Err(gone_back(&path));
-        }
+        unless_older(root, seen, &path)?;
         change(root);
         Ok(())
     };
@@ -97,6 +101,10 @@ pub(super) async fn swap<T: Root>(
         }
     };
     storage.store.swap_if(&path, change, check).await
+}
+
+fn unless_older(root: &mut impl Root, seen: u64, path: &Path) -> Result<()> {
+    if *root.version() < seen { Err(gone_back(path)) } else { Ok(()) }
 }
 
 /// Files that were there at a version of the root, and how many of the node's requests had failed by then.
@@ -126,11 +134,14 @@ pub struct Worker<T: Root> {
     jobs: BTreeMap<ClaimId, Job<T>>,
     /// When each claim was first seen.
     seen: BTreeMap<ClaimId, Instant>,
+    /// How many it has made. A seal is its claim's first token plus its own number.
+    seals: AtomicU64,
     collector: Collector,
 }
 
 enum Job<T: Root> {
     Running(RemoteHandle<Result<T::Output>>),
+    Unsealed(T::Output),
     Finished {
         output: T::Output,
         may_be_published: bool,
@@ -151,6 +162,7 @@ impl<T: Root> Worker<T> {
             is_shared: false,
             jobs: BTreeMap::new(),
             seen: BTreeMap::new(),
+            seals: 0.into(),
             collector,
         }
     }
@@ -194,6 +206,7 @@ impl<T: Root> Worker<T> {
     {
         self.note_ended();
         self.note_claims(known);
+        self.seal(known).await?;
         let (storage, deleted) = (self.storage.clone(), self.collector.deleted());
         let (holder, seen, mine, mut tokens) = (self.holder, &self.seen, &mut self.jobs, Vec::new());
         let is_shared = self.is_shared;
@@ -283,6 +296,34 @@ impl<T: Root> Worker<T> {
         }
     }
 
+    /// Seals the claims of all jobs that wait for it. They go by their new ids from then on.
+    async fn seal(&mut self, known: &T) -> Result<()> {
+        let unsealed = self.jobs.iter().filter(|(_, job)| matches!(job, Job::Unsealed(_)));
+        let (unsealed, seals) = (unsealed.map(|(&id, _)| id).collect_vec(), &self.seals);
+        if unsealed.is_empty() {
+            return Ok(());
+        }
+        let (path, seen) = (self.folder.manifest(), *known.clone().version());
+        let seal = |root: &mut T| {
+            for claim in root.jobs_mut().claims.iter_mut().filter(|claim| unsealed.contains(&claim.id())) {
+                claim.token = claim.token.wrapping_add(seals.fetch_add(1, Relaxed) + 1);
+            }
+            unless_older(root, seen, &path)
+        };
+        let root = self.storage.store.swap_anew(&path, seal).await?;
+        for id in unsealed {
+            let is_sealed =
+                |now: &ClaimId| now.job == id.job && now.token.wrapping_sub(id.token) <= seals.load(Relaxed);
+            match (self.jobs.remove(&id), root.jobs().claims.iter().map(Claim::id).find(is_sealed)) {
+                (Some(Job::Unsealed(output)), Some(sealed)) => {
+                    self.jobs.insert(sealed, Job::Finished { output, may_be_published: false })
+                }
+                _ => self.jobs.insert(id, Job::Abandoned),
+            };
+        }
+        Ok(())
+    }
+
     fn has_finished(&self) -> bool {
         self.jobs.values().any(|job| matches!(job, Job::Finished { .. }))
     }
@@ -310,6 +351,8 @@ impl<T: Root> Worker<T> {
 
     fn end(&mut self, id: ClaimId, result: Result<T::Output>) {
         let job = match result {
+            Ok(output) if matches!(self.folder, Folder::Partition(_)) => Job::Unsealed(output),
+            // Levels that lack files are built again.
             Ok(output) => Job::Finished { output, may_be_published: false },
             Err(error) => {
                 tracing::warn!(folder = %self.folder, %error, "a compaction job failed");

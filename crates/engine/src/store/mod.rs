@@ -190,7 +190,40 @@ impl Store {
                 return Ok(after);
             }
         }
-        Err(Error::unavailable(format!("{path} keeps changing")))
+        Err(keeps_changing(path))
+    }
+
+    /// A swap that calls `change` anew for each request, be it a copy or a repeat. So no two need have the same bytes.
+    pub async fn swap_anew<T: Versioned + Send + 'static>(
+        &self,
+        path: &Path,
+        change: impl Fn(&mut T) -> Result<()>,
+    ) -> Result<T> {
+        for _ in 0..SWAP_ATTEMPTS {
+            let (before, mode) = self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?;
+            let changed = || {
+                let mut after = before.clone();
+                change(&mut after).map(|()| after)
+            };
+            if changed()? == before {
+                return Ok(before);
+            }
+            let write = || {
+                let (store, path, mode, after) = (self.clone(), path.clone(), mode.clone(), changed());
+                async move {
+                    let mut after = after?;
+                    *after.version() += 1;
+                    Ok(store.put(path, after.encode(), mode).await?.then_some(after))
+                }
+            };
+            let request = Request { class: Class::Record, bytes: before.encode().len(), written: Some(path) };
+            if self.0.traffic.pacer.take_turn(path).await
+                && let Some(after) = self.0.traffic.run_in_turn(request, write).await?
+            {
+                return Ok(after);
+            }
+        }
+        Err(keeps_changing(path))
     }
 
     /// For a check that the store has not gone back, which takes several reads. If an outage has come between them,
@@ -379,6 +412,10 @@ impl Store {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+fn keeps_changing(path: &Path) -> Error {
+    Error::unavailable(format!("{path} keeps changing"))
 }
 
 /// Once an attempt has failed, has each further one wait for `check`: it may reach a store that has been restored.

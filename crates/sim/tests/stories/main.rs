@@ -35,6 +35,7 @@ mod named_streams;
 mod overtaken;
 mod parents;
 mod properties;
+mod publishing;
 mod reads;
 mod refusals;
 mod repairs;

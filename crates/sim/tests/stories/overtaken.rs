@@ -493,7 +493,6 @@ fn a_failover_by_a_moment_under_forking_writers_can_always_be_mended() {
 
 /// The copy has a merge's claim, and lacks its files.
 #[test]
-#[should_panic(expected = "is missing")] // A known issue.
 fn a_swap_that_a_restore_overtakes_publishes_no_file_that_the_copy_lacks() {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 1], with_replica()).await;
