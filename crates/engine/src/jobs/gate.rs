@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use rootline_protocol::{Error, Result};
+use tokio::time::Instant;
 
 use super::Root;
 use crate::base::fault::Fault;
@@ -32,6 +33,8 @@ use crate::store::DELETES_IN_FLIGHT;
 
 /// A larger one takes a second read.
 const USUAL_FILE_BYTES: u32 = 256 << 10;
+/// How long a root that has been read may wait for the witness: about as long as the delete is then on its way.
+const FRESH_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Gate<T> {
@@ -55,9 +58,10 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
             let (path, beside, failures) =
                 (folder.manifest(), trace.fork(), storage.metrics.store_errors.get());
             let confirm = storage.witness.confirm(Duration::ZERO, &beside);
-            let (mut root, ()) = try_join(storage.store.load::<T>(&path, &trace), confirm).await?;
-            // The confirmation may have waited out an outage, and the root be of the store from before.
-            if storage.metrics.store_errors.get() != failures {
+            let load = storage.store.load::<T>(&path, &trace).map_ok(|root| (root, Instant::now()));
+            let ((mut root, loaded), ()) = try_join(load, confirm).await?;
+            // The confirmation may have waited out an outage or a stall, and the root be of the store from before.
+            if storage.metrics.store_errors.get() != failures || loaded.elapsed() > FRESH_FOR {
                 root = storage.store.load(&path, &trace).await?;
             }
             if *root.version() < version { Err(gone_back(&path).into()) } else { Ok(Arc::new(root)) }

@@ -39,12 +39,21 @@ fn a_repair_gives_up_no_slot_behind_a_hole_that_an_overtaken_record_hides() {
 /// No delete is on its way, and the copy is too young for the witness to show it.
 #[test]
 fn no_delete_trusts_a_manifest_from_before_an_outage() {
+    restore_while_the_witness_meets(Mishap::Error);
+}
+
+#[test]
+fn no_delete_trusts_a_manifest_from_before_a_stall() {
+    restore_while_the_witness_meets(Mishap::SlowRequest);
+}
+
+fn restore_while_the_witness_meets(mishap: Mishap) {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 0]).await;
         Pen::start(&tree, 5).await;
         let (copy, slots, is_raised) = (Backup::of(&tree), world.commits(), AtomicBool::new(false));
         cluster.kill("ingest-0");
-        let outage = world.store.trap_all(Mishap::Error, move |request| {
+        let outage = world.store.trap_all(mishap, move |request| {
             is_raised.fetch_or(request.verb == Verb::Swap && request.concerns(Object::Watermark), Relaxed)
                 && request.is_from("compact-0")
                 && request.reads(Object::Witness)
