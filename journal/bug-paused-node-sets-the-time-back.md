@@ -7,5 +7,5 @@
 - **Rejected on paper.** To add the 1.7 s at each read: two nodes that are cut off would drive each other's time ahead. To take the time from a log's last slot, as the finder also proposed:
   a restored tree, or one that a wrong clock stamped under 0.4.0, would put the whole cluster's time ahead for good.
 - **Cost.** After such a step, acknowledgements wait up to 0.6 s.
-- **Not covered.** A slot that the node stamps as it wakes, before its first read of the roster or answered heartbeat, in a partition that nobody has taken from it.
+- **Fixed later.** [A slot that the node stamps as it wakes](bug-newest-as-a-paused-node-wakes.md).
 - **Test.** The script `newest_after_a_paused_node_takes_over`.

@@ -439,6 +439,7 @@ impl Log {
             held.push((entry.blocks, entry.memory));
         }
         let (nodes, ties) = (tally.nodes(), Ties::from_iter(ties));
+        self.nudger.membership().wake_up().await;
         let (number, turn) = self.state.lock().next_slot();
         let (written_ms, spreading) = storage.runtime.clock.stamp();
         let header = SlotHeader {

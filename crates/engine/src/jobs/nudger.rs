@@ -52,6 +52,10 @@ impl Nudger {
         Arc::new(Nudger { outbox, tree, partition })
     }
 
+    pub fn membership(&self) -> &Membership {
+        &self.outbox.membership
+    }
+
     pub fn nudge(&self) {
         self.outbox.nudge(&self.tree, Some(self.partition));
     }

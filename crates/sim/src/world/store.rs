@@ -86,6 +86,8 @@ pub struct Store {
     /// Processes take the bucket for so many stores, if it is not one.
     pub stripes: Mutex<Option<usize>>,
     pub faults: Mutex<StoreFaults>,
+    /// How far its clock is ahead.
+    pub clock_error_ms: Mutex<u64>,
     traps: Mutex<Vec<Trap>>,
     /// The keys of writes that were held back. One may land after all work on its tree has ended.
     pub stragglers: Mutex<BTreeSet<String>>,

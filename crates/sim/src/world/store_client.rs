@@ -75,7 +75,8 @@ impl ObjectStore for StoreClient {
         self.world.network.links.carry(&self.caller, Direction::Out, payload.content_length()).await;
         self.world.store.imitate_s3(Some(payload.content_length()), &self.world.dice).await;
         let e_tag = send(self.world.clone(), request, move |world, _| {
-            world.store.bucket.lock().put(&key, payload.into(), &options.mode, world.unix_ms())
+            let unix_ms = world.unix_ms() + *world.store.clock_error_ms.lock();
+            world.store.bucket.lock().put(&key, payload.into(), &options.mode, unix_ms)
         });
         Ok(PutResult { e_tag: Some(e_tag.await?), version: None, extensions: Default::default() })
     }

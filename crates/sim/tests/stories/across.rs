@@ -249,6 +249,37 @@ fn the_newest_crash_is_the_last_committed_whatever_the_clocks_and_however_fast_t
     }
 }
 
+/// The other nodes restart during the pause, and take their time from a store whose clock has stepped forward.
+#[test]
+fn the_newest_crash_is_the_one_that_a_paused_owner_commits_as_it_wakes() {
+    for (paused, other) in [("ingest-0", "ingest-1"), ("ingest-1", "ingest-0")] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [2, 1, 0]).await;
+            tree.grow_to(2).await;
+            wait(2.0).await;
+            let mut pens = [pen_in(&tree, 0).await, pen_in(&tree, 1).await];
+            for pen in &mut pens {
+                write(&tree, pen, logs(1)).await;
+            }
+            pens.sort_by_key(|pen| pen.owner != paused);
+            let [mut sleeper, mut rival] = pens;
+            assert_eq!([&*sleeper.owner, &*rival.owner], [paused, other]);
+            (sleeper.via, rival.via) = (paused.into(), other.into());
+
+            cluster.pause(paused);
+            *world.store.clock_error_ms.lock() = 60_000;
+            cluster.kill("query-0");
+            cluster.restart(other).await;
+            write(&tree, &mut rival, [("crash", "boom")]).await;
+            world.network.faults.lock().latency_ms = 0;
+            cluster.resume(paused);
+            let last = write(&tree, &mut sleeper, [("crash", "boom")]).await;
+            cluster.restart("query-0").await;
+            assert_eq!(tree.counts(&crashes(Selection::default())).await.unwrap().groups[0].newest, last);
+        });
+    }
+}
+
 /// A trunk of 3,000 with a fault half way, and 30 branches from another stream that each end in a crash.
 async fn campaign(world: &Arc<World>) -> (Arc<Tree>, Vec<NodeId>) {
     let settings = Settings {

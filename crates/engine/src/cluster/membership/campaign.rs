@@ -105,7 +105,7 @@ impl Membership {
     }
 
     /// Members that live have gone on with it.
-    async fn ask_for_the_time(&self, stored: &StoredRoster) {
+    pub(super) async fn ask_for_the_time(&self, stored: &StoredRoster) {
         let ask = async |member: &Member| {
             if let Ok(Reply::Time(Some(time))) =
                 self.messenger.ask_directly(member, Liveness::Time, PROMPT).await

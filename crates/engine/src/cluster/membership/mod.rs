@@ -10,6 +10,7 @@ mod state;
 mod store_check;
 mod trial;
 mod twins;
+mod waking;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -53,6 +54,9 @@ pub struct Membership {
     meter: Mutex<Meter>,
     busy: Mutex<Busy>,
     client_called: AtomicBool,
+    /// Until when it has followed the cluster's time.
+    awake: Mutex<Instant>,
+    waking: tokio::sync::Mutex<()>,
 }
 
 impl Membership {
@@ -82,12 +86,15 @@ impl Membership {
             meter: Mutex::new(Meter::new(runtime.busy_time())),
             busy: Mutex::new(Busy::new(runtime.busy_time())),
             client_called: false.into(),
+            awake: Instant::now().into(),
+            waking: Default::default(),
         });
         membership.read_roster().await?;
         membership.resume_time();
         if membership.state.lock().stored.coordinator.is_none() {
             membership.stand().await?;
         }
+        *membership.awake.lock() = Instant::now();
         runtime.spawn(membership.clone().keep_beating());
         runtime.spawn(membership.clone().keep_checking_store());
         if role == Role::Ingest {
@@ -224,6 +231,9 @@ impl Membership {
             let stall = beats.tick().await.elapsed();
             if stall > HEARTBEAT {
                 self.state.lock().note_stall(stall);
+            }
+            if self.me.role == Role::Ingest {
+                self.stay_awake();
             }
             self.beat();
         }
