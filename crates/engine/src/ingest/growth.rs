@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::build::work_bytes;
 use crate::catalog::{Tree, lifecycle};
 use crate::cluster::Membership;
+use crate::format::tally::Tally;
 
 /// What a batch costs however small it is, as [`work_bytes`] counts.
 const BATCH_WORK: usize = 8 << 10;
@@ -71,7 +72,9 @@ impl Growth {
         if wanted_partitions(if_all_were_alike, partitions, ingest_nodes) == partitions {
             return Ok(());
         }
-        let nodes: u64 = tree.manifests().await?.iter().map(|view| view.manifest.tally.nodes()).sum();
+        // With the slots that it knows, or a merge that comes late would look like a burst.
+        let nodes: u64 =
+            tree.manifests().await?.iter().flat_map(|view| view.tallies()).map(Tally::nodes).sum();
         *self.counted.lock() = Some((Instant::now(), nodes));
         let Some((since, nodes_before)) = before else { return Ok(()) };
         let load = load_of(nodes.saturating_sub(nodes_before) as f64, since);
