@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Code, Result};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{Cut, Tree, load_descriptor};
 use crate::base::{Trace, id};
@@ -27,20 +27,20 @@ impl Tree {
         let all = views.iter().flat_map(|view| view.ties_before(cut.end(view.key.number)));
         let open: Ties = all.filter(|tie| !holds(tie)).collect();
 
-        let parents: FxHashSet<_> = open.iter().map(|tie| tie.parent).collect();
-        let unchecked = {
+        let (known, unchecked): (Vec<_>, Vec<_>) = {
             let found = self.found_parents.lock();
-            open.iter().filter(|tie| !found.contains(&tie.parent)).collect_vec()
+            open.iter().partition(|tie| found.contains(&tie.parent))
         };
-        let check = async |tie, trace: Trace| match self.has_parent(tie, &trace).await {
+        let check = async |tie: Tie, trace: Trace| match self.has_parent(tie, &trace).await {
+            Ok(true) => Ok(Some(tie)),
             Ok(false) => Err(Code::Corrupt.error(self.broken(tie))),
             // A damaged file is no absence, and fails only the questions that need it.
-            Err(error) if error.code != Code::Corrupt => Err(error),
-            _ => Ok(()),
+            Err(error) if error.code == Code::Corrupt => Ok(None),
+            Err(error) => Err(error),
         };
         let checks = unchecked.into_iter().map(|tie| check(tie, trace.fork())).collect_vec();
-        stream::iter(checks).buffer_unordered(LOOKUPS_IN_FLIGHT).try_collect::<()>().await?;
-        *self.found_parents.lock() = parents;
+        let found: Vec<_> = stream::iter(checks).buffer_unordered(LOOKUPS_IN_FLIGHT).try_collect().await?;
+        *self.found_parents.lock() = found.into_iter().flatten().chain(known).map(|tie| tie.parent).collect();
         Ok(())
     }
 

@@ -134,6 +134,26 @@ fn no_later_parent_hides_a_lost_one() {
 }
 
 #[test]
+fn a_parent_that_could_not_be_looked_up_is_missed_once_it_can() {
+    story(|world| async move {
+        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 1], Settings::tiny()).await;
+        parents.write(1).await;
+        fall_silent(&tree.cluster).await;
+        let (copy, lost) = (copy_of(&world), parents.write(1).await);
+        fork(&mut children, lost).await;
+        put_in_place(&tree, &copy).await;
+        let damage = world.store.trap_all(Mishap::CorruptRead, |request| {
+            request.reads(Object::Data) && is_of_the_parents(request.key.as_ref())
+        });
+        let describe = |node: Node| async move { node.describe_tree("main").await };
+        let _in_doubt = tree.cluster.call("query-0", describe).await;
+        assert!(damage.catches() > 0);
+        damage.release();
+        assert_is_missed(&tree, lost).await;
+    });
+}
+
+#[test]
 fn a_partition_that_has_lost_no_parent_may_go_back_alone() {
     story(|world| async move {
         let (tree, mut parents, mut children) = two_logs(&world, [2, 1, 1], Settings::tiny()).await;
