@@ -195,6 +195,35 @@ fn an_owner_whose_cpu_is_full_leaves_its_log_to_the_compact_nodes() {
     });
 }
 
+/// The owner's swaps are a little slow, and its CPU is full for a while.
+#[test]
+#[should_panic(expected = "the keeper still has the log")] // A known issue.
+fn a_keeper_gives_a_busy_log_back_to_its_owner() {
+    stories(0..2, |world| async move {
+        let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
+        let mut slots_read = async |seconds, busy_ms| {
+            let delay = async {
+                for _ in 0..2 * seconds {
+                    cluster.process("ingest-0").add_busy_time(Duration::from_millis(busy_ms));
+                    let swaps = hold(&world, "ingest-0", |request| request.writes(Object::Manifest));
+                    wait(0.5).await;
+                    swaps.release();
+                }
+            };
+            let write = async { _ = tokio::join!(biased; delay, keep_writing(&tree, &mut pen, seconds)) };
+            world.store.requests_during(write).await.into_iter().filter(reads_whole_slot).count()
+        };
+        let before = slots_read(30, 0).await;
+        slots_read(15, 450).await;
+        slots_read(45, 0).await;
+        let after = slots_read(30, 0).await;
+        assert!(
+            after <= before,
+            "the keeper still has the log: {after} slots were read, and {before} before"
+        );
+    });
+}
+
 #[test]
 fn a_slow_keeper_offers_its_merges_to_the_other_compact_nodes() {
     stories(0..2, |world| async move {
