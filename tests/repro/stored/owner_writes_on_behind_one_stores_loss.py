@@ -10,8 +10,6 @@ in their own store. The witness misses a loss of under 4 s, and nothing looks fo
 Expected: every append that was sent after the loss and acknowledged can be read.
 --control takes both stores back."""
 
-# Open: If one of several stores loses its last few seconds, an owner whose last two slots are in the others goes on acknowledging appends that nobody can read.
-
 from rig_store import *
 
 

@@ -11,8 +11,6 @@ its way, and its condition holds again in the replica. Commits count their open 
 Expected: after a restart of all nodes the tree answers, with or without the last node.
 --control lets the slow write arrive just before the failover."""
 
-# Open: If a slow write of a log's end was raced by a copy, and then reaches a replica from just before its slot, the tree is `corrupt` until that record is deleted.
-
 from rig_gateway import *
 
 

@@ -10,8 +10,6 @@ second time (ingest/footing.rs allows for that). ingest/end.rs finds its record 
 Expected: every append that was sent after the failover and acknowledged can be read.
 --control lets the slow write land just before the failover."""
 
-# Open: If a raced write of a slot and the write of the next both reach a replica that lags, the owner acknowledges later appends that nobody can read.
-
 from rig_gateway import *
 
 

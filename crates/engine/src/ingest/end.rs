@@ -5,6 +5,7 @@
 //! and after a failure, a refusal or a delay the next waits for a look at the log. One that is already on its way can
 //! still reach a copy from just before its slot. That is left to [`super::put_back`].
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::base::Trace;
 use crate::format::epoch::Epoch;
 use crate::format::log_end::LogEnd;
 use crate::lsm::Partition;
-use crate::store::Held;
+use crate::store::{Attempts, Held};
 
 /// Only an owner that is being replaced competes for the record.
 const ATTEMPTS: usize = 8;
@@ -33,9 +34,9 @@ impl EndRecorder {
         EndRecorder { partition, epoch, written: None }
     }
 
-    /// Succeeds once the record covers this owner's slots before `end`. The last was `seen` in the store.
-    pub async fn raise_to(&mut self, end: u64, seen: Instant) -> Result<()> {
-        let (partition, epoch) = (&self.partition, self.epoch);
+    /// Succeeds once the record covers these `slots`, which follow those of the call before. The last was `seen` in the store.
+    pub async fn raise_to(&mut self, slots: Range<u64>, seen: Instant, attempts: &Attempts) -> Result<()> {
+        let (partition, epoch, end) = (&self.partition, self.epoch, slots.end);
         let (storage, path) = (&partition.storage, partition.key.log_end());
         let look = || confirm(partition.clone(), epoch, end);
         for attempt in 0..ATTEMPTS {
@@ -58,8 +59,13 @@ impl EndRecorder {
             {
                 return Ok(());
             }
+            // The record has gone back, and any slot since may have too, however many of the last have landed again.
+            let first_unrecorded = if stored.epoch == epoch { stored.end } else { epoch.start + 1 };
+            if first_unrecorded < slots.start {
+                partition.confirm_slots(first_unrecorded..end, &Trace::default()).await?;
+            }
             held.record = LogEnd { version: stored.version, end, epoch, voucher: storage.witness.voucher() };
-            self.written = storage.store.offer_record(&path, held, look).await?;
+            self.written = storage.store.offer_record(&path, held, attempts, look).await?;
             if self.written.is_some() {
                 return Ok(());
             }

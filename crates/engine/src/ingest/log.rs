@@ -8,21 +8,22 @@
 //! would be lost with it, so until there is one, a commit reads the descriptor too.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared, join, join_all, ready, try_join};
-use itertools::Itertools;
 use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::end::EndRecorder;
 use super::footing::Footing;
 use super::pace::Pace;
-use super::put_back::{Sent, lost_among, without_a_gap};
+use super::put_back::{Kept, lost_among, without_a_gap};
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Reservation, Runtime, Trace};
@@ -32,7 +33,7 @@ use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::format::ties::Ties;
 use crate::jobs::Nudger;
-use crate::lsm::{ParentBlock, Partition, RecentSlots};
+use crate::lsm::{MOST_STRAYS, ParentBlock, Partition, RecentSlots};
 use crate::skiptree::PackedBlock;
 use crate::store::Attempts;
 
@@ -110,10 +111,8 @@ struct State {
     recorder: Option<EndRecorder>,
     /// The slots before this one are recorded.
     recorded: u64,
-    /// The slots that no look has found since they were recorded.
-    unconfirmed: Vec<Sent>,
-    last_sent: u64,
-    /// A task has taken some of those. There is only one, so that it knows all the later slots.
+    kept: Kept,
+    /// A task looks for some of those.
     is_confirming: bool,
     /// A write lost its slot or may still land, so this log may never write again.
     failed: bool,
@@ -194,8 +193,7 @@ impl Log {
             unrecorded: Vec::new(),
             recorder: Some(EndRecorder::new(partition.clone(), epoch)),
             recorded: 0,
-            unconfirmed: Vec::new(),
-            last_sent: epoch.start,
+            kept: Kept::default(),
             is_confirming: false,
             failed: false,
         };
@@ -302,7 +300,7 @@ impl Log {
             self.nudger.nudge();
             let mut state = self.state.lock();
             state.pace.note_slot(began);
-            state.unconfirmed.retain(|slot| slot.number >= recorded);
+            state.kept.note_look(began, recorded);
             state.unrecorded.push(Landed { number, at: Instant::now(), succeeded: group.succeeded });
             if let Some(recorder) = state.recorder.take() {
                 self.partition.storage.runtime.spawn(self.clone().record_ends(recorder));
@@ -321,8 +319,11 @@ impl Log {
                 };
                 (last.number + 1, last.at, std::mem::take(&mut state.unrecorded))
             };
-            let offered = Instant::now();
-            match recorder.raise_to(end, seen).await {
+            let (offered, attempts) = (Instant::now(), Attempts::default());
+            let slots = commits[0].number..end;
+            let raised = recorder.raise_to(slots.clone(), seen, &attempts).await;
+            self.keep_until_answered(slots, attempts);
+            match raised {
                 Ok(()) => {
                     self.state.lock().recorded = end;
                     commits.into_iter().for_each(|commit| _ = commit.succeeded.send(()))
@@ -339,48 +340,60 @@ impl Log {
         self.confirm_if_idle();
     }
 
+    /// For the slots of a record that was sent more than once. They leave half of the memory to the newest slots.
+    fn keep_until_answered(self: &Arc<Self>, slots: Range<u64>, attempts: Attempts) {
+        let (log, storage) = (self.clone(), &self.partition.storage);
+        if attempts.are_settled() || storage.spares.free_bytes() < storage.spares.bytes() / 2 {
+            return;
+        }
+        self.state.lock().kept.begin_doubt(&slots);
+        let patience = storage.settings.store_deadline;
+        storage.runtime.spawn(async move {
+            let _or_given_up = timeout(patience, attempts.answered()).await;
+            log.state.lock().kept.end_doubt(&slots, !attempts.are_settled());
+            log.confirm_if_idle();
+        });
+    }
+
     /// Before the slot is sent, so that none follows that [`Log::put_back_if_lost`] does not know of.
-    fn note_sent(&self, slot: Sent) -> Result<()> {
+    fn note_sent(&self, number: u64, ties: Ties, bytes: &Bytes) -> Result<()> {
+        let storage = &self.partition.storage;
+        let spare = storage.spares.try_reserve(bytes.len() as u64).map(|held| (bytes.clone(), held));
         let mut state = self.state.lock();
-        self.partition.storage.runtime.unless_stopped()?;
-        state.last_sent = slot.number;
-        state.unconfirmed.push(slot);
+        storage.runtime.unless_stopped()?;
+        state.kept.push(number, ties, spare);
         Ok(())
     }
 
     /// For a log that rests or has failed, whose slots no later commit looks for.
     fn confirm_if_idle(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        if state.writing || state.recorder.is_none() || state.is_confirming || state.unconfirmed.is_empty() {
+        if state.writing || state.recorder.is_none() || state.is_confirming {
             return;
         }
+        let (log, began, sent) = (self.clone(), Instant::now(), state.kept.unconfirmed());
+        let Some(&(last, _)) = sent.last() else { return };
         state.is_confirming = true;
-        let (log, sent) = (self.clone(), std::mem::take(&mut state.unconfirmed));
         self.partition.storage.runtime.spawn(async move {
             let _or_left_to_the_operator = log.put_back_if_lost(sent).await;
-            log.state.lock().is_confirming = false;
+            {
+                let mut state = log.state.lock();
+                state.kept.note_look(began, last + 1);
+                state.is_confirming = false;
+            }
             log.confirm_if_idle();
         });
     }
 
-    async fn put_back_if_lost(&self, sent: Vec<Sent>) -> Result<()> {
+    async fn put_back_if_lost(&self, sent: Vec<(u64, Option<Bytes>)>) -> Result<()> {
         let (store, key) = (&self.partition.storage.store, self.partition.key);
-        let lost = lost_among(&self.partition, self.epoch, &sent).await?;
+        let lost = lost_among(&self.partition, self.epoch, sent).await?;
         let Some(&(first, _)) = lost.first() else { return Ok(()) };
         // This stops the node.
         store.has_lost(&key.slot(first).path());
-        let ties: Ties = {
-            let state = self.state.lock();
-            let later =
-                sent.iter().chain(&state.unconfirmed).filter(|slot| slot.number > first).collect_vec();
-            // The ties of a slot that a look has found are not kept.
-            if later.len() as u64 != state.last_sent - first {
-                return Ok(());
-            }
-            later.iter().flat_map(|slot| slot.ties.iter()).collect()
-        };
+        let Some(ties) = self.state.lock().kept.ties_after(first) else { return Ok(()) };
         if ties.is_empty() || self.nudger.tree.store_has_parents(&ties).await? {
-            for (number, bytes) in without_a_gap(&self.partition, lost, &sent).await? {
+            for (number, bytes) in without_a_gap(&self.partition, self.epoch, lost).await? {
                 store.upload(&key.slot(number).path(), bytes).await?;
             }
         }
@@ -465,9 +478,7 @@ impl Log {
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
         let file = storage.runtime.compute(bytes / 16, assemble).await;
         let start = RecentSlots::start_of(&file);
-        let spare =
-            storage.spares.try_reserve(file.bytes.len() as u64).map(|held| (file.bytes.clone(), held));
-        self.note_sent(Sent { number, ties, spare })?;
+        self.note_sent(number, ties, &file.bytes)?;
         self.commit(file, number, turn).await?;
         self.recent.push(start);
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
@@ -510,7 +521,8 @@ impl Log {
 
     async fn commit(&self, file: File, number: u64, turn: Turn) -> Result<()> {
         let (partition, trace) = (&self.partition, Trace::default());
-        let look = try_join(partition.confirm_slots_before(number), self.confirm_new_banks());
+        let first = number.saturating_sub(MOST_STRAYS + self.state.lock().footing.unsettled_before_last());
+        let look = try_join(partition.confirm_log_through(first..number, &trace), self.confirm_new_banks());
         let began = Instant::now();
         let won = if turn == Turn::Busy {
             let (won, looked) = join(self.write_slot(file), look).await;

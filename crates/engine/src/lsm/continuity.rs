@@ -23,7 +23,7 @@ use crate::base::{Refresher, Trace};
 use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
-use crate::format::names::FileName;
+use crate::format::names::{FileName, stripe_of};
 use crate::store::WITNESSED_AFTER;
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
@@ -76,6 +76,18 @@ impl Partition {
         // One manifest speaks for all that are merged.
         let last_merged = self.known().manifest.floor.min(slots.end).saturating_sub(1);
         let checks = (slots.start.max(last_merged)..slots.end).map(|number| confirm(number, trace.fork()));
+        try_join_all(checks.collect_vec()).await.map(drop)
+    }
+
+    /// The same for all earlier slots too. Of several stores each may go back alone, so a slot stands only for those
+    /// in its own. The last of these `slots` stands for none, since it may have landed afterwards.
+    pub async fn confirm_log_through(self: &Arc<Self>, slots: Range<u64>, trace: &Trace) -> Result<()> {
+        let stores = self.storage.witness.stores();
+        let earlier = (self.known().manifest.floor..slots.end.saturating_sub(1)).rev();
+        let last_in_each =
+            earlier.unique_by(|&number| stripe_of(&self.key.slot(number).path(), stores)).take(stores);
+        let others = last_in_each.filter(|&number| number < slots.start).map(|number| number..number + 1);
+        let checks = others.chain([slots.clone()]).map(|slots| self.confirm_slots(slots, trace));
         try_join_all(checks.collect_vec()).await.map(drop)
     }
 

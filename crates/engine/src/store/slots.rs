@@ -1,15 +1,14 @@
 //! Writes a log slot, and learns whose it is; and the record of a log's end.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use object_store::PutMode;
 use object_store::path::Path;
 use rootline_protocol::Result;
+use tokio::sync::watch;
 
-use super::traffic::{Class, Request};
+use super::traffic::{Attempt, Class, Request};
 use super::{Fetched, Store, checking_repeats};
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -23,14 +22,41 @@ pub struct Held<T> {
     is_own_write: bool,
 }
 
-/// Counts the attempts at one slot that the store has not refused. They may outlast the call.
+/// Counts the attempts at one write. They may outlast the call.
 #[derive(Clone, Default)]
-pub struct Attempts(Arc<AtomicUsize>);
+pub struct Attempts(watch::Sender<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    /// One that has failed stays so, since it may land later.
+    unanswered: usize,
+    landed: usize,
+}
 
 impl Attempts {
-    /// For a slot that has landed: whether no other attempt can.
+    /// For a write that has landed: whether the store has refused every other attempt.
     pub fn are_settled(&self) -> bool {
-        self.0.load(SeqCst) <= 1
+        let Counts { unanswered, landed } = *self.0.borrow();
+        unanswered + landed <= 1
+    }
+
+    /// Waits until the store has taken or refused each.
+    pub async fn answered(&self) {
+        _ = self.0.subscribe().wait_for(|counts| counts.unanswered == 0).await;
+    }
+
+    fn count<T, F>(&self, put: F) -> impl Future<Output = F::Output> + use<T, F>
+    where
+        F: Future<Output = Attempt<Option<T>>>,
+    {
+        let counts = self.0.clone();
+        counts.send_modify(|counts| counts.unanswered += 1);
+        put.inspect_ok(move |written| {
+            counts.send_modify(|counts| {
+                counts.unanswered -= 1;
+                counts.landed += usize::from(written.is_some());
+            })
+        })
     }
 }
 
@@ -54,15 +80,13 @@ impl Store {
         self.runtime().unless_stopped()?;
 
         let attempt = || {
-            let (store, path, mode) = (self.clone(), path.clone(), mode.clone());
-            let (bytes, nonce, open) = (file.bytes.clone(), file.prelude.nonce, attempts.0.clone());
-            open.fetch_add(1, SeqCst);
-
+            let (store, path, nonce) = (self.clone(), path.clone(), file.prelude.nonce);
+            let put =
+                attempts.count(self.clone().put_version(path.clone(), file.bytes.clone(), mode.clone()));
             async move {
-                if store.clone().put(path.clone(), bytes, mode).await? {
+                if put.await?.is_some() {
                     return Ok(true);
                 }
-                open.fetch_sub(1, SeqCst);
                 // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
                 let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
                 let prelude = found.and_then(|found| Prelude::decode(&found.bytes));
@@ -90,6 +114,7 @@ impl Store {
         &self,
         path: &Path,
         Held { mut record, unchanged, is_own_write }: Held<T>,
+        attempts: &Attempts,
         before_repeat: impl Fn() -> F,
     ) -> Result<Option<Held<T>>>
     where
@@ -103,7 +128,8 @@ impl Store {
         }
         *record.version() += 1;
         let bytes = record.encode();
-        let attempt = || self.clone().put_version(path.clone(), bytes.clone(), unchanged.clone());
+        let attempt =
+            || attempts.count(self.clone().put_version(path.clone(), bytes.clone(), unchanged.clone()));
         let request = Request { class: Class::Commit, bytes: bytes.len(), written: Some(path) };
         let written = traffic.run_in_turn(request, checking_repeats(before_repeat, attempt)).await?;
         Ok(written.map(|version| Held { record, unchanged: PutMode::Update(version), is_own_write: true }))

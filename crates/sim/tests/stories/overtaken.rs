@@ -413,6 +413,127 @@ fn an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_pa
     }
 }
 
+/// Another attempt has landed, and the append is acknowledged. The owner may write on, and may notice the failover
+/// before the first attempt arrives.
+#[test]
+fn an_owner_puts_its_slot_back_for_a_record_that_lands_a_second_time() {
+    for mishap in [Mishap::SlowRequest, Mishap::LandsLate] {
+        for (later_appends, delay) in [(0, 0.0), (3, 0.0), (0, 5.5), (3, 5.0)] {
+            story(|world| async move {
+                let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+                let mut pen = Pen::start(&tree, 5).await;
+                let copy = Backup::of(&tree);
+                let first = world.store.trap_next(mishap, |request| request.writes(Object::LogEnd));
+                let (leaf, model) = (pen.write(2).await, tree.model.lock().clone());
+                for _ in 0..later_appends {
+                    pen.write(1).await;
+                }
+                wait(0.2).await;
+                copy.restore_unwitnessed(&tree);
+                *tree.model.lock() = model;
+                wait(delay).await;
+                first.release();
+                let ended = cluster.call("ingest-0", |node| async move { Ok(node.stopped().await) });
+                _ = timeout(Duration::from_secs(10), ended).await.expect("the owner stops");
+                cluster.restart_all().await;
+                tree.path("query-0", leaf).await.unwrap();
+                assert_eq!(tree.describe("query-0").await.unwrap().nodes, 7);
+                Pen::start(&tree, 5).await;
+                cluster.add(Role::Compact).await;
+                assert_intact(&tree).await;
+            });
+        }
+    }
+}
+
+/// Some slots of a busy log land a second time, in a copy that lacks the one before them, and so does the next. The
+/// record of the log's end is either refused there, or on its way too.
+#[test]
+fn slots_that_land_twice_hide_no_failover_from_their_owner() {
+    for (twins, is_record_held) in [(1, false), (8, false), (1, true), (3, true)] {
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            let mut send = || {
+                let ids = pen.number(1);
+                let (cluster, batch) = (cluster.clone(), tree.model.lock().batch(ids));
+                let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+                world.spawn(async move { cluster.call("ingest-0", append).await })
+            };
+            for _ in 0..8 {
+                send();
+                wait(0.2).await;
+            }
+            let (copy, mut held) = (Backup::of(&tree), Vec::new());
+            held.extend(
+                is_record_held.then(|| hold(&world, "ingest-0", |request| request.writes(Object::LogEnd))),
+            );
+            send();
+            for _ in 0..twins {
+                wait(0.2).await;
+                held.push(world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Slot)));
+                send();
+            }
+            wait(0.2).await;
+            let next = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+            send();
+            wait(0.1).await;
+            let model = tree.model.lock().clone();
+            copy.restore_unwitnessed(&tree);
+            *tree.model.lock() = model;
+            held.iter().for_each(|trap| trap.release());
+            wait(0.05).await;
+            next.release();
+            send().await.unwrap().expect_err("an append that came after the failover is acknowledged");
+        });
+    }
+}
+
+/// One record covers two slots. The copy lacks both, and a successor's fence takes the place of the first.
+#[test]
+fn no_slot_is_put_back_behind_another_writers() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [2, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let (owner, is_record) = (pen.owner.clone(), |request: &Request| request.writes(Object::LogEnd));
+        let send = |ids| {
+            let (cluster, owner, batch) = (cluster.clone(), owner.clone(), tree.model.lock().batch(ids));
+            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+            world.spawn(async move { cluster.call(&owner, append).await })
+        };
+        let earlier = hold(&world, &owner, is_record);
+        for _ in 0..3 {
+            send(pen.number(1));
+            wait(0.3).await;
+        }
+        let seen = world.clone();
+        let before = world.inspect(&world.stored(Object::LogEnd)[0]);
+        let record = hold(&world, &owner, move |request| {
+            is_record(request) && seen.inspect(request.key.as_ref()) != before
+        });
+        earlier.release();
+        record.sprung().await;
+        keep_in_the_dark(&world, &owner);
+        cluster.excuses_stops.store(true, Relaxed);
+        let lost = world.commits().split_off(world.commits().len() - 2);
+        lost.iter().for_each(|slot| world.store.bucket.lock().delete(slot));
+        let (rival, first) = (rival_of(&owner), lost[0].clone());
+        let seen = world.clone();
+        hold(&world, &rival, move |request| {
+            is_record(request) || request.writes(Object::Slot) && exists(&seen, &first)
+        });
+        while !exists(&world, &lost[0]) {
+            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
+            let _held = timeout(Duration::from_millis(200), cluster.call(&rival, open)).await;
+            wait(0.1).await;
+        }
+        record.release();
+        wait(8.0).await;
+        assert!(world.store.stragglers.lock().contains(&world.stored(Object::LogEnd)[0]));
+        assert!(!exists(&world, &lost[1]));
+    });
+}
+
 #[test]
 fn an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted() {
     story(|world| async move {
