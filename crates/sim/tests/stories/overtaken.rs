@@ -612,6 +612,33 @@ fn a_failover_by_a_moment_under_forking_writers_can_always_be_mended() {
     });
 }
 
+/// The owner wins the slot and acknowledges it. Something deletes it, and then the contender's fence arrives.
+#[test]
+#[should_panic(expected = "the loss does not show")] // A known issue.
+fn a_fence_that_lands_in_a_lost_slots_place_hides_no_loss() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [2, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let (owner, rival) = (pen.owner.clone(), rival_of(&pen.owner));
+        let fence = hold(&world, &rival, |request| request.writes(Object::Slot));
+        keep_in_the_dark(&world, &owner);
+        while fence.catches() == 0 {
+            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
+            let _held = timeout(Duration::from_millis(200), cluster.call(&rival, open)).await;
+            wait(0.1).await;
+        }
+        pen.via = owner.clone();
+        pen.write(1).await;
+        cluster.kill(&owner);
+        let last = world.commits().pop().unwrap();
+        world.store.bucket.lock().delete(&last);
+        fence.release();
+        wait(3.0).await;
+        let found = cluster.verify("main").await.unwrap();
+        assert!(found.nodes == 6 || !found.problems.is_empty(), "the loss does not show");
+    });
+}
+
 /// The copy has a merge's claim, and lacks its files.
 #[test]
 fn a_swap_that_a_restore_overtakes_publishes_no_file_that_the_copy_lacks() {
