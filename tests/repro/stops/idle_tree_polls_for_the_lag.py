@@ -7,8 +7,6 @@ Cause: compact/visit.rs. An owner's visit lasts until its garbage is collected, 
 Expected: a minute later at most, the ingest node reads only the roster.
 --control keeps the lag of 12 s that `rootline up` sets."""
 
-# Open: With no compact node, an owner reads each merged partition of an idle tree every second for the whole `--replica-lag`.
-
 import base64
 
 from rig import *

@@ -8,8 +8,6 @@ So one failed request in each 15 minutes keeps all of a partition's garbage. The
 Expected: the first merged slot is deleted.
 --control leaves the outages out."""
 
-# Open: Each short outage of the store starts the count of `--replica-lag` anew, so garbage stays for as long as they recur.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -143,10 +143,15 @@ impl Catalog {
         Ok((descriptor, tree))
     }
 
-    /// Every name that has a descriptor, live or not.
-    pub async fn names(&self) -> Result<Vec<String>> {
-        let listed = self.list(names::CATALOG).await?;
-        Ok(listed.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
+    /// Every name that has a descriptor, live or not, or has lost it.
+    pub async fn names(&self) -> Result<BTreeSet<String>> {
+        let (listed, used) = try_join(self.list(names::CATALOG), self.list(names::USED_NAMES)).await?;
+        Ok(listed
+            .iter()
+            .chain(&used)
+            .filter_map(|object| object.location.filename())
+            .map(String::from)
+            .collect())
     }
 
     /// A name whose descriptor is lost or damaged counts as live.

@@ -25,8 +25,9 @@ use merge::Budgets;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use rootline_protocol::{Code, Result, Role};
+use rootline_protocol::{Result, Role};
 use tokio::time::{Instant, sleep};
+use visit::Interrupted;
 
 use crate::base::metrics::tree_label;
 use crate::base::{Shares, Trace};
@@ -222,14 +223,14 @@ impl Compactor {
     }
 
     fn request(self: &Arc<Self>, chore: Chore) {
-        let compactor = self.clone();
+        let (compactor, interrupted) = (self.clone(), Arc::default());
         self.chores.request(chore, move |chore| {
-            let compactor = compactor.clone();
-            async move { compactor.run(&chore).await }
+            let (compactor, interrupted) = (compactor.clone(), Arc::clone(&interrupted));
+            async move { compactor.run(&chore, &interrupted).await }
         });
     }
 
-    async fn run(self: &Arc<Self>, chore: &Chore) -> Result<()> {
+    async fn run(self: &Arc<Self>, chore: &Chore, interrupted: &Mutex<Option<Interrupted>>) -> Result<()> {
         match chore {
             Chore::Sweep => self.sweep_trees().await,
             Chore::SweepTree { tree } => self.sweep_tree(tree).await,
@@ -237,7 +238,7 @@ impl Compactor {
                 let tree = self.open(tree, *id).await?;
                 let was_keeper =
                     self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Compact, *number));
-                let result = visit::visit(self, &tree, *number).await;
+                let result = visit::visit(self, &tree, *number, interrupted).await;
                 let key = PartitionKey { tree: tree.id, number: *number };
                 self.note_waiting(&tree, key, None);
                 if !tree.is_still_live().await? {
@@ -292,10 +293,7 @@ impl Compactor {
     }
 
     async fn sweep_tree(self: &Arc<Self>, name: &str) -> Result<()> {
-        let (descriptor, tree) = match self.catalog.read(name, &Trace::default()).await {
-            Err(error) if error.code == Code::Corrupt => return Ok(()),
-            read => read?,
-        };
+        let (descriptor, tree) = self.catalog.read(name, &Trace::default()).await?;
         let roster = self.membership.roster();
         if self.membership.is_me(roster.tree_keeper(name))
             && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())

@@ -16,7 +16,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rootline_protocol::{Result, Role};
+use parking_lot::Mutex;
+use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
 use super::stamina::Stamina;
@@ -25,8 +26,9 @@ use super::{Chore, Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;
+use crate::format::log_end::LogEnd;
 use crate::format::manifest::{Manifest, Work};
-use crate::jobs::{Search, Worker};
+use crate::jobs::{Search, Sightings, Worker};
 use crate::levels;
 use crate::lsm::{Partition, View};
 
@@ -58,10 +60,12 @@ struct Visit<'a> {
     /// How many merges of the log this node has claimed, and the floor and the time of the last.
     log_merges: u32,
     log_merge: Option<(u64, Instant)>,
-    /// The chore of a visit that the keeper began. Its requests say that the log has grown.
-    chore: Option<Chore>,
+    /// Whether the keeper began it. Then its chore's requests say that the log has grown.
+    is_nudged: bool,
     /// Whether the log may have slots that it has not seen.
     has_news: bool,
+    /// Whether a request has woken it since it last asked for the levels. Some are meant only for those.
+    owes_levels: bool,
     /// Whether it has made the last run itself.
     has_merged: bool,
     /// It has offered a job to others, or is a helper that has not looked for one yet.
@@ -70,7 +74,19 @@ struct Visit<'a> {
     standing: Standing,
 }
 
-pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) -> Result<()> {
+/// What a visit that has failed leaves to the next try, so that garbage need not wait anew.
+pub struct Interrupted {
+    sightings: Sightings,
+    /// It stays open, since its views notice a manifest that has gone back.
+    _tree: Arc<Tree>,
+}
+
+pub async fn visit(
+    compactor: &Arc<Compactor>,
+    tree: &Arc<Tree>,
+    number: u16,
+    interrupted: &Mutex<Option<Interrupted>>,
+) -> Result<()> {
     let is_keeper =
         compactor.membership.is_me(tree.keeper(&compactor.membership.roster(), Role::Compact, number));
     let (storage, partition, now) = (&tree.storage, tree.partition(number), Instant::now());
@@ -86,20 +102,30 @@ pub async fn visit(compactor: &Arc<Compactor>, tree: &Arc<Tree>, number: u16) ->
         taken_over_to: 0,
         log_merges: 0,
         log_merge: None,
-        chore: is_keeper.then(|| Chore::partition(tree, number)),
+        is_nudged: is_keeper,
         has_news: true,
+        owes_levels: false,
         has_merged: false,
         may_take_large_job: !is_keeper,
         stamina: Stamina::new(storage),
         standing: Standing::new(compactor.membership.me.id),
     };
+    if let Some(Interrupted { sightings, .. }) = interrupted.lock().take() {
+        visit.worker.resume_collection(sightings);
+    }
     loop {
+        let began = Instant::now();
         let pause = match visit.take_turn().await {
             Ok(None) => return Ok(()),
             Ok(Some(pause)) => pause,
             // Jobs outlive an outage.
             Err(error) if error.is_retryable() && !visit.worker.is_idle() => {
                 storage.settings.merge_interval / 4
+            }
+            Err(error) if error.is_retryable() => {
+                let sightings = visit.worker.into_sightings(began);
+                *interrupted.lock() = Some(Interrupted { sightings, _tree: tree.clone() });
+                return Err(error);
             }
             Err(error) => return Err(error),
         };
@@ -128,10 +154,9 @@ impl Visit<'_> {
             Duty::Keeper => !is_merged_elsewhere,
             Duty::Helper => self.may_take_large_job,
         };
-        let is_requested = self.chore.as_ref().is_some_and(|chore| compactor.chores.take_requests(chore));
-        self.has_news |= is_requested || self.chore.is_none();
-        if is_requested {
-            self.search.outdate();
+        match self.is_nudged {
+            true => self.take_requests(),
+            false => self.has_news = duty != Duty::Owner,
         }
         let me = compactor.membership.me.id;
         let view = if duty == Duty::Owner {
@@ -149,7 +174,8 @@ impl Visit<'_> {
                 never = self.keep_offering(duty) => match never {},
             };
             // A log that has grown may go on growing, whether or not its owner's nudges get here.
-            self.has_news = view.end() != self.end.0;
+            let seen_end = if self.end.0 == 0 { view.manifest.floor } else { self.end.0 };
+            self.has_news = view.end() != seen_end;
             view
         } else if self.has_news || known.manifest.jobs.claims.iter().any(|claim| claim.holder != me) {
             partition.reload_manifest(trace).await?;
@@ -162,6 +188,10 @@ impl Visit<'_> {
             let since_ms =
                 if follows_log { view.unmerged_since_ms() } else { Some(view.manifest.floor_ms()) };
             compactor.note_waiting(tree, view.key, since_ms);
+            // No merge will come to ask for them.
+            if self.owes_levels && follows_log && view.tail.is_empty() {
+                self.request_levels();
+            }
         }
 
         let interval = self.log_interval(&view);
@@ -212,6 +242,10 @@ impl Visit<'_> {
                 self.search.is_over(manifest, is_settled)
             }
         };
+        if is_over && duty == Duty::Keeper && self.may_lack_slots(known.end()).await? {
+            self.has_news = true;
+            return Ok(Some(settings.light_merge_interval));
+        }
         let longest = match duty {
             Duty::Keeper if follows_log && policy::is_light(&known, settings) => settings.merge_interval,
             Duty::Owner => settings.merge_interval / 8,
@@ -221,16 +255,42 @@ impl Visit<'_> {
         Ok((!is_over).then_some(if until_due.is_zero() { longest } else { until_due.min(longest) }))
     }
 
+    /// A merge takes a hole for the log's `end`, and no nudge tells of a slot that is put back.
+    async fn may_lack_slots(&self, end: u64) -> Result<bool> {
+        let (partition, trace) = (&self.partition, &Trace::default());
+        let record: LogEnd = partition.storage.store.load(&partition.key.log_end(), trace).await?;
+        if record.end <= end {
+            return Ok(false);
+        }
+        match partition.prove(trace).await {
+            Err(error) if error.code == Code::Corrupt => Ok(true),
+            view => Ok(view?.end() > end),
+        }
+    }
+
+    fn take_requests(&mut self) {
+        if self.compactor.chores.take_requests(&Chore::partition(self.tree, self.partition.key.number)) {
+            self.has_news = true;
+            self.search.outdate();
+        }
+    }
+
+    fn request_levels(&mut self) {
+        self.owes_levels = false;
+        self.compactor.request(Chore::Levels { tree: self.tree.name.clone(), id: self.tree.id });
+    }
+
     /// Waits out a replica's lag with no request to the store, if only garbage is left and no news comes.
     async fn rest(&mut self) {
         let settings = &self.tree.storage.settings;
-        let (Some(chore), Some(due)) = (&self.chore, self.worker.rests_until()) else { return };
+        let Some(due) = self.worker.rests_until() else { return };
         while !self.has_news
             && Instant::now() + settings.collection_grace < due
             && policy::has_only_garbage(&self.partition.known(), settings)
         {
             self.compactor.note_waiting(self.tree, self.partition.key, None);
-            self.has_news = self.compactor.chores.take_requests(chore);
+            self.take_requests();
+            self.owes_levels |= self.has_news;
             sleep(settings.merge_interval / 2 * u32::from(!self.has_news)).await;
         }
     }
@@ -364,7 +424,7 @@ impl Visit<'_> {
             None => {}
         }
         if self.compactor.membership.me.role == Role::Compact {
-            self.compactor.request(Chore::Levels { tree: self.tree.name.clone(), id: self.tree.id });
+            self.request_levels();
         }
     }
 

@@ -22,7 +22,7 @@ use crate::format::jobs::Garbage;
 use crate::format::names::{self, FILES_IN_FLIGHT, FileKey, Folder};
 use crate::lsm::Storage;
 use crate::lsm::table::Files;
-use crate::store::Fetched;
+use crate::store::{Fetched, WITNESSED_AFTER};
 
 pub struct Collector {
     storage: Arc<Storage>,
@@ -31,6 +31,9 @@ pub struct Collector {
     deleting: Option<RemoteHandle<Result<u64>>>,
     deleted: u64,
 }
+
+/// How long a root's garbage has waited.
+pub struct Sightings(VecDeque<Sighting>);
 
 /// When the garbage was first seen to reach a position, and in which version of the root.
 struct Sighting {
@@ -42,6 +45,17 @@ struct Sighting {
 impl Collector {
     pub fn new(storage: Arc<Storage>, folder: Folder) -> Self {
         Collector { storage, folder, seen: VecDeque::new(), deleting: None, deleted: 0 }
+    }
+
+    /// For a collector that ends at a failure. The store may come back as a copy too young for the witness, which
+    /// gets other garbage in the places of the last. So that waits anew.
+    pub fn into_sightings(mut self, failed: Instant) -> Sightings {
+        self.seen.retain(|seen| seen.at + WITNESSED_AFTER < failed);
+        Sightings(self.seen)
+    }
+
+    pub fn resume(&mut self, Sightings(seen): Sightings) {
+        self.seen = seen;
     }
 
     /// The position before which all is gone.

@@ -16,6 +16,7 @@ mod tests;
 mod worker;
 
 pub use chores::Chores;
+pub use garbage::Sightings;
 pub use load::Load;
 pub use nudger::{Nudger, Outbox, nudge_from_outside};
 pub use orphans::Search;

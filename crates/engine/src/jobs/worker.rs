@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::garbage::Collector;
+use super::garbage::{Collector, Sightings};
 use super::gate::gone_back;
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage, Trace};
@@ -181,6 +181,15 @@ impl<T: Root> Worker<T> {
     pub fn collect(&mut self, known: &T) -> bool {
         self.collector.collect(known);
         known.jobs().garbage.is_empty()
+    }
+
+    /// For the next worker on this root, since the store has `failed`.
+    pub fn into_sightings(self, failed: Instant) -> Sightings {
+        self.collector.into_sightings(failed)
+    }
+
+    pub fn resume_collection(&mut self, sightings: Sightings) {
+        self.collector.resume(sightings);
     }
 
     /// When it has nothing to do but to collect, and nothing of that before then.

@@ -297,3 +297,43 @@ fn a_descriptor_that_is_lost_just_as_a_bank_is_added_is_no_unknown_tree() {
         assert_eq!(futures::join!(open, put_back).0.code, Code::Corrupt);
     });
 }
+
+/// No append follows, and no member comes or goes.
+#[test]
+fn a_log_is_merged_when_its_lost_slot_is_put_back() {
+    for from_the_end in [1, 2] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            Pen::start(&tree, 5).await.write_slowly(3).await;
+            wait(10.0).await;
+            let lost = Lost::at(&world, world.commits().into_iter().nth_back(from_the_end - 1).unwrap());
+            cluster.add(Role::Compact).await;
+            wait(60.0).await;
+            lost.put_back(&world);
+            fall_silent(&cluster).await;
+            assert_no_garbage(&cluster, &[&tree]).await;
+        });
+    }
+}
+
+/// Its owner has died before it could tell a compact node, so only the sweep finds the work.
+#[test]
+fn a_tree_is_swept_when_its_lost_or_damaged_descriptor_is_put_back() {
+    for is_damaged in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            Pen::start(&tree, 5).await;
+            wait(30.0).await;
+            cluster.restart_all().await;
+            let lost = Lost::first(&world, Object::Descriptor);
+            if is_damaged {
+                Lost { key: lost.key.clone(), bytes: "nonsense".into() }.put_back(&world);
+            }
+            cluster.add(Role::Compact).await;
+            wait(60.0).await;
+            lost.put_back(&world);
+            fall_silent(&cluster).await;
+            assert_no_garbage(&cluster, &[&tree]).await;
+        });
+    }
+}

@@ -2,10 +2,13 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use rootline_engine::Settings;
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
 use rootline_sim::world::{Mishap, Verb};
+use tokio::time::Instant;
 
 use crate::kit::*;
 use crate::restores::Backup;
@@ -69,5 +72,67 @@ fn restore_while_the_witness_meets(mishap: Mishap) {
         };
         let requests = world.store.requests_during(release).await;
         assert!(slots.iter().all(|key| exists(&world, key)), "{requests:?}");
+    });
+}
+
+const LAG: Duration = Duration::from_secs(120);
+
+fn with_lag() -> Settings {
+    Settings { replica_lag: LAG, ..Settings::tiny() }
+}
+
+#[test]
+fn garbage_waits_for_the_lag_and_no_longer_however_often_the_store_is_out() {
+    story(|world| async move {
+        let (_, tree) = scene_with(&world, [1, 1, 1], with_lag()).await;
+        let (began, mut pen) = (Instant::now(), Pen::start(&tree, 5).await);
+        let slot = world.commits().remove(0);
+        while exists(&world, &slot) {
+            assert!(began.elapsed() < 2 * LAG, "{slot} is still there");
+            pen.write_slowly(20).await;
+            let outage = world.store.trap_all(Mishap::Error, |request| {
+                request.is_from("compact-0") && request.concerns(Object::Manifest)
+            });
+            pen.write(1).await;
+            wait(20.0).await;
+            outage.release();
+            assert!(exists(&world, &slot) || began.elapsed() > LAG, "{slot} is gone within the lag");
+        }
+    });
+}
+
+#[test]
+fn an_owner_that_merges_alone_waits_for_the_lag_at_no_cost_in_requests() {
+    story(|world| async move {
+        let settings = Settings { full_run_bytes: 1, ..with_lag() };
+        let (_, tree) = scene_with(&world, [1, 1, 0], settings).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        let mut slots = Vec::new();
+        for _ in 0..2 {
+            pen.write_slowly(4).await;
+            slots.extend(world.commits());
+            wait(20.0).await;
+            assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
+            wait(20.0).await;
+            let mut requests = world.store.requests_during(wait(10.0)).await;
+            requests.retain(|request| !request.concerns(Object::Roster));
+            assert!(requests.is_empty(), "{requests:?}");
+        }
+        assert!(slots.len() >= 8 && slots.iter().all(|slot| exists(&world, slot)));
+        wait(LAG.as_secs_f64()).await;
+        assert_eq!(world.commits().len(), 0);
+    });
+}
+
+/// A sweep is what makes up for levels that were lost.
+#[test]
+fn a_keeper_that_waits_for_the_lag_passes_a_nudge_on_to_the_levels() {
+    story(|world| async move {
+        let (tree, pen) = built_trunk(&world, with_lag()).await;
+        let manifest = world.stored(Object::LevelsManifest).remove(0);
+        world.store.bucket.lock().delete(&manifest);
+        tree.cluster.add(Role::Query).await;
+        wait(30.0).await;
+        assert_served_by_levels(&tree, pen.leaf()).await;
     });
 }
