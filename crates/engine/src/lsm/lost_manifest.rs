@@ -87,14 +87,16 @@ async fn has_first_commit(partition: &Partition, trace: &Trace) -> Outcome<bool>
 }
 
 /// Jobs that are numbered by the clock came with the watermark. So if there are only theirs, with no watermark, nothing
-/// was collected. A listing says so, since a store that denies an object may still list it.
+/// was collected. A listing says so, since a store that denies an object may still list it. A watermark that was on its way
+/// too allows no delete yet.
 async fn has_only_late_files(partition: &Partition, trace: &Trace) -> Result<bool> {
     let key = partition.key;
     let paths = listed(&partition.storage, key.folder().path(), PAGE_OBJECTS, trace).await?;
+    let mark: Watermark = partition.storage.store.load(&key.watermark(), trace).await?;
     let is_late_or_slot = |path| match key.folder().file_at(path).map(|file| file.name) {
         Some(FileName::Data(name)) => names::is_numbered_by_clock(name),
         Some(FileName::Slot(_)) => true,
-        None => false,
+        None => *path == key.watermark() && mark.reached > 0 && mark.least == 0,
     };
     Ok(paths.len() < PAGE_OBJECTS && paths.iter().all(is_late_or_slot))
 }

@@ -4,9 +4,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rootline_engine::Settings;
+use rootline_engine::{Node, Settings};
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
+use rootline_sim::persist;
 use rootline_sim::world::{Mishap, Verb};
 use tokio::time::Instant;
 
@@ -134,5 +135,31 @@ fn a_keeper_that_waits_for_the_lag_passes_a_nudge_on_to_the_levels() {
         tree.cluster.add(Role::Query).await;
         wait(30.0).await;
         assert_served_by_levels(&tree, pen.leaf()).await;
+    });
+}
+
+#[test]
+fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_are_no_damage() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut copy = world.store.bucket.lock().clone();
+        let raise = world.store.trap_all(Mishap::Error, |request| {
+            request.verb == Verb::Swap && request.concerns(Object::Watermark)
+        });
+        Pen::start(&tree, 5).await;
+        raise.sprung().await;
+        wait(3.0).await;
+        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        wait(1.0).await;
+        raise.release();
+
+        for key in [world.stored(Object::Data), world.stored(Object::Watermark)].concat() {
+            let (_, bytes) = world.store.bucket.lock().get(&key).unwrap();
+            copy.put(&key.into(), bytes, &Default::default(), 0).unwrap();
+        }
+        *world.store.bucket.lock() = copy;
+        cluster.restart_all().await;
+        let describe = |node: Node| async move { node.describe_tree("main").await.map(drop) };
+        persist(|| cluster.call("query-0", describe)).await.unwrap();
     });
 }
