@@ -337,3 +337,32 @@ fn a_tree_is_swept_when_its_lost_or_damaged_descriptor_is_put_back() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the fence is back, and the log still ends there")] // A known issue.
+fn a_commit_in_a_lost_fences_place_is_not_merged_before_the_fence_is_put_back() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        pen.attempt("ingest-0", 5);
+        let slot = commit.sprung().await.key.to_string();
+        cluster.kill("ingest-0");
+        cluster.add(Role::Ingest).await;
+        let leaf = Pen::start(&tree, 5).await.leaf();
+
+        cluster.excuses_stops.store(true, Relaxed);
+        *cluster.excuses_corrupt.lock() = true;
+        let lost = Lost::at(&world, slot);
+        commit.release();
+        world.store.all_writes_landed().await;
+        cluster.restart_all().await;
+        cluster.add(Role::Compact).await;
+        wait(30.0).await;
+        lost.put_back(&world);
+        cluster.restart_all().await;
+        wait(5.0).await;
+        let path = tree.path("query-0", leaf).await.map(drop);
+        assert!(path.is_ok(), "the fence is back, and the log still ends there: {path:?}");
+    });
+}
