@@ -6,8 +6,6 @@ Cause: `newest` goes by the slots' stamps, and the restored ones are later than 
 Expected: after an acknowledgement, `newest` is that node. --control leaves the first store's clock alone.
 """
 
-# Open: After a restore from a cluster whose time was ahead, `newest` in counts names a restored node until the new cluster has reached that time.
-
 from datetime import timedelta
 from email.utils import format_datetime, parsedate_to_datetime
 

@@ -100,6 +100,7 @@ impl Restore {
         }
         let mut descriptor = image.descriptor.clone();
         descriptor.current.id = claim_an_incarnation(&self.target, name, &image).await?;
+        descriptor.restores.push(image.partitions.iter().map(PartitionImage::end).collect());
         let tree = Tree::new(self.target.clone(), name, &descriptor);
 
         let from = Origin { storage: self.backup.clone(), displaced: image.displaced.clone() };

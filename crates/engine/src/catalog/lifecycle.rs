@@ -43,6 +43,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
                 descriptor.state = State::Live;
                 descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
                 descriptor.salt = descriptor.current.id;
+                descriptor.restores.clear();
                 descriptor.banks = descriptor.banks.successor();
                 if descriptor.version == 0 {
                     descriptor.banks.first = storage.runtime.random() as u16 % BANKS;

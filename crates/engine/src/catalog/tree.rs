@@ -40,6 +40,7 @@ pub struct Tree {
     /// A restored tree keeps this, though it may get another id.
     pub salt: u64,
     pub first_stream: u32,
+    restores: Vec<Vec<u64>>,
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
     size: RwLock<Size>,
     descriptor_reads: Refresher<Arc<Descriptor>>,
@@ -84,12 +85,19 @@ impl Tree {
             id: descriptor.current.id,
             salt: descriptor.salt,
             first_stream: descriptor.first_stream,
+            restores: descriptor.restores.clone(),
             size: Size::of(descriptor).into(),
             descriptor_reads: Refresher::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),
             found_parents: Mutex::default(),
         })
+    }
+
+    /// How many restores came before the `slot` that committed a node. Only stamps of one era are by one clock.
+    pub fn era(&self, id: NodeId, slot: u64) -> usize {
+        let end = |ends: &Vec<u64>| ends.get(usize::from(self.known_partition_of(id)?)).copied();
+        self.restores.iter().filter(|ends| end(ends).is_none_or(|end| end <= slot)).count()
     }
 
     pub fn levels(&self) -> Levels {

@@ -1,9 +1,10 @@
 //! What a tree's name stands for. It outlives a drop, so that ids are never reused under the name.
 
+use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::record::{Record, Versioned};
+use super::record::{Record, Versioned, framed};
 use super::{after_header, upgrade};
 use crate::base::id::{self, BANKS};
 use crate::base::wire::unframe;
@@ -20,6 +21,9 @@ pub struct Descriptor {
     pub banks: Banks,
     /// Of the levels and the index rows. It is the id of the current incarnation, or of the one that it was restored from.
     pub salt: u64,
+    /// Where each partition's log ended, at each restore that the tree has come through. They follow the rest if there are any.
+    #[serde(skip)]
+    pub restores: Vec<Vec<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -85,6 +89,13 @@ impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
     const VERSION: u16 = 4;
 
+    fn encode(&self) -> Bytes {
+        match self.restores.is_empty() {
+            true => self.encode_as(Self::VERSION),
+            false => framed(Self::MAGIC, Self::VERSION, &(self, &self.restores)),
+        }
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
         let fields = after_header(record, Self::MAGIC, Self::VERSION)?;
@@ -95,6 +106,8 @@ impl Record for Descriptor {
         }
         if is_before(4) {
             descriptor.salt = descriptor.current.id;
+        } else if let (_, restores @ [_, ..]) = postcard::take_from_bytes::<Descriptor>(fields).ok()? {
+            descriptor.restores = postcard::from_bytes(restores).ok()?;
         }
         Some(descriptor)
     }
@@ -103,5 +116,22 @@ impl Record for Descriptor {
 impl Versioned for Descriptor {
     fn version(&mut self) -> &mut u64 {
         &mut self.version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restores_follow_the_fields_of_format_6() {
+        let plain = Descriptor { version: 3, state: State::Live, salt: 7, ..Descriptor::default() };
+        let restored = Descriptor { restores: vec![vec![5], vec![9, 300]], ..plain.clone() };
+        let (earlier, later) = (plain.encode(), restored.encode());
+        assert_eq!(
+            unframe(&later).unwrap(),
+            [unframe(&earlier).unwrap(), &[2, 1, 5, 2, 9, 0xac, 2]].concat()
+        );
+        assert_eq!([Descriptor::decode(&earlier), Descriptor::decode(&later)], [Some(plain), Some(restored)]);
     }
 }

@@ -280,6 +280,30 @@ fn the_newest_crash_is_the_one_that_a_paused_owner_commits_as_it_wakes() {
     }
 }
 
+/// The store's clock is put right by an hour before each restore, and the cluster's time with it.
+#[test]
+fn the_newest_crash_is_later_than_all_that_were_restored() {
+    story(|world| async move {
+        *world.store.clock_error_ms.lock() = 7_200_000;
+        let (tree, mut pens) = two_partitions(&world, Settings::tiny()).await;
+        let (cluster, mut last) = (&tree.cluster, write(&tree, &mut pens[0], [("crash", "boom")]).await);
+        let newest = async || tree.counts(&crashes(Selection::default())).await.unwrap().groups[0].newest;
+        for partition in [1, 0] {
+            cluster.back_up("backup", "main").await.unwrap();
+            cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
+            cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+            wait(1.0).await;
+            world.stored(Object::Roster).iter().for_each(|key| world.store.bucket.lock().delete(key));
+            *world.store.clock_error_ms.lock() -= 3_600_000;
+            cluster.restore("main").await.unwrap();
+            cluster.restart_all().await;
+            assert_eq!(newest().await, last);
+            last = write(&tree, &mut pen_in(&tree, partition).await, [("crash", "boom")]).await;
+            assert_eq!(newest().await, last);
+        }
+    });
+}
+
 /// A trunk of 3,000 with a fault half way, and 30 branches from another stream that each end in a crash.
 async fn campaign(world: &Arc<World>) -> (Arc<Tree>, Vec<NodeId>) {
     let settings = Settings {

@@ -27,8 +27,8 @@ type Key = (Box<[u8]>, Box<[u8]>);
 struct Members {
     count: u64,
     shallowest: Link,
-    /// Its stamp's time and slot, and its id.
-    newest: (u64, u64, NodeId),
+    /// Its stamp's era, time and slot, and its id.
+    newest: (usize, u64, u64, NodeId),
 }
 
 impl Members {
@@ -70,7 +70,8 @@ fn add(
     for hits in found {
         for (row, payload) in hits.rows.payloads.iter().enumerate() {
             let (node, stamp) = (hits.link(row), hits.stamps[row]);
-            let one = Members { count: 1, shallowest: node, newest: (stamp.ms, stamp.slot, node.id) };
+            let era = survey.tree.era(node.id, stamp.slot);
+            let one = Members { count: 1, shallowest: node, newest: (era, stamp.ms, stamp.slot, node.id) };
             for event in payload.raw_events() {
                 let body = if group_by == GroupBy::Body { event.body } else { &[] };
                 groups.entry((event.kind, body)).and_modify(|members| members.add(one)).or_insert(one);
@@ -100,8 +101,8 @@ fn largest(groups: FxHashMap<Key, Members>, limit: usize, group_by: GroupBy) -> 
             count,
             shallowest: shallowest.id,
             shallowest_depth: shallowest.depth,
-            newest: newest.2,
-            newest_ms: newest.0,
+            newest: newest.3,
+            newest_ms: newest.1,
             ..Group::default()
         };
         if group_by == GroupBy::Body {
