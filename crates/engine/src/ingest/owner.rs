@@ -96,7 +96,7 @@ impl Owner {
     }
 
     /// Returns whether the owner itself is worth keeping.
-    pub fn forget_idle_streams(&self) -> bool {
+    pub fn forget_idle_streams(self: &Arc<Self>) -> bool {
         let idle_after = self.tree.storage.settings.idle_after;
         let is_settled = |stream: &Arc<Stream>| Arc::strong_count(stream) == 1 && stream.is_settled();
         let mut streams = self.streams.lock();
@@ -107,7 +107,8 @@ impl Owner {
         self.slow_changes.forget_old();
         self.log.recent.forget_old();
         // Each takeover leaves a fence behind for good, so an owner outlasts long pauses in its work.
-        !self.log.has_failed() && self.last_used.lock().elapsed() < 10 * idle_after
+        let is_in_use = Arc::strong_count(self) > 1 || self.last_used.lock().elapsed() < 10 * idle_after;
+        is_in_use && !self.log.has_failed()
     }
 
     /// [`Numbering::open`] says what `seed` must be.

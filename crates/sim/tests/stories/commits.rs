@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootline_engine::{Node, Settings};
@@ -75,6 +76,25 @@ fn a_commit_that_was_given_up_may_land_late_and_is_saved_once() {
             assert_intact(&tree).await;
         });
     }
+}
+
+#[test]
+fn an_owner_whose_commit_is_slow_is_not_idle() {
+    story(|world| async move {
+        let settings = Settings { idle_after: Duration::from_millis(100), ..Settings::tiny() };
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let (mut pen, mut other_pen) = (Pen::start(&tree, 5).await, Pen::start(&tree, 5).await);
+        let before = fences(&world);
+        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        let slow = pen.attempt("ingest-0", 5);
+        wait(2.0).await;
+        let later = other_pen.attempt("ingest-0", 5);
+        wait(0.5).await;
+        commit.release();
+        slow.await.unwrap().unwrap();
+        later.await.unwrap().unwrap();
+        assert_eq!(fences(&world), before, "the owner took the partition over from itself");
+    });
 }
 
 #[test]
