@@ -15,7 +15,8 @@ def s3_error(status, code, message):
 
 
 class Proxy:
-    """`answer(method, path, headers)` gives (status, body) and perhaps headers to reply by itself, or None to pass it on."""
+    """`answer(method, path, headers)` gives (status, body) and perhaps headers to reply by itself, or None to pass it on.
+    The request's body is `headers.body`."""
 
     def __init__(self, store, answer=lambda *_: None):
         self.answer, proxy = answer, self
@@ -24,7 +25,7 @@ class Proxy:
             protocol_version, wbufsize = "HTTP/1.1", -1
 
             def serve(self):
-                body = self.rfile.read(int(self.headers.get("content-length", 0)))
+                body = self.headers.body = self.rfile.read(int(self.headers.get("content-length", 0)))
                 own = proxy.answer(self.command, self.path, self.headers)
                 status, data, headers = (
                     (*own, {})[:3] if own else call(store, self.command, self.path, body, dict(self.headers))

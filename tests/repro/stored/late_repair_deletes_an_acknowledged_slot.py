@@ -1,6 +1,6 @@
-"""A log has a gap, and the operator gives up the two slots after it as docs/operating.md says. The last delete of `verify --repair` is slow, and a second
-repair does the work meanwhile. Appends resume, and the log uses those slots' numbers again. Then the delete lands, and destroys an acknowledged node.
-With --alone there is only one repair. Its delete gets a 503, is repeated, and also takes effect late.
+"""A log has a gap, and the operator gives up the two slots after it as docs/operating.md says. The request of `verify --repair` that removes the last is slow, and a second
+repair does the work meanwhile. Appends resume, and the log uses those slots' numbers again. Then the request lands, and destroys an acknowledged node.
+With --alone there is only one repair. Its request gets a 503, is repeated, and also takes effect late.
 
 Promises: acknowledged nodes survive (B1); late writes at the store lose nothing (F10); of repairs, "Several may run at once" (docs/operating.md).
 
@@ -8,9 +8,7 @@ Cause: `set_strays_aside` in lsm/holes.rs frees a slot's key by a plain delete, 
 at once. A repair that is paused between its look and its delete does the same.
 
 Expected: the node that was acknowledged after the repair stays.
---control lets the delete land before the appends resume."""
-
-# Open: A delete of `verify --repair` that lands late destroys a slot that was acknowledged since.
+--control lets the request land before the appends resume."""
 
 from rig_store import *
 
@@ -32,9 +30,9 @@ for key in lost, next(key for key in keys if "/ends/" in key):
 late, may_go = [], threading.Event()
 
 
-def answer(method, path, _):
-    if method == "DELETE" and path.endswith(last) and not (late and "--alone" in sys.argv):
-        late.append(path)
+def answer(method, path, headers):
+    if method in ("DELETE", "PUT") and path.endswith(last) and not (late and "--alone" in sys.argv):
+        late.append((method, path, headers.body, dict(headers)))
         if "--alone" in sys.argv:
             return s3_error(503, "ServiceUnavailable", "The request has timed out.")
         may_go.wait()
@@ -42,7 +40,7 @@ def answer(method, path, _):
 
 def land():
     if "--alone" in sys.argv:
-        call(store, "DELETE", late[0])
+        call(store, *late[0])
     may_go.set()
     print("the first repair exits with", slow.wait())
 

@@ -8,8 +8,6 @@ Cause: `repair` in verify/fences.rs writes the fence only if it is absent. A dam
 Expected: the repair and then the backup exit with 0.
 --control deletes the fence instead."""
 
-# Open: `verify --repair` does not mend a damaged newest fence, and `backup` fails until it is deleted.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

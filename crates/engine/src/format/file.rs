@@ -171,7 +171,7 @@ pub enum SlotKind {
     Fence,
     /// A fence after which nobody may write: the tree was dropped.
     Close,
-    /// Format 3 put it in the place of a stray. It holds nothing. A live tree's `Close` reads as one too.
+    /// In the place of a stray, by a repair or by format 3. It holds nothing. A live tree's `Close` reads as one too.
     Void,
 }
 

@@ -15,7 +15,9 @@
 use std::future::ready;
 use std::sync::Arc;
 
-use futures::future::try_join;
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use object_store::path::Path;
 use rootline_protocol::{Code, Error, Result};
 
 use super::partition::unless_closed;
@@ -24,7 +26,7 @@ use super::{Partition, View};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::epoch::Epoch;
-use crate::format::file::{SlotHeader, SlotKind, Voucher};
+use crate::format::file::{File, Index, SlotHeader, SlotKind, Voucher};
 use crate::format::log_end::LogEnd;
 
 /// The write that a restore overtakes, and the next, beside which its writer looks for the slots before.
@@ -63,29 +65,54 @@ impl Partition {
 
     /// Ends the log at its hole, if a restore can have left what follows that. Those slots move out of the log's
     /// folder. Returns what it has done.
+    ///
+    /// The log uses their keys again, so a late delete could destroy a later slot. A void replaces each instead.
     pub async fn set_strays_aside(self: &Arc<Self>, trace: &Trace) -> Result<Vec<String>> {
         let (doubtful, recorded) = self.past_the_view(MOST_STRAYS as usize + 1, trace).await?;
+        let store = &self.storage.store;
+        // Before the end is found: another repair may have let the log go on into these keys.
+        let examine = async |&number| store.examine(&self.key.slot(number).path(), Some).await;
+        let examined = try_join_all(doubtful.iter().map(examine)).await?;
         let end = self.prove_up_to_a_hole(trace).await?.end();
         // A stray record may have replaced one that showed the hole. It was sent after its slots had landed.
-        let record: LogEnd = self.storage.store.load(&self.key.log_end(), trace).await?;
+        let record: LogEnd = store.load(&self.key.log_end(), trace).await?;
         if recorded > end
             || doubtful.len() > MOST_STRAYS as usize
             || doubtful.iter().any(|&number| number < end.max(record.end))
         {
             return Ok(Vec::new());
         }
-        let (store, mut done) = (&self.storage.store, Vec::new());
-        for slot in doubtful.into_iter().map(|number| self.key.slot(number)) {
-            let aside = self.key.set_aside(self.storage.runtime.random());
-            store.upload(&aside, store.read_whole(slot, Some).await?).await?;
-            store.delete(&[slot.path()]).await?;
+        let mut done = Vec::new();
+        for (number, found) in doubtful.into_iter().zip(examined) {
+            let (path, bytes) = (self.key.slot(number).path(), found.content.clone()?);
+            if Index::decode(&bytes)
+                .and_then(|index| index.slot)
+                .is_some_and(|slot| slot.kind == SlotKind::Void)
+            {
+                continue;
+            }
+            let aside = self.keep_aside(bytes).await?;
+            // If it has changed, that was another repair, or an attempt of this one whose reply was lost.
+            store.replace(&path, found, self.void(number).bytes).await?;
             done.push(format!(
-                "the log ends before {}, and the appends from there on are lost: {} has moved to {aside}",
-                self.key.slot(end).path(),
-                slot.path()
+                "the log ends before {}, and the appends from there on are lost: {path} has moved to {aside}",
+                self.key.slot(end).path()
             ));
         }
         Ok(done)
+    }
+
+    /// Stores what a repair is about to replace, and says where.
+    pub async fn keep_aside(&self, bytes: Bytes) -> Result<Path> {
+        let aside = self.key.set_aside(self.storage.runtime.random());
+        self.storage.store.upload(&aside, bytes).await.map(|()| aside)
+    }
+
+    /// It follows an epoch that no log has, so that no view takes it.
+    fn void(&self, number: u64) -> File {
+        let runtime = &self.storage.runtime;
+        let epoch = Epoch { id: runtime.random(), start: number, follows: runtime.random() };
+        File::fence(epoch, SlotKind::Void, runtime.unix_ms())
     }
 
     pub fn hole_at(&self, number: u64) -> Error {

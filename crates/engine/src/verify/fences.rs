@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use rootline_protocol::Result;
 use rustc_hash::FxHashMap;
 
-use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, Index, SlotKind};
@@ -22,8 +22,7 @@ pub async fn problems(partition: &Arc<Partition>) -> Result<Vec<String>> {
     let (storage, key, last) = (&partition.storage, partition.key, partition.known().manifest.epoch);
     let read = async |ObjectMeta { location, size, .. }| match key.folder().file_at(&location) {
         Some(file) if is_fence(storage, file, size).await? => {
-            let epoch = |bytes| Some(Index::decode(&if_sound(bytes)?)?.slot?.epoch);
-            Ok(Some(storage.store.read_whole(file, epoch).await))
+            Ok(Some(storage.store.read_whole(file, epoch_of).await))
         }
         _ => Result::<Option<Outcome<Epoch>>>::Ok(None),
     };
@@ -55,13 +54,27 @@ pub async fn problems(partition: &Arc<Partition>) -> Result<Vec<String>> {
     Ok(Vec::new())
 }
 
-/// Writes the last merged fence again if it is lost, since the manifest has all that it says.
+fn epoch_of(slot: Bytes) -> Option<Epoch> {
+    Some(Index::decode(&if_sound(slot)?)?.slot?.epoch)
+}
+
+/// Writes the last merged fence again if it is lost or damaged, since the manifest has all that it says.
 pub async fn repair(partition: &Partition) -> Result<Option<String>> {
-    let (storage, manifest) = (&partition.storage, partition.known().manifest.clone());
-    let (epoch, path) = (manifest.epoch, partition.key.slot(manifest.epoch.start).path());
-    if epoch == Epoch::default() || partition.read_slot(epoch.start, &Trace::default()).await?.is_some() {
+    let (store, manifest) = (&partition.storage.store, partition.known().manifest.clone());
+    if manifest.epoch == Epoch::default() {
         return Ok(None);
     }
-    storage.store.upload(&path, File::fence(epoch, SlotKind::Fence, manifest.floor_ms()).bytes).await?;
-    Ok(Some(format!("the lost fence {path} has been written again")))
+    let file = partition.key.slot(manifest.epoch.start);
+    let path = file.path();
+    let found = store.examine(&path, epoch_of).await?;
+    let done = match found.content {
+        Ok(_) => return Ok(None),
+        Err(Fault::Damaged(_)) => {
+            let aside = partition.keep_aside(store.read_whole(file, Some).await?).await?;
+            format!("the damaged fence {path} has moved to {aside}, and has been written again")
+        }
+        Err(_) => format!("the lost fence {path} has been written again"),
+    };
+    let fence = File::fence(manifest.epoch, SlotKind::Fence, manifest.floor_ms());
+    Ok(store.replace(&path, found, fence.bytes).await?.then_some(done))
 }

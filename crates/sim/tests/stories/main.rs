@@ -30,6 +30,7 @@ mod liveness;
 mod load;
 mod losses;
 mod lowest_level;
+mod mended_logs;
 mod merging;
 mod named_streams;
 mod overtaken;
