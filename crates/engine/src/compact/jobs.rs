@@ -11,6 +11,7 @@ use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage, Trace};
 use crate::catalog::Tree;
 use crate::format::archive::{Archive, Pointer, Target};
+use crate::format::epoch::Epoch;
 use crate::format::jobs::{Claim, Jobs};
 use crate::format::manifest::{Manifest, Work};
 use crate::format::names::{self, FileName};
@@ -88,6 +89,9 @@ impl Root for Manifest {
     async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
         let name = match file {
             _ if self.names(file) => return Ok(true),
+            FileName::Slot(number) if self.epoch != Epoch::default() && number == self.epoch.start => {
+                return Ok(true);
+            }
             FileName::Slot(number) => {
                 // A stray may have given way to a fence since its size was listed.
                 return Ok(collect::is_fence(&files.storage, files.folder.slot(number), 0).await?);

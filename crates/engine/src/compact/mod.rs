@@ -86,6 +86,11 @@ enum Chore {
         tree: String,
         key: PartitionKey,
     },
+    /// Waits for what may still be landing in a dropped partition, and deletes it.
+    Stragglers {
+        tree: String,
+        key: PartitionKey,
+    },
 }
 
 impl Chore {
@@ -267,6 +272,11 @@ impl Compactor {
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Retire { tree } => self.retire(tree).await,
             Chore::RetireAgain { tree, key } => self.retire_again(tree.clone(), *key).await,
+            Chore::Stragglers { tree, key } => {
+                let _retried_by_retire = collect::collect_stragglers(self.storage.clone(), *key).await;
+                self.request(Chore::Retire { tree: tree.clone() });
+                Ok(())
+            }
         }
     }
 
@@ -332,12 +342,7 @@ impl Compactor {
         if collect::is_closed(&self.storage, key).await? {
             self.storage.store.swap(&names::descriptor(&name), record).await?;
         }
-        // The owner's other attempts may still be landing, so wait for those first.
-        let compactor = self.clone();
-        self.storage.runtime.spawn(async move {
-            let _retried_by_the_chore = collect::collect_stragglers(compactor.storage.clone(), key).await;
-            compactor.request(Chore::Retire { tree: name });
-        });
+        self.request(Chore::Stragglers { tree: name, key });
         Ok(())
     }
 
