@@ -154,6 +154,10 @@ class Server:
                 up = up or (*await asyncio.open_connection(HOST, target, limit=1 << 22), target)
                 up[1].write(head), up[1].write(body)
                 head, body = await message(up[0], method != "HEAD")
+                while head.startswith(b"HTTP/1.1 100"):
+                    if do not in ("mute", "slow", "cut"):
+                        writer.write(head)
+                    head, body = await message(up[0], method != "HEAD")
                 if do == "mute":
                     return await reader.read()
                 if do == "slow":
