@@ -84,3 +84,20 @@ A tester who did not write the change gave each verdict. The Rust tests were jud
 | `built_past_damage`, the tests of markers, admission and the client's mock | Holes come from a repair; new signatures | as strict |
 | The simulation's network | It signals that a forward has arrived | no check is weaker, but it is kinder than the real system |
 | `a_backup_whose_uploads_are_all_lost_…` | New | narrower than its name: it holds only for uploads under 4 KiB |
+
+## Since 0.6.0
+
+A tester, a model that wrote none of the changes, gave each verdict, from b7bca79 to 1c3ba1d1. The Rust tests and the guards were judged by reading, and two changed scripts were run on 0.6.0 too.
+
+| test | change | verdict |
+|---|---|---|
+| The guard `claim-revocation` | It also removes the seal | **weaker**. That edit is the whole of the guard `seals`, whose stories fail by it alone. So the removal counts as noticed even if no test minds a revoked claim. Keep the seal, and have `seal` pass a job whose claim is gone on as finished |
+| The guards `manifest-swap`, `version-counter` and `settled-footing` | They follow the code | as strict. No guard takes the condition or the version from the seal's own swap |
+| `paused_drop_takes_the_next_trees_records --restore` | It holds the third write to `catalog/to…`, not the second | as strict for this release: that is still the write that frees the name. But 0.6.0 passes it, so the option no longer shows the old bug. CI runs only the default, which is the same and fails on 0.6.0 |
+| `exports_nulls_become_events` | Spark's file has moved to `export_rewritten_by_spark_doubles_backslashes` | as strict. The cell and the demand are the same, and that script is still expected to fail |
+| `late_repair_deletes_an_acknowledged_slot` | It delays a `PUT` of the slot as well as a `DELETE`, and replays its body and headers | as strict. It still asserts that a request was held, and fails on 0.6.0 with and without `--alone` |
+| `no_delete_trusts_a_manifest_from_before_an_outage` | Its body is shared with the case of a stall | as strict; the mishap and the assertions are the same |
+| `large_streams_that_wait_for_their_clients_keep_…` in `survey.rs` | Its body is shared with a new expected failure | as strict; the same four answers are held together |
+| The simulation's network and store | A rate for each call, a late sign of arrival, a wrong clock | as strict; each is off unless a story sets it |
+| The rig's proxy | It shows a request's body | as strict |
+| `a_swap_that_a_restore_overtakes_…`, and the scripts of fixed bugs | They are no longer expected to fail; `forgotten_connections_hold_appends` now runs in CI | stricter, and nothing else in them has changed. `stalls_of_a_shared_store_suspend_owners` still runs only by hand |
