@@ -166,8 +166,16 @@ impl Node {
     /// Drops its records of copies too. With `only`, a tree of another incarnation is left alone, and counts as unknown.
     pub async fn drop_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
         validate_tree_name(tree)?;
-        let storage = &self.0.storage;
-        self.finish_drop(tree, &lifecycle::begin_drop(storage, tree, only).await?).await?;
+        let Parts { storage, outbox, .. } = &*self.0;
+        // A write that has failed may have landed, and no client can name that tree any more.
+        let leave_to_the_compact_node = |error: &Error| {
+            if error.is_retryable() {
+                outbox.nudge(&Tree::new(storage.clone(), tree, &Descriptor::default()), None);
+            }
+        };
+        let dropping =
+            lifecycle::begin_drop(storage, tree, only).await.inspect_err(leave_to_the_compact_node)?;
+        self.finish_drop(tree, &dropping).await?;
         let Some(name) = copies_tree(tree) else { return Ok(()) };
         let finish_records = async {
             let records: Descriptor =

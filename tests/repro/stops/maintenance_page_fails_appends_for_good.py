@@ -9,8 +9,6 @@ ten bad reads in a row are damage.
 Expected: every refusal is retryable. --control sends the same page with 503.
 """
 
-# Open: a maintenance page under a running cluster is taken for damage
-
 from rig_store import *
 
 PAGE, is_down = b"<html>Down for maintenance</html>", threading.Event()

@@ -11,7 +11,6 @@ arrival (`Passage::drop`), which keeps the width up while all are sent again.
 Expected: the owner is always reached, and no 5 s pass without a saved batch. --control has 8 writers.
 """
 
-# Open: samples flood a slow link
 # By hand: the link's losses are random, so a run may miss it. It makes a network namespace of its own.
 # Needs: tc
 

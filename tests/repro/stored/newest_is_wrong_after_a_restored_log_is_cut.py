@@ -6,8 +6,6 @@ Cause: the log now ends before the place that the restore has noted, so `Tree::e
 
 Expected: after an acknowledgement, `newest` is that node. --control damages the original, and restores nothing."""
 
-# Open: If a repair cuts a log back to before a restore, `newest` passes over the next few commits of that log.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -10,8 +10,6 @@ Cause: `begin_to_drop_records` in catalog/lifecycle.rs replaces a version of the
 Expected: the two runs are two nodes in the target, or the copy is refused.
 --control lets the write land just before the failover."""
 
-# Open: If a failover overtakes a drop, the tree can live on without its records of copies, and `copy-paths` then skips runs.
-
 from rig_gateway import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

@@ -37,10 +37,9 @@ append(url, "from", [node(id, None, ("crash", "disk full")) for id in (one, one 
 first = do("copy-paths", "from", "to", one, "--url", url)
 do("backup", *BACKUP)
 
-# The pause comes just as the descriptor says that the tree is being dropped, or for a restore that it is gone.
-# The records' descriptor is written between the two.
+# The pause comes just as the descriptor says that the tree is being dropped, or for a restore at the drop's next write.
 c.faults(
-    hold={"method": "PUT", "key_contains": "catalog/to", "at": "reply", "skip": 2 * ("--restore" in sys.argv)}
+    hold={"method": "PUT", "key_contains": "catalog/to", "at": "reply", "skip": int("--restore" in sys.argv)}
 )
 drop = subprocess.Popen([BIN, "drop", "to", "--yes", "--url", dropper], env=KEYS)
 atexit.register(drop.kill)

@@ -17,6 +17,7 @@ use super::copier::{Copier, Destination, Origin};
 use super::image::{Image, PartitionImage};
 use super::{Copied, MOST_SNAPSHOTS, files, no_backup, outrun, storages};
 use crate::base::{Environment, Peers, Trace};
+use crate::catalog::lifecycle::finish_drop;
 use crate::catalog::{Tree, note_name, unknown_tree};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::log_end::LogEnd;
@@ -50,6 +51,7 @@ pub async fn restore_after<F: Future<Output = Result<()>>>(
             return Ok(Copied { nodes: first.nodes, unix_ms: first.unix_ms, ..Copied::default() });
         }
     }
+    finish_drop(&target, name, &stored).await?;
     let vacated = (free_name(&target, name).await?.current, Instant::now());
     let mut restore =
         Restore { target, backup, vacated, archived_to: BTreeMap::new(), copied: Copied::default() };

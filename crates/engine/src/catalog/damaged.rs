@@ -1,10 +1,11 @@
-//! Drops a tree whose descriptor is damaged. The name's second record stands in for it.
+//! Drops a tree whose descriptor is damaged or lost. The name's second record stands in for it.
 
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Result};
 use tokio::time::sleep;
 
 use super::unknown_tree;
-use super::used_names::noted_incarnation;
+use super::used_names::{load_descriptor, noted_incarnation};
+use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
 use crate::format::descriptor::{Descriptor, State};
@@ -23,7 +24,14 @@ pub async fn incarnation_if_damaged(store: &Store, name: &str) -> Result<Option<
 
 async fn examine(store: &Store, name: &str) -> Result<Option<(Examined<Descriptor>, u64)>> {
     let found = store.examine(&names::descriptor(name), |bytes| Descriptor::decode(&bytes)).await?;
-    if !matches!(found.content, Err(Fault::Damaged(_))) {
+    let is_unusable = match found.content {
+        Err(Fault::Missing(_)) => match load_descriptor(store, name, &Trace::default()).await {
+            Err(error) if error.code == Code::Corrupt => true,
+            loaded => loaded.map(|_| false)?,
+        },
+        _ => matches!(found.content, Err(Fault::Damaged(_))),
+    };
+    if !is_unusable {
         return Ok(None);
     }
     Ok(Some((found, noted_incarnation(store, name).await?.unwrap_or(UNKNOWN))))

@@ -70,7 +70,8 @@ pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc
         // A store that has the descriptor now can lose it only with the fence.
         (view, ()) = try_join(partition.prove_up_to_a_hole(&trace), is_wanted()).await?;
         let is_in_log = view.slot(epoch.start).is_some_and(|slot| slot.header.epoch == epoch);
-        if won && is_in_log && kind == SlotKind::Fence {
+        // Fences fill a log that was cut back to before a restore, or its next commits would count as restored.
+        if won && is_in_log && kind == SlotKind::Fence && view.end() >= tree.past_restores(number) {
             return Ok((view, epoch));
         }
     }

@@ -151,24 +151,47 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
 }
 
 /// The name's next tree would adopt them, so they go before the name is free. Damaged ones stay, and show in the list.
-async fn begin_to_drop_records(tree: &Tree) -> Result<()> {
+///
+/// The write may reach a store that has gone back to before the drop. So it replaces only a version of their
+/// descriptor that is younger than the drop.
+async fn begin_to_drop_records(tree: &Arc<Tree>) -> Result<()> {
     let Some(name) = copies_tree(&tree.name) else { return Ok(()) };
-    let load = async |name: &str| {
-        tree.storage.store.load::<Descriptor>(&names::descriptor(name), &Trace::default()).await
-    };
+    let (storage, path) = (&tree.storage, names::descriptor(&name));
     let begin = async {
-        let records = load(&name).await?;
-        if records.state == State::Live {
-            // Only records that were there during this drop are not the next tree's.
-            let now = load(&tree.name).await?;
-            if now.state == State::Dropping && now.current.id == tree.id {
-                begin_drop(&tree.storage, &name, Some(records.current.id)).await?;
-            }
+        let found: Descriptor = storage.store.load(&path, &Trace::default()).await?;
+        if found.state != State::Live {
+            return Ok(());
         }
-        Ok(())
+        // By a random step, so that no late twin of this write gives that store the same bytes.
+        let renew = |records: &mut Descriptor| {
+            if records.version == found.version {
+                records.version += 1 + u64::from(storage.runtime.random() as u32);
+            }
+            Ok(())
+        };
+        storage.store.swap_anew(&path, renew).await?;
+        let drop_them = |records: &mut Descriptor| {
+            if records.version <= found.version {
+                return Err(Error::unavailable(format!("{path} has changed while it was being dropped")));
+            } else if records.state == State::Live && records.current.id == found.current.id {
+                records.state = State::Dropping;
+            }
+            Ok(())
+        };
+        storage.store.swap_if(&path, drop_them, |_, _| is_being_dropped(tree.clone())).await.map(drop)
     };
     match begin.await {
         Err(Error { code: Code::Corrupt | Code::UnknownTree, .. }) => Ok(()),
         begun => begun,
+    }
+}
+
+/// Once it is not, the records may be the next tree's.
+async fn is_being_dropped(tree: Arc<Tree>) -> Result<()> {
+    let now: Descriptor = tree.storage.store.load(&names::descriptor(&tree.name), &Trace::default()).await?;
+    if now.state == State::Dropping && now.current.id == tree.id {
+        Ok(())
+    } else {
+        Err(unknown_tree(&tree.name))
     }
 }

@@ -100,6 +100,11 @@ impl Tree {
         self.restores.iter().filter(|ends| end(ends).is_none_or(|end| end <= slot)).count()
     }
 
+    /// The first slot of a partition that is later than every restore.
+    pub fn past_restores(&self, partition: u16) -> u64 {
+        self.restores.iter().filter_map(|ends| ends.get(usize::from(partition)).copied()).max().unwrap_or(0)
+    }
+
     pub fn levels(&self) -> Levels {
         Levels { salt: self.salt }
     }

@@ -80,7 +80,7 @@ pub async fn load_descriptor(store: &Store, name: &str, trace: &Trace) -> Result
         return Err(denied(&path));
     } else if descriptor.version == 0 {
         let lost = Fault::Missing(path.into());
-        return Err(Code::Corrupt.error(format!("{lost}. Put it back, or delete {used} to give the tree up")));
+        return Err(Code::Corrupt.error(format!("{lost}. Put it back, restore the tree, or drop it")));
     }
     Ok(descriptor)
 }

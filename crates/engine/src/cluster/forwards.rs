@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use tokio::sync::{Notify, oneshot};
@@ -34,7 +35,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(14);
 const WAIT_AFTER_SLOW: Duration = Duration::from_secs(5);
 /// A batch sends no sample before it has waited so long.
 const SAMPLE_AFTER: Duration = Duration::from_millis(200);
-const SAMPLES_IN_A_BATCH: u32 = 16;
+const BYTES_PER_SAMPLED: u32 = 16;
+const MOST_SAMPLE_PARTS: usize = 32;
 /// The longest that samples let a batch take. An owner cuts no body sooner.
 const LONGEST_PASSAGE: Duration = Duration::from_secs(10);
 /// Samples take from a slow link, so the pause doubles with each late one in a row, up to 8 s.
@@ -70,6 +72,7 @@ struct Passage<'a> {
     queue: &'a Queue,
     bytes: usize,
     began: Instant,
+    has_arrived: bool,
 }
 
 impl Forwards {
@@ -79,7 +82,7 @@ impl Forwards {
             return peers.forward(url, call, on_its_way).await;
         }
         let queue = self.queue_to(url);
-        let Ok(Some(passage)) = timeout(LONGEST_WAIT, queue.enter(peers, url, call.len())).await else {
+        let Ok(Some(mut passage)) = timeout(LONGEST_WAIT, queue.enter(peers, url, call.len())).await else {
             return Err(Error::unavailable(format!(
                 "the link to {url} is too slow for the appends that wait for it"
             )));
@@ -87,9 +90,13 @@ impl Forwards {
         let mut reply = peers.forward(url, call, on_its_way);
         tokio::select! {
             biased;
-            reply = &mut reply => return reply,
-            _ = arrival => drop(passage),
+            reply = &mut reply => {
+                passage.has_arrived = reply.is_ok();
+                return reply;
+            }
+            _ = arrival => passage.has_arrived = true,
         }
+        drop(passage);
         reply.await
     }
 
@@ -110,7 +117,7 @@ impl Queue {
             if asked.elapsed() > WAIT_AFTER_SLOW && self.state.lock().was_slow() {
                 return None;
             } else if self.state.lock().admit(bytes) {
-                return Some(Passage { queue: self, bytes, began: Instant::now() });
+                return Some(Passage { queue: self, bytes, began: Instant::now(), has_arrived: false });
             }
             let due = self.state.lock().next_sample.unwrap_or(asked).max(asked + SAMPLE_AFTER);
             tokio::select! {
@@ -121,15 +128,20 @@ impl Queue {
         }
     }
 
-    /// It gets the share of the link that one more batch would. Every release answers at once that it cannot read it.
+    /// It is a fixed part of all the bytes on their way, since a few packets pass a full link as fast as a free one.
+    /// It goes over as many connections as they do. Every release answers at once that it cannot read it.
     async fn sample(&self, peers: &dyn Peers, url: &str, waiting: usize) {
-        let (on_their_way, batch) = {
+        let (on_their_way, batches) = {
             let state = self.state.lock();
-            (state.bytes, waiting.max(state.bytes / state.batches.max(1)))
+            (state.bytes, state.batches.clamp(1, MOST_SAMPLE_PARTS))
         };
-        let sample = vec![0; (batch / SAMPLES_IN_A_BATCH as usize).max(LARGE_FORWARD_BYTES)];
-        let (began, patience) = (Instant::now(), LONGEST_PASSAGE / SAMPLES_IN_A_BATCH);
-        let is_in_time = matches!(timeout(patience, peers.call(url, sample.into())).await, Ok(Ok(_)));
+        let sampled = |bytes: usize| bytes / BYTES_PER_SAMPLED as usize;
+        let part =
+            Bytes::from(vec![0; sampled(waiting.max(on_their_way / batches)).max(LARGE_FORWARD_BYTES)]);
+        let parts =
+            (0..sampled(on_their_way).div_ceil(part.len()).max(1)).map(|_| peers.call(url, part.clone()));
+        let (began, patience) = (Instant::now(), LONGEST_PASSAGE / BYTES_PER_SAMPLED);
+        let is_in_time = matches!(timeout(patience, try_join_all(parts)).await, Ok(Ok(_)));
         let mut state = self.state.lock();
         if is_in_time {
             // Even if the link is full, so many times the bytes would arrive in time.
@@ -161,7 +173,7 @@ impl State {
 impl Drop for Passage<'_> {
     fn drop(&mut self) {
         let (mut state, took) = (self.queue.state.lock(), self.began.elapsed());
-        if took < QUICK {
+        if took < QUICK && self.has_arrived {
             // Never far past what is wanted, since the link may turn slow.
             let do_others_wait = self.queue.turn.try_lock().is_err();
             state.width = if do_others_wait {
@@ -216,6 +228,43 @@ mod tests {
 
         async fn forward(&self, url: &str, call: Bytes, _on_its_way: oneshot::Sender<()>) -> Result<Bytes> {
             if call[0] == 1 { std::future::pending().await } else { self.call(url, call).await }
+        }
+    }
+
+    /// Carries 250 kB/s in turn, and counts the batches that were begun. Those that begin with 1 fail at once.
+    #[derive(Default)]
+    struct Narrow {
+        link: tokio::sync::Mutex<()>,
+        begun: Mutex<usize>,
+    }
+
+    #[async_trait]
+    impl Peers for Narrow {
+        /// Samples pass the batches, as a new connection's first packets do.
+        async fn call(&self, _: &str, sample: Bytes) -> Result<Bytes> {
+            let _turn = self.link.lock().await;
+            sleep(Duration::from_micros(4) * sample.len() as u32).await;
+            Ok(Bytes::new())
+        }
+
+        async fn forward(&self, _: &str, call: Bytes, _on_its_way: oneshot::Sender<()>) -> Result<Bytes> {
+            if call[0] == 1 {
+                sleep(Duration::from_millis(1)).await;
+                return Err(Error::unavailable("reset"));
+            }
+            *self.begun.lock() += 1;
+            std::future::pending().await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_samples_nor_failures_begin_more_than_the_link_carries_in_time() {
+        for failing in [0, 300] {
+            let (forwards, link) = (Forwards::default(), Narrow::default());
+            let send = |at| forwards.send(&link, "owner", vec![u8::from(at < failing); 100_000].into());
+            assert!(timeout(Duration::from_secs(9), join_all((0..failing + 300).map(send))).await.is_err());
+            let begun = *link.begun.lock();
+            assert!((2..=30).contains(&begun), "{begun}");
         }
     }
 

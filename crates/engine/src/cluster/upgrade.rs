@@ -79,7 +79,8 @@ pub async fn wait_for_old_query_nodes(
     if role == Role::Query {
         return Ok(());
     }
-    let store = Store::new(environment.store.clone(), Runtime::new(environment), settings, role);
+    let store =
+        Store::new(environment.store.clone(), environment.stripes, Runtime::new(environment), settings, role);
     let (peers, first, began) = (&*environment.peers, store.load_roster().await?, Instant::now());
     let members = first.seats.iter().map(|seat| seat.member.clone());
     let (mut old, mut use_this_store) =
@@ -173,8 +174,13 @@ mod tests {
             let peers = Arc::new(OldNode(member.clone(), began + Duration::from_secs(100)));
             let environment = Environment { peers, ..testing::environment(Arc::new(InMemory::new()), 1) };
             let settings = Settings::tiny();
-            let store =
-                Store::new(environment.store.clone(), Runtime::new(&environment), &settings, Role::Query);
+            let store = Store::new(
+                environment.store.clone(),
+                environment.stripes,
+                Runtime::new(&environment),
+                &settings,
+                Role::Query,
+            );
             let seats = vec![Seat { member, is_serving: true, strikes: 0 }];
             let roster = StoredRoster { coordinator: Some(7), seats, ..StoredRoster::default() };
             let roster = store.replace_roster(roster).await.unwrap();

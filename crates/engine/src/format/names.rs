@@ -28,11 +28,20 @@ pub fn stripe_of(key: &Path, stripes: usize) -> usize {
     (xxh3_64(key.as_ref().as_bytes()) % stripes as u64) as usize
 }
 
-/// The name of a node's witness in one of so many stores: the first of `ID`, `ID-1`, `ID-2`… that lies there.
-pub fn witness_in(stripe: usize, stripes: usize, id: u64) -> Path {
-    let others = (1u64..).map(|number| format!("{}-{number}", witness(id)).into());
-    let mut names = [witness(id)].into_iter().chain(others);
+/// The first of `NAME`, `NAME-1`, `NAME-2`… that lies in one of so many stores.
+fn name_in(stripe: usize, stripes: usize, name: Path) -> Path {
+    let others = (1u64..).map(|number| format!("{name}-{number}").into());
+    let mut names = [name.clone()].into_iter().chain(others);
     names.find(|name| stripe_of(name, stripes) == stripe).expect("the names have no end")
+}
+
+pub fn witness_in(stripe: usize, stripes: usize, id: u64) -> Path {
+    name_in(stripe, stripes, witness(id))
+}
+
+/// A key that nothing writes, in the store that holds `key`.
+pub fn absent_beside(key: &Path, stripes: usize) -> Path {
+    name_in(stripe_of(key, stripes), stripes, Path::from_iter([PROBES, "absent"]))
 }
 
 pub fn witness(id: u64) -> Path {

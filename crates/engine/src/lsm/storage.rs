@@ -50,7 +50,8 @@ impl Storage {
     /// `role` sizes the caches, and decides how soon a slow read is copied.
     pub fn new(environment: &Environment, settings: Settings, role: Role) -> Arc<Self> {
         let (runtime, shares) = (Runtime::new(environment), settings.shares(role));
-        let store = Store::new(environment.store.clone(), runtime.clone(), &settings, role);
+        let store =
+            Store::new(environment.store.clone(), environment.stripes, runtime.clone(), &settings, role);
         Arc::new(Storage {
             witness: Witness::new(store.clone(), environment.stripes),
             store,

@@ -160,7 +160,7 @@ mod tests {
     async fn walk(pages: u32, last_page: Duration) -> Result<Walk> {
         let objects = Arc::new(InMemory::new());
         let runtime = Runtime::new(&testing::environment(objects.clone(), 1));
-        let store = Store::new(objects, runtime, &Settings::for_memory(4 << 30), Role::Query);
+        let store = Store::new(objects, 1, runtime, &Settings::for_memory(4 << 30), Role::Query);
         let markers = move || async move {
             for _ in 0..pages {
                 sleep(Duration::from_millis(100)).await;

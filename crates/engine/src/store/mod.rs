@@ -62,6 +62,7 @@ pub struct Store(Arc<Inner>);
 
 struct Inner {
     objects: Arc<dyn ObjectStore>,
+    stripes: usize,
     traffic: Traffic,
     suspects: Suspects,
     /// Set in a command.
@@ -75,9 +76,16 @@ pub struct Fetched {
 }
 
 impl Store {
-    pub fn new(objects: Arc<dyn ObjectStore>, runtime: Runtime, settings: &Settings, role: Role) -> Self {
+    pub fn new(
+        objects: Arc<dyn ObjectStore>,
+        stripes: usize,
+        runtime: Runtime,
+        settings: &Settings,
+        role: Role,
+    ) -> Self {
         Store(Arc::new(Inner {
             objects,
+            stripes,
             traffic: Traffic::new(runtime, settings, role),
             suspects: Suspects::default(),
             floor: OnceLock::new(),
@@ -334,7 +342,10 @@ impl Store {
         trace: &Trace,
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<T> {
-        for _ in 0..READS_BEFORE_DAMAGED {
+        for reads in 1..=READS_BEFORE_DAMAGED {
+            if reads == READS_BEFORE_DAMAGED {
+                self.rule_out_a_gateway(class, path).await?;
+            }
             let traced = trace.clone();
             let attempt = move |store: Store, path| store.get(path, extent, traced.clone());
             let bytes = extent.map_or(0, |extent| extent.len as usize);

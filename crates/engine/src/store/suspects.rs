@@ -1,6 +1,6 @@
-//! Objects that the levels' builders have failed to read, and since when.
+//! Whether an object that fails its reads is damaged.
 //!
-//! A builder passes over damage for good, but it may be only its reads that are garbled. So an object must go on
+//! A builder of the levels passes over damage for good, but it may be only its reads that are garbled. So an object must go on
 //! failing for a while before the builder is told that it is damaged. Until then its jobs fail, and are tried again.
 
 use std::collections::BTreeMap;
@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use object_store::path::Path;
 use parking_lot::Mutex;
-use rootline_protocol::Error;
+use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
-use super::{Class, Store};
+use super::{Class, Request, Store};
+use crate::base::Trace;
 use crate::base::fault::Fault;
+use crate::format::names;
 
 #[derive(Default)]
 pub(super) struct Suspects {
@@ -27,6 +29,18 @@ pub(super) struct Suspects {
 impl Store {
     pub fn doubt_damage_for(&self, patience: Duration) {
         self.0.suspects.patience.get_or_init(|| patience);
+    }
+
+    /// A gateway that is down may answer with a page of its own, and does so also for a key that nothing writes.
+    pub(super) async fn rule_out_a_gateway(&self, class: Class, path: &Path) -> Result<()> {
+        let (absent, request) =
+            (names::absent_beside(path, self.0.stripes), Request { class, bytes: 0, written: None });
+        match self.transfer(&absent, request, |store, path| store.get(path, None, Trace::default())).await? {
+            None => Ok(()),
+            Some(_) => {
+                Err(Error::unavailable(format!("something in front of the object store answers for {path}")))
+            }
+        }
     }
 
     /// For an object whose reads have all failed their checksums.

@@ -30,7 +30,7 @@ async fn merged(world: &Arc<World>) -> (Arc<Tree>, Pen) {
 
 #[test]
 fn a_damaged_tree_is_dropped_under_its_writer_and_restored() {
-    let damages: [(usize, Damage); 8] = [
+    let damages: [(usize, Damage); 9] = [
         (0, |world| flip(world, &world.stored(Object::Manifest)[0])),
         (8, |world| flip(world, &world.stored(Object::Manifest)[0])),
         (8, |world| flip(world, &world.stored(Object::Watermark)[0])),
@@ -43,6 +43,10 @@ fn a_damaged_tree_is_dropped_under_its_writer_and_restored() {
         }),
         (8, |world| {
             let key = world.stored(Object::Manifest).remove(0);
+            world.store.bucket.lock().delete(&key);
+        }),
+        (8, |world| {
+            let key = world.stored(Object::Descriptor).remove(0);
             world.store.bucket.lock().delete(&key);
         }),
     ];
