@@ -10,8 +10,6 @@ fence that may land again. ingest/end.rs looks no further back than the slot aft
 Expected: every append that was sent after the failover and acknowledged can be read.
 --control lets the slow write land just before the failover."""
 
-# Open: the slow twin of a fence hides a failover from the new owner
-
 from rig_gateway import *
 
 

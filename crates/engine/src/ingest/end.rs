@@ -60,7 +60,9 @@ impl EndRecorder {
                 return Ok(());
             }
             // The record has gone back, and any slot since may have too, however many of the last have landed again.
-            let first_unrecorded = if stored.epoch == epoch { stored.end } else { epoch.start + 1 };
+            // That holds for those before the fence too.
+            let is_behind = stored.epoch == epoch || stored.end < epoch.start;
+            let first_unrecorded = if is_behind { stored.end } else { epoch.start + 1 };
             if first_unrecorded < slots.start {
                 partition.confirm_slots(first_unrecorded..end, &Trace::default()).await?;
             }

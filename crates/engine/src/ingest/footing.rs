@@ -25,22 +25,13 @@ const MOST_UNSETTLED: usize = 4;
 pub struct Footing {
     sent: Option<Instant>,
     later: VecDeque<(Instant, Attempts)>,
-    /// Of the last slots, newest first.
-    last: VecDeque<Attempts>,
 }
 
 impl Footing {
     /// For a slot that has landed.
     pub fn add(&mut self, sent: Instant, attempts: Attempts) {
-        self.last.truncate(MOST_UNSETTLED);
-        self.last.push_front(attempts.clone());
         self.later.push_back((sent, attempts));
         self.sent();
-    }
-
-    /// How many slots in a row, before the last, may land a second time. To find those proves nothing of the earlier ones.
-    pub fn unsettled_before_last(&self) -> u64 {
-        self.last.iter().skip(1).take_while(|attempts| !attempts.are_settled()).count() as u64
     }
 
     /// When the last slot that counts was sent.

@@ -521,7 +521,7 @@ impl Log {
 
     async fn commit(&self, file: File, number: u64, turn: Turn) -> Result<()> {
         let (partition, trace) = (&self.partition, Trace::default());
-        let first = number.saturating_sub(MOST_STRAYS + self.state.lock().footing.unsettled_before_last());
+        let first = number.saturating_sub(MOST_STRAYS);
         let look = try_join(partition.confirm_log_through(first..number, &trace), self.confirm_new_banks());
         let began = Instant::now();
         let won = if turn == Turn::Busy {

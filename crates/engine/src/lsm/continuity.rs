@@ -3,6 +3,7 @@
 //! A view takes only slots that follow its last [`Epoch`], and only manifests that agree with it. That leaves a
 //! store which has lost the view's last slots and has nothing in their place, so those are looked for again.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -24,23 +25,31 @@ use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileName, stripe_of};
-use crate::store::WITNESSED_AFTER;
+use crate::store::{Attempts, WITNESSED_AFTER};
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
 pub(super) const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// Appends wait for confirmations, so one does not wait for all of the one before.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(15);
+/// In each store, a look reaches back past so many slots that may land a second time.
+const MOST_TWINS: usize = 4;
 
 pub(super) struct Continuity {
     last_slot_checked: Mutex<Option<Instant>>,
     is_watched: AtomicBool,
     confirmations: Refresher<()>,
+    /// The unmerged slots whose write this node has sent more than once.
+    unsettled: Mutex<BTreeMap<u64, Attempts>>,
 }
 
 impl Default for Continuity {
     fn default() -> Self {
-        let confirmations = Refresher::with_patience(CONFIRMATION_PATIENCE);
-        Continuity { last_slot_checked: Mutex::default(), is_watched: false.into(), confirmations }
+        Continuity {
+            last_slot_checked: Mutex::default(),
+            is_watched: false.into(),
+            confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
+            unsettled: Mutex::default(),
+        }
     }
 }
 
@@ -83,12 +92,40 @@ impl Partition {
     /// in its own. The last of these `slots` stands for none, since it may have landed afterwards.
     pub async fn confirm_log_through(self: &Arc<Self>, slots: Range<u64>, trace: &Trace) -> Result<()> {
         let stores = self.storage.witness.stores();
-        let earlier = (self.known().manifest.floor..slots.end.saturating_sub(1)).rev();
-        let last_in_each =
-            earlier.unique_by(|&number| stripe_of(&self.key.slot(number).path(), stores)).take(stores);
-        let others = last_in_each.filter(|&number| number < slots.start).map(|number| number..number + 1);
+        let standing = self.slots_that_stand_for_all(slots.end.saturating_sub(1));
+        let others =
+            standing.into_iter().filter(|&number| number < slots.start).map(|number| number..number + 1);
         let checks = others.chain([slots.clone()]).map(|slots| self.confirm_slots(slots, trace));
         try_join_all(checks.collect_vec()).await.map(drop)
+    }
+
+    /// Of those before `end`: in each store, the last slots back to one that cannot land a second time. To find one that
+    /// can proves nothing of the earlier ones.
+    fn slots_that_stand_for_all(&self, end: u64) -> Vec<u64> {
+        let (stores, last_merged) =
+            (self.storage.witness.stores(), self.known().manifest.floor.saturating_sub(1));
+        let (unsettled, mut wanted) = (self.continuity.unsettled.lock(), vec![MOST_TWINS + 1; stores]);
+        let mut standing = Vec::new();
+        for number in (last_merged..end).rev() {
+            let in_store = &mut wanted[stripe_of(&self.key.slot(number).path(), stores)];
+            if *in_store > 0 {
+                standing.push(number);
+                let may_land_again = unsettled.get(&number).is_some_and(|attempts| !attempts.are_settled());
+                *in_store = if may_land_again { *in_store - 1 } else { 0 };
+            }
+            if wanted.iter().all(|&in_store| in_store == 0) {
+                break;
+            }
+        }
+        standing
+    }
+
+    /// For a slot that this node has won, be it a commit or a fence.
+    pub(super) fn note_attempts(&self, number: u64, attempts: &Attempts) {
+        let floor = self.known().manifest.floor;
+        let mut unsettled = self.continuity.unsettled.lock();
+        unsettled.insert(number, attempts.clone());
+        unsettled.retain(|&number, attempts| number >= floor && !attempts.are_settled());
     }
 
     /// Succeeds if the store has kept all of the view. Strays may be there although the slots before them are not.

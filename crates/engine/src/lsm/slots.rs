@@ -130,6 +130,7 @@ impl Partition {
             mode = PutMode::Update(other.version);
         }
         let (nonce, bytes) = (file.prelude.nonce, file.bytes.len() as u64);
+        self.note_attempts(number, attempts);
         let memory = self.storage.whole_slots.as_ref().and_then(|budget| budget.try_reserve(bytes));
         let whole = memory.map(|memory| (file.bytes, memory));
         self.install_slot(&Arc::new(Slot { header, nonce, index: Arc::new(file.index), bytes, whole }));

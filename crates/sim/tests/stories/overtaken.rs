@@ -489,6 +489,63 @@ fn slots_that_land_twice_hide_no_failover_from_their_owner() {
     }
 }
 
+/// The copy lacks the last slot before the fence. The fence lands there a second time, and the first commit with it. If
+/// the old owner has not recorded that slot, the copy has the same record of the log's end, and takes the next.
+#[test]
+fn a_fence_that_lands_twice_hides_no_failover_from_the_new_owner() {
+    for is_recorded in [true, false] {
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            let key = world.stored(Object::LogEnd).remove(0);
+            let records = || world.store.bucket.lock().get(&key).unwrap().1;
+            let (copy, recorded) = (Backup::of(&tree), records());
+            if !is_recorded {
+                let record = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LogEnd));
+                pen.attempt("ingest-0", 1);
+                record.sprung().await;
+                cluster.kill("ingest-0");
+                record.release();
+            } else {
+                pen.write(1).await;
+                cluster.kill("ingest-0");
+            }
+            let twin = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Slot));
+            let (seen, before) = (world.clone(), fences(&world));
+            let held = hold(&world, "ingest-0", move |request| {
+                let object = if is_recorded { Object::Slot } else { Object::LogEnd };
+                request.writes(object) && fences(&seen) > before
+            });
+            let late_commit = (!is_recorded).then(|| {
+                let seen = world.clone();
+                world.store.trap_next(Mishap::LandsLate, move |request| {
+                    request.writes(Object::Slot) && fences(&seen) > before
+                })
+            });
+            cluster.restart("ingest-0").await;
+            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
+            let first = async {
+                while held.catches() == 0 {
+                    let _either_way = cluster.call("ingest-0", open).await;
+                    wait(0.1).await;
+                }
+            };
+            tokio::join!(biased; first, async {
+                held.sprung().await;
+                copy.restore_unwitnessed(&tree);
+                late_commit.iter().chain([&twin]).for_each(|trap| trap.release());
+                wait(0.03).await;
+                held.release();
+            });
+            cluster
+                .call("ingest-0", open)
+                .await
+                .expect_err("a commit that came after the failover is acknowledged");
+            assert!(!is_recorded || records() == recorded, "the record covers the hole");
+        });
+    }
+}
+
 /// One record covers two slots. The copy lacks both, and a successor's fence takes the place of the first.
 #[test]
 fn no_slot_is_put_back_behind_another_writers() {
