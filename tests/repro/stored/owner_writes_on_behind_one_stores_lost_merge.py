@@ -10,8 +10,6 @@ merged. It does so only for its own store. The witness misses a loss of under 4 
 Expected: every append that was sent after the loss and acknowledged can be read.
 --control takes both stores back."""
 
-# Open: an owner writes on after one of several stores has lost a merge's file
-
 from rig_store import *
 
 

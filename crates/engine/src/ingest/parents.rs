@@ -201,7 +201,7 @@ pub fn block_of(blocks: &[PackedBlock], id: NodeId) -> Option<&PackedBlock> {
 
 /// Succeeds if the store has all that this node had learned of these partitions.
 async fn confirm_partitions(tree: &Tree, numbers: impl IntoIterator<Item = u16>) -> Result<()> {
-    let confirm = async |number| tree.partition(number).confirm_view(&Trace::default()).await;
+    let confirm = async |number| tree.partition(number).confirm_in_each_store(&Trace::default()).await;
     try_join_all(numbers.into_iter().map(confirm).collect_vec()).await.map(drop)
 }
 

@@ -19,6 +19,7 @@ use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep};
 
 use super::holes::MOST_STRAYS;
+use super::new_files::NewFiles;
 use super::{Partition, View};
 use crate::base::{Refresher, Trace};
 use crate::format::epoch::Epoch;
@@ -38,6 +39,8 @@ pub(super) struct Continuity {
     last_slot_checked: Mutex<Option<Instant>>,
     is_watched: AtomicBool,
     confirmations: Refresher<()>,
+    confirmations_in_each_store: Refresher<()>,
+    pub(super) new_files: NewFiles,
     /// The unmerged slots whose write this node has sent more than once.
     unsettled: Mutex<BTreeMap<u64, Attempts>>,
 }
@@ -48,6 +51,8 @@ impl Default for Continuity {
             last_slot_checked: Mutex::default(),
             is_watched: false.into(),
             confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
+            confirmations_in_each_store: Refresher::with_patience(CONFIRMATION_PATIENCE),
+            new_files: NewFiles::default(),
             unsettled: Mutex::default(),
         }
     }
@@ -89,14 +94,17 @@ impl Partition {
     }
 
     /// The same for all earlier slots too. Of several stores each may go back alone, so a slot stands only for those
-    /// in its own. The last of these `slots` stands for none, since it may have landed afterwards.
+    /// in its own, and a manifest for no file in another. The last of these `slots` stands for none, since it may have
+    /// landed afterwards.
     pub async fn confirm_log_through(self: &Arc<Self>, slots: Range<u64>, trace: &Trace) -> Result<()> {
         let stores = self.storage.witness.stores();
         let standing = self.slots_that_stand_for_all(slots.end.saturating_sub(1));
         let others =
             standing.into_iter().filter(|&number| number < slots.start).map(|number| number..number + 1);
         let checks = others.chain([slots.clone()]).map(|slots| self.confirm_slots(slots, trace));
-        try_join_all(checks.collect_vec()).await.map(drop)
+        let merged =
+            async { if stores > 1 { Box::pin(self.confirm_new_files(&trace.fork())).await } else { Ok(()) } };
+        try_join(try_join_all(checks.collect_vec()), merged).await.map(drop)
     }
 
     /// Of those before `end`: in each store, the last slots back to one that cannot land a second time. To find one that
@@ -126,6 +134,21 @@ impl Partition {
         let mut unsettled = self.continuity.unsettled.lock();
         unsettled.insert(number, attempts.clone());
         unsettled.retain(|&number, attempts| number >= floor && !attempts.are_settled());
+    }
+
+    /// For a node that takes a parent of this partition from its cache.
+    pub async fn confirm_in_each_store(self: &Arc<Self>, trace: &Trace) -> Result<()> {
+        if self.storage.witness.stores() == 1 {
+            return self.confirm_view(trace).await;
+        }
+        let confirm = |trace| {
+            let partition = self.clone();
+            async move {
+                let end = partition.known().end();
+                Ok(partition.confirm_log_through(end.saturating_sub(MOST_STRAYS + 1)..end, &trace).await?)
+            }
+        };
+        self.continuity.confirmations_in_each_store.fresh(&self.storage.runtime, trace, confirm).await
     }
 
     /// Succeeds if the store has kept all of the view. Strays may be there although the slots before them are not.

@@ -177,6 +177,9 @@ impl Partition {
 
     fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
         let mut state = self.state.lock();
+        if state.manifest_read.is_none() && self.storage.witness.stores() > 1 {
+            self.continuity.new_files.begin_with(&manifest);
+        }
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
             let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };

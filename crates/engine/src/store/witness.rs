@@ -19,7 +19,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Store;
 use crate::base::fault::Fault;
@@ -31,6 +31,8 @@ use crate::format::roster::StoredRoster;
 
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
 const INTERVAL: Duration = Duration::from_secs(4);
+/// The same while something waits for the count to cover it.
+const HURRIED_INTERVAL: Duration = Duration::from_millis(250);
 /// What a node has learned this long ago is older than its last count.
 pub const WITNESSED_AFTER: Duration = INTERVAL.saturating_add(Duration::from_secs(1));
 /// A node goes on learning from the store for about this long after it last asked for a confirmation.
@@ -52,6 +54,7 @@ pub struct Witness {
     confirmed: Mutex<Instant>,
     used: Mutex<Instant>,
     in_use: Notify,
+    hurried: Notify,
     reads: Refresher<()>,
     /// The version and the coordinator of the newest roster that this node knows.
     roster: Mutex<Option<(u64, Option<u64>)>>,
@@ -74,6 +77,7 @@ impl Witness {
             confirmed: Instant::now().into(),
             used: Instant::now().into(),
             in_use: Notify::new(),
+            hurried: Notify::new(),
             reads: Refresher::default(),
             roster: Mutex::default(),
             was_deleted: false.into(),
@@ -114,6 +118,11 @@ impl Witness {
             return Ok(());
         }
         self.check(&self.paths[names::stripe_of(object, self.paths.len())], written, Trace::default()).await
+    }
+
+    /// Has the next raise come early.
+    pub fn hurry(&self) {
+        self.hurried.notify_one();
     }
 
     pub fn note_roster(&self, roster: &StoredRoster) {
@@ -171,7 +180,10 @@ impl Witness {
                 if failures == 0 && is_last || self.store.runtime().unless_stopped().is_err() {
                     break;
                 }
-                sleep(INTERVAL).await;
+                let raised = Instant::now();
+                if timeout(INTERVAL, self.hurried.notified()).await.is_ok() {
+                    sleep_until(raised + if failures == 0 { HURRIED_INTERVAL } else { INTERVAL }).await;
+                }
             }
         }
     }

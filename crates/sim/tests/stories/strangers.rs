@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rootline_engine::{Environment, Node, VerifyOptions, stripe_of};
+use rootline_engine::{Environment, Node, Settings, VerifyOptions, stripe_of};
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
@@ -190,4 +190,75 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
         empty_stripe(&world, stripe_of(&next.into(), STRIPES));
         assert!(tree.append("ingest-0", pen.number(1)).await.is_err());
     });
+}
+
+/// The store of a merge's file goes back to just before the upload, and that of the manifest does not. The owner has
+/// the parent in its cache, whether the child is of the same partition or of another.
+#[test]
+fn no_child_is_acknowledged_once_one_store_has_lost_the_merge_of_its_parent() {
+    for partition in [1, 0] {
+        stories(0..8, |world| async move {
+            let (cluster, tree, mut pen) = scene_before_a_merge(&world, partition).await;
+            let upload = hold(&world, "compact-0", |request| request.writes(Object::Data));
+            cluster.add(Role::Compact).await;
+            upload.sprung().await;
+            wait(0.2).await;
+            let copy = copy_of(&world);
+            upload.release();
+            wait(0.5).await;
+            let [lost, spared] = [Object::Data, Object::Manifest]
+                .map(|object| stripe_of(&world.stored(object).pop().unwrap().into(), STRIPES));
+            if lost == spared {
+                return;
+            }
+            *cluster.excuses_corrupt.lock() = true;
+            take_stripe_back(&world, lost, &copy);
+            let ids = pen.number(1);
+            let batch = tree.model.lock().batch(ids);
+            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+            cluster.call("ingest-0", append).await.expect_err("a child of a lost node is acknowledged");
+        });
+    }
+}
+
+/// Files are replaced and collected with no grace, while the owner looks for them.
+#[test]
+fn merges_in_several_stores_stop_nobody() {
+    story(|world| async move {
+        *world.store.stripes.lock() = Some(STRIPES);
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        for _ in 0..100 {
+            pen.write(3).await;
+        }
+        assert_intact(&tree).await;
+    });
+}
+
+/// With a pen in this `partition`, whose next node is a child of the last in partition 1.
+async fn scene_before_a_merge(world: &Arc<World>, partition: u64) -> (Arc<Cluster>, Arc<Tree>, Pen) {
+    *world.store.stripes.lock() = Some(STRIPES);
+    let (cluster, tree) = scene_with(world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+    cluster.excuses_stops.store(true, Ordering::Relaxed);
+    tree.grow_to(2).await;
+    let (mut pen, mut other) = (pen_in(&tree, partition).await, pen_in(&tree, 1).await);
+    pen.tip = Some(other.write(5).await);
+    (cluster, tree, pen)
+}
+
+/// Spares the roster too.
+fn take_stripe_back(world: &World, stripe: usize, copy: &Bucket) {
+    let now = copy_of(world);
+    for key in
+        now.keys().filter(|key| stripe_of(&(*key).into(), STRIPES) == stripe && *key != "members/roster")
+    {
+        let mut bucket = world.store.bucket.lock();
+        match copy.get(key) {
+            Ok((_, bytes)) if bytes == now.get(key).unwrap().1 => {}
+            Ok((_, bytes)) => {
+                drop(bucket.put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap())
+            }
+            Err(_) => bucket.delete(key),
+        }
+    }
 }
