@@ -7,6 +7,8 @@ unless it could prove a hole. Now it is a hole unless something proves a stray:
 - the writer's witness is in the store with a lower count than the slot's voucher. A witness that is gone proves nothing, or
 - the writer's own record of the log's end stops short of the gap. Acknowledgements wait for that record, so nothing from the gap on had one.
 
+The record itself is a stray only by the witness, since [a write can land in a hole](bug-fence-takes-a-lost-slots-place.md) and begin another epoch there.
+
 Strays have also become rarer: any commit whose write has failed looks at the log before it is sent again, and a restore nearly always fails a request.
 
 ## Why an acknowledgement takes two writes

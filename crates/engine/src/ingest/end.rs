@@ -26,12 +26,14 @@ const FRESH_FOR: Duration = Duration::from_millis(400);
 pub struct EndRecorder {
     partition: Arc<Partition>,
     epoch: Epoch,
-    written: Option<Held<LogEnd>>,
+    held: Option<Held<LogEnd>>,
 }
 
 impl EndRecorder {
-    pub fn new(partition: Arc<Partition>, epoch: Epoch) -> Self {
-        EndRecorder { partition, epoch, written: None }
+    /// Fails if the fence has taken a lost slot's place. This read of the record also serves its first write.
+    pub async fn after_fence(partition: Arc<Partition>, epoch: Epoch) -> Result<Self> {
+        let held = Some(partition.confirm_by_stored_record().await?);
+        Ok(EndRecorder { partition, epoch, held })
     }
 
     /// Succeeds once the record covers these `slots`, which follow those of the call before. The last was `seen` in the store.
@@ -41,8 +43,8 @@ impl EndRecorder {
         let look = || confirm(partition.clone(), epoch, end);
         for attempt in 0..ATTEMPTS {
             storage.runtime.unless_stopped()?;
-            let mut held = match self.written.take() {
-                Some(written) => written,
+            let mut held = match self.held.take() {
+                Some(held) => held,
                 None => storage.store.hold(&path).await?,
             };
             let stored = held.record.clone();
@@ -51,6 +53,10 @@ impl EndRecorder {
             }
             if stored.epoch.follows == epoch.id && stored.epoch.start < end {
                 return Err(Error::unavailable("the log has gone on without this owner"));
+            }
+            // Another owner's record may be all that shows a loss.
+            if stored.epoch != epoch {
+                partition.confirm_by_record(&stored, &Trace::default()).await?;
             }
             // To a replaced owner, a successor's record may look like a stray.
             let is_replaced = partition.known().epoch() != epoch;
@@ -65,8 +71,8 @@ impl EndRecorder {
                 partition.confirm_slots(first_unrecorded..end, &Trace::default()).await?;
             }
             held.record = LogEnd { version: stored.version, end, epoch, voucher: storage.witness.voucher() };
-            self.written = storage.store.offer_record(&path, held, attempts, look).await?;
-            if self.written.is_some() {
+            self.held = storage.store.offer_record(&path, held, attempts, look).await?;
+            if self.held.is_some() {
                 return Ok(());
             }
         }

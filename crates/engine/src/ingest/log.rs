@@ -174,12 +174,13 @@ impl Entries {
 
 impl Log {
     /// The tree had so many `banks` before the fence.
-    pub fn after_fence(
+    pub async fn after_fence(
         partition: Arc<Partition>,
         epoch: Epoch,
         banks: usize,
         nudger: Arc<Nudger>,
-    ) -> Arc<Self> {
+    ) -> Result<Arc<Self>> {
+        let recorder = EndRecorder::after_fence(partition.clone(), epoch).await?;
         let state = State {
             last: epoch.start,
             last_began: Instant::now(),
@@ -191,7 +192,7 @@ impl Log {
             waiting: VecDeque::new(),
             writing: false,
             unrecorded: Vec::new(),
-            recorder: Some(EndRecorder::new(partition.clone(), epoch)),
+            recorder: Some(recorder),
             recorded: 0,
             kept: Kept::default(),
             is_confirming: false,
@@ -199,7 +200,7 @@ impl Log {
         };
         let recent = RecentSlots::after(partition.clone(), epoch.start);
         let (filled, landed) = (Notify::new(), Notify::new());
-        Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled, landed })
+        Ok(Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled, landed }))
     }
 
     pub fn has_failed(&self) -> bool {

@@ -71,9 +71,9 @@ impl Owner {
         if view.is_closed() {
             return Err(unknown_tree(&tree.name));
         }
+        let log = Log::after_fence(partition.clone(), epoch, banks, nudger).await?;
         tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, slot = epoch.start, "took a partition over");
-        let log = Log::after_fence(partition.clone(), epoch, banks, nudger);
         let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
         Ok(Owner {
             tree,

@@ -21,6 +21,7 @@ fn a_log_with_entries_has_exactly_one_writer() {
         let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
         let (_, epoch) = fence(&tree, 0, SlotKind::Fence).await.unwrap();
         let log = Log::after_fence(tree.partition(0), epoch, tree.bank_count(), Nudger::new(outbox, tree, 0));
+        let log = log.await.unwrap();
         on_two_threads(|| {
             let log = log.clone();
             async move {

@@ -10,7 +10,11 @@
 //! Readers pass strays over, and writers replace them. Any other slot past the end makes the log `corrupt`, until
 //! the missing ones are put back or an operator has it set aside.
 //!
-//! No slot follows the last ones, so there the [`LogEnd`] shows a hole, unless it is a stray by the first two rules.
+//! No slot follows the last ones, so there the [`LogEnd`] shows a hole, unless its writer's witness shows it to be a stray.
+//!
+//! A write that was on its way can also land *in* a hole: a contender's fence in an acknowledged slot's place, or a
+//! replaced owner's commit in a fence's. The log then seems to have left the true slots' epoch, and only the record
+//! says otherwise. So a log that departs from its record is `corrupt` too, and nothing is built on it.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -26,8 +30,10 @@ use super::{Partition, View};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::epoch::Epoch;
-use crate::format::file::{File, Index, SlotHeader, SlotKind, Voucher};
+use crate::format::file::{File, Index, SlotHeader, SlotKind};
 use crate::format::log_end::LogEnd;
+use crate::format::manifest::Manifest;
+use crate::store::Held;
 
 /// The write that a restore overtakes, and the next, beside which its writer looks for the slots before.
 pub const MOST_STRAYS: u64 = 2;
@@ -41,16 +47,51 @@ impl Partition {
     }
 
     pub async fn prove_even_if_closed(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
-        let (mut view, mut end, reached) = self.find_end(|beside| self.reached(beside), trace).await?;
+        let (mut view, mut end, (reached, record)) =
+            self.find_end(|beside| self.reached(beside), trace).await?;
         // Not the view's end: another reading may have passed a hole that was filled, and be short of the log's end.
         if reached > end {
             // The slots between may have been written since the end was found.
             (view, end, _) = self.find_end(|_| ready(Ok(0)), trace).await?;
-            if reached > end && !view.is_closed() {
-                return Err(self.hole_at(end));
-            }
+        }
+        self.check_departure(&view, &record, trace).await?;
+        if reached > end && !view.is_closed() {
+            return Err(self.hole_at(end));
         }
         Ok(view)
+    }
+
+    /// Fails if a slot of the view may have taken a lost one's place, by this `record` of the log's end.
+    pub async fn confirm_by_record(self: &Arc<Self>, record: &LogEnd, trace: &Trace) -> Result<()> {
+        if self.known().agrees_with(record) {
+            return Ok(());
+        }
+        self.prove_even_if_closed(trace).await.map(drop)
+    }
+
+    /// The same by the stored one, which it returns. One that is damaged says nothing.
+    pub async fn confirm_by_stored_record(self: &Arc<Self>) -> Result<Held<LogEnd>> {
+        let held = self.storage.store.hold(&self.key.log_end()).await?;
+        self.confirm_by_record(&held.record, &Trace::default()).await.map(|()| held)
+    }
+
+    async fn check_departure(self: &Arc<Self>, view: &View, record: &LogEnd, trace: &Trace) -> Result<()> {
+        if view.is_closed()
+            || view.departure_from(record).is_none()
+            || self.is_stray_record(record, trace).await?
+        {
+            return Ok(());
+        }
+        // The view may be of a lost history, or end in a fence that has refilled a collected slot.
+        self.confirm_end(trace).await?;
+        let view = view.under(Manifest::clone(&self.known().manifest));
+        match view.departure_from(record).filter(|_| !view.is_closed()) {
+            Some(number) => Err(self.lost_slot(format!(
+                "{} is missing, and another write has taken its place",
+                self.key.slot(number).path()
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// For a merge, which loses nothing by stopping at a hole.
@@ -68,7 +109,7 @@ impl Partition {
     ///
     /// The log uses their keys again, so a late delete could destroy a later slot. A void replaces each instead.
     pub async fn set_strays_aside(self: &Arc<Self>, trace: &Trace) -> Result<Vec<String>> {
-        let (doubtful, recorded) = self.past_the_view(MOST_STRAYS as usize + 1, trace).await?;
+        let (doubtful, recorded, _) = self.past_the_view(MOST_STRAYS as usize + 1, trace).await?;
         let store = &self.storage.store;
         // Before the end is found: another repair may have let the log go on into these keys.
         let examine = async |&number| store.examine(&self.key.slot(number).path(), Some).await;
@@ -116,29 +157,33 @@ impl Partition {
     }
 
     pub fn hole_at(&self, number: u64) -> Error {
+        self.lost_slot(Fault::Missing(self.key.slot(number).path().into()).to_string())
+    }
+
+    fn lost_slot(&self, problem: String) -> Error {
         Code::Corrupt.error(format!(
-            "{}. Put it back. To give up the appends from there on, as after a restore, delete {} and run \
+            "{problem}. Put it back. To give up the appends from there on, as after a restore, delete {} and run \
              `rootline verify --repair`",
-            Fault::Missing(self.key.slot(number).path().into()),
             self.key.log_end()
         ))
     }
 
     /// An end that the log has surely reached, if the store shows one past the view. Otherwise a lower number.
-    async fn reached(self: &Arc<Self>, trace: Trace) -> Result<u64> {
+    /// Also the record of the end.
+    async fn reached(self: &Arc<Self>, trace: Trace) -> Result<(u64, LogEnd)> {
         let list = |trace: Trace| {
             let partition = self.clone();
             async move {
-                let (later, recorded) = partition.past_the_view(1, &trace).await?;
-                Ok(later.first().map_or(0, |first| first + 1).max(recorded))
+                let (later, recorded, record) = partition.past_the_view(1, &trace).await?;
+                Ok((later.first().map_or(0, |first| first + 1).max(recorded), record))
             }
         };
         self.log_listings.fresh(&self.storage.runtime, &trace, list).await
     }
 
-    /// The first slots past the view that are not shown to be strays and do not simply continue it; and the recorded
-    /// end, or 0.
-    async fn past_the_view(&self, most: usize, trace: &Trace) -> Outcome<(Vec<u64>, u64)> {
+    /// The first slots past the view that are not shown to be strays and do not simply continue it; the recorded
+    /// end, or 0; and its record.
+    async fn past_the_view(&self, most: usize, trace: &Trace) -> Outcome<(Vec<u64>, u64, LogEnd)> {
         let (view, path, mut doubtful) = (self.known(), self.key.log_end(), Vec::new());
         let (own, beside) = (trace.fork(), trace.fork());
         let list = self.list_slots_from(view.end(), LISTED_SLOTS, &own);
@@ -163,35 +208,26 @@ impl Partition {
                 };
                 doubtful.extend(is_doubtful.then_some(number));
                 if doubtful.len() == most {
-                    return Ok((doubtful, recorded));
+                    return Ok((doubtful, recorded, record));
                 }
             }
-            let Some(last) = listed.get(LISTED_SLOTS - 1) else { return Ok((doubtful, recorded)) };
+            let Some(last) = listed.get(LISTED_SLOTS - 1) else { return Ok((doubtful, recorded, record)) };
             listed = self.list_slots_from(last + 1, LISTED_SLOTS, trace).await?;
         }
     }
 
-    /// For a record that is not behind the view.
+    /// That the log has left its epoch does not show this: what it has left that for may lie in a hole.
     pub async fn is_stray_record(&self, record: &LogEnd, trace: &Trace) -> Result<bool> {
         if record.epoch == self.known().epoch() && record.voucher.witness == self.storage.witness.id {
             return Ok(false);
         }
-        self.is_of_lost_history(record.epoch, Some(record.voucher), trace).await
+        self.storage.witness.refutes(record.voucher, trace).await
     }
 
     /// For a slot that does not follow the view.
     pub(super) async fn is_stray(&self, slot: &SlotHeader, trace: &Trace) -> Result<bool> {
-        Ok(slot.kind == SlotKind::Void || self.is_of_lost_history(slot.epoch, slot.voucher, trace).await?)
-    }
-
-    async fn is_of_lost_history(
-        &self,
-        epoch: Epoch,
-        voucher: Option<Voucher>,
-        trace: &Trace,
-    ) -> Result<bool> {
-        match voucher {
-            _ if self.known().has_left(epoch) => Ok(true),
+        match slot.voucher {
+            _ if slot.kind == SlotKind::Void || self.known().has_left(slot.epoch) => Ok(true),
             Some(voucher) => self.storage.witness.refutes(voucher, trace).await,
             None => Ok(false),
         }

@@ -27,7 +27,7 @@ use crate::base::fault::{Fault, Outcome};
 use crate::base::sync::Mutex;
 use crate::base::{Refresher, Trace};
 use crate::format::block::Head;
-
+use crate::format::log_end::LogEnd;
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileName, PartitionKey};
 use crate::lsm::Storage;
@@ -52,7 +52,7 @@ pub struct Partition {
     unwritten: Unwritten,
     log_reads: Refresher<u64>,
     pub(super) continuity: Continuity,
-    pub(super) log_listings: Refresher<u64>,
+    pub(super) log_listings: Refresher<(u64, LogEnd)>,
     pub(super) follower: Follower,
     log_probed: Mutex<Option<Instant>>,
     /// When the last reading that has reached the log's end began.
@@ -130,11 +130,11 @@ impl Partition {
     }
 
     /// A proven view, but for holes; the slot that was found missing; and what `beside` has found after that.
-    pub(super) async fn find_end<F: Future<Output = Result<u64>>>(
+    pub(super) async fn find_end<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         beside: impl Fn(Trace) -> F,
         trace: &Trace,
-    ) -> Result<(Arc<View>, u64, u64)> {
+    ) -> Result<(Arc<View>, u64, T)> {
         loop {
             let end = self.follow_log(trace).await?;
             let ((), reached) = try_join(self.reload_manifest(&trace.fork()), beside(trace.fork())).await?;

@@ -127,6 +127,10 @@ impl Partition {
             if header.kind != SlotKind::Close && !self.is_stray(&other.slot.header, trace).await? {
                 return Ok(false);
             }
+            if header.kind != SlotKind::Close {
+                // It may only look like a stray, behind a write that has taken a lost slot's place.
+                self.confirm_by_stored_record().await?;
+            }
             mode = PutMode::Update(other.version);
         }
         let (nonce, bytes) = (file.prelude.nonce, file.bytes.len() as u64);

@@ -10,6 +10,7 @@ use crate::base::fault::Outcome;
 use crate::base::{Reservation, Trace, id};
 use crate::format::epoch::Epoch;
 use crate::format::file::{Extent, Index, Prelude, SlotHeader, SlotKind};
+use crate::format::log_end::LogEnd;
 use crate::format::manifest::{Manifest, Run, RunFile};
 use crate::format::names::{FileKey, PartitionKey};
 use crate::format::rows::Row;
@@ -79,6 +80,28 @@ impl View {
         let is_rival = own != Epoch::default() && epoch.follows == own.follows;
         let succeeds_own = epoch.follows == own.id && epoch.start >= own.start && epoch != Epoch::default();
         epoch != own && !succeeds_own && (epoch.start <= self.end() || is_rival)
+    }
+
+    /// Whether the view and the `record` are plainly of one log. One that is two takeovers ahead does not say.
+    pub(super) fn agrees_with(&self, &LogEnd { end, epoch, .. }: &LogEnd) -> bool {
+        if end <= self.end() {
+            return self
+                .epoch_before(end)
+                .or(self.manifest.epoch.before(end))
+                .is_none_or(|id| id == epoch.id);
+        }
+        epoch.before(self.end().max(epoch.start)) == Some(self.epoch().id)
+    }
+
+    /// The slot from which the view is not the log that the `record` was written for, if it shows that.
+    pub(super) fn departure_from(&self, record: &LogEnd) -> Option<u64> {
+        let LogEnd { end, epoch, .. } = *record;
+        if self.agrees_with(record) || epoch.start > self.end() && !self.has_left(epoch) {
+            return None;
+        }
+        let mut recorded = self.tail.iter().filter(|slot| (epoch.start..end).contains(&slot.header.number));
+        let first = recorded.find(|slot| slot.header.epoch != epoch).map(|slot| slot.header.number);
+        Some(first.unwrap_or(end.min(self.end()).saturating_sub(1)))
     }
 
     /// Only fences follow it.

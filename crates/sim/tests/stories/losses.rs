@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Role};
 use rootline_sim::layout::Object;
-use rootline_sim::workload::{assert_no_garbage, fall_silent};
-use rootline_sim::world::{Mishap, Request, World};
+use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, read_back};
+use rootline_sim::world::{Mishap, Request, Trap, World};
 use rootline_sim::{Tree, persist};
+use tokio::time::timeout;
 
 use crate::kit::*;
 
@@ -263,7 +265,7 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
             if object == Object::Slot {
                 cluster.restart_all().await;
                 fall_silent(cluster).await;
-                rootline_sim::workload::read_back(&tree).await;
+                read_back(&tree).await;
                 assert!(cluster.verify("main").await.unwrap().problems[0].contains(&lost.key));
                 assert!(cluster.repair("main").await.unwrap().repairs[0].contains(&lost.key));
             }
@@ -364,5 +366,125 @@ fn a_commit_in_a_lost_fences_place_is_not_merged_before_the_fence_is_put_back() 
         wait(5.0).await;
         let path = tree.path("query-0", leaf).await.map(drop);
         assert!(path.is_ok(), "the fence is back, and the log still ends there: {path:?}");
+    });
+}
+
+/// The pen goes on writing to its owner, whose rival's fence is held on its way to the next slot.
+async fn contend(world: &Arc<World>) -> (Arc<Tree>, Pen, [Trap; 2]) {
+    let (cluster, tree) = scene(world, [2, 1, 0]).await;
+    let mut pen = Pen::start(&tree, 5).await;
+    let rival = rival_of(&pen.owner);
+    let fence = hold(world, &rival, |request| request.writes(Object::Slot));
+    let dark = keep_in_the_dark(world, &pen.owner);
+    let contender = cluster.clone();
+    world.spawn(async move {
+        loop {
+            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
+            if contender.call(&rival, open).await.is_err_and(|error| error.code == Code::Corrupt) {
+                break;
+            }
+            wait(0.1).await;
+        }
+    });
+    fence.sprung().await;
+    pen.via = pen.owner.clone();
+    cluster.excuses_stops.store(true, Relaxed);
+    *cluster.excuses_corrupt.lock() = true;
+    (tree, pen, [fence, dark])
+}
+
+/// The owner's later slots look like strays behind that fence.
+#[test]
+fn a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged() {
+    for later_slots in [0, 2] {
+        story(|world| async move {
+            let (tree, mut pen, [fence, dark]) = contend(&world).await;
+            let cluster = &tree.cluster;
+            for _ in 0..=later_slots {
+                pen.write(1).await;
+            }
+            cluster.kill(&pen.owner);
+            dark.release();
+            let lost = Lost::at(&world, world.commits().into_iter().nth_back(later_slots).unwrap());
+            let commits = || Vec::from_iter(world.commits().iter().map(|slot| world.inspect(slot)));
+            let before = commits();
+            fence.release();
+            wait(3.0).await;
+            assert!(commits() == before, "a slot was written behind the fence");
+            let refusal = tree.describe("query-0").await.unwrap_err();
+            assert!(refusal.code == Code::Corrupt && refusal.message.contains(&lost.key), "{refusal}");
+            assert!(cluster.repair("main").await.unwrap().problems[0].contains(&lost.key));
+
+            lost.put_back(&world);
+            cluster.restart_all().await;
+            tree.path("query-0", pen.leaf()).await.unwrap();
+            Pen::start(&tree, 5).await;
+            read_back(&tree).await;
+            assert_verified(&tree).await;
+        });
+    }
+}
+
+/// The slot's record lands only after the contender has taken over.
+#[test]
+fn a_new_owner_keeps_the_record_of_the_slot_whose_place_its_fence_has_taken() {
+    story(|world| async move {
+        let (tree, mut pen, [fence, _]) = contend(&world).await;
+        let (owner, seen) = (pen.owner.clone(), world.clone());
+        let record = hold(&world, &owner, |request| request.writes(Object::LogEnd));
+        let append = pen.attempt(&owner, 1);
+        record.sprung().await;
+        let lost = Lost::at(&world, world.commits().pop().unwrap());
+        let key = lost.key.clone();
+        let commit = hold(&world, &rival_of(&owner), move |request| {
+            request.writes(Object::Slot) && request.key.as_ref() != key && exists(&seen, &key)
+        });
+        fence.release();
+        commit.sprung().await;
+        record.release();
+        timeout(Duration::from_secs(5), append).await.unwrap().unwrap().unwrap();
+        tree.cluster.kill(&owner);
+        commit.release();
+        wait(3.0).await;
+        let problems = tree.cluster.verify("main").await.unwrap().problems;
+        assert!(problems.iter().any(|problem| problem.contains(&lost.key)), "the loss does not show");
+    });
+}
+
+/// The next slot is another fence, so that all behind the commit looks like strays.
+#[test]
+fn a_commit_in_the_place_of_the_first_of_two_fences_hides_no_loss() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        pen.attempt("ingest-0", 5);
+        let slot = commit.sprung().await.key.to_string();
+        cluster.kill("ingest-0");
+        let key = slot.clone();
+        let next = hold(&world, "ingest-1", move |request| {
+            request.writes(Object::Slot) && request.key.as_ref() != key
+        });
+        cluster.add(Role::Ingest).await;
+        let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
+        while next.catches() == 0 {
+            let _held = timeout(Duration::from_millis(500), cluster.call("ingest-1", open)).await;
+            wait(0.1).await;
+        }
+        cluster.kill("ingest-1");
+        cluster.add(Role::Ingest).await;
+        let leaf = Pen::start(&tree, 5).await.leaf();
+
+        cluster.excuses_stops.store(true, Relaxed);
+        *cluster.excuses_corrupt.lock() = true;
+        let lost = Lost::at(&world, slot);
+        commit.release();
+        wait(1.0).await;
+        cluster.restart_all().await;
+        let refusal = tree.path("query-0", leaf).await.map(drop).unwrap_err();
+        assert!(refusal.code == Code::Corrupt && refusal.message.contains(&lost.key), "{refusal}");
+        lost.put_back(&world);
+        cluster.restart_all().await;
+        tree.path("query-0", leaf).await.unwrap();
     });
 }

@@ -614,7 +614,6 @@ fn a_failover_by_a_moment_under_forking_writers_can_always_be_mended() {
 
 /// The owner wins the slot and acknowledges it. Something deletes it, and then the contender's fence arrives.
 #[test]
-#[should_panic(expected = "the loss does not show")] // A known issue.
 fn a_fence_that_lands_in_a_lost_slots_place_hides_no_loss() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [2, 1, 0]).await;
