@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, NodeId, Result};
@@ -107,7 +107,15 @@ pub async fn merge(
     };
 
     let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
-    let read_slots = try_join_all(slots.iter().map(|slot| view.whole_slot_source(&storage, slot))).await?;
+    let read_slots = try_join_all(slots.iter().map(|slot| view.whole_slot_source(&storage, slot)));
+    // Once the floor has passed a slot that has taken a lost one's place, the lost one cannot be put back.
+    let confirm = async {
+        if runs.is_empty() {
+            tree.partition(view.key.number).confirm_by_stored_record().await?;
+        }
+        Ok(())
+    };
+    let (read_slots, ()) = try_join(read_slots, confirm).await?;
     let from_slots = slots.iter().zip(read_slots);
     let from_slots = from_slots.map(|(slot, read)| (vec![read], slot.index.sum, [slot.header.written_ms; 2]));
     let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();

@@ -341,7 +341,6 @@ fn a_tree_is_swept_when_its_lost_or_damaged_descriptor_is_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "the fence is back, and the log still ends there")] // A known issue.
 fn a_commit_in_a_lost_fences_place_is_not_merged_before_the_fence_is_put_back() {
     stories(0..1, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 0]).await;
@@ -411,6 +410,8 @@ fn a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged() {
             fence.release();
             wait(3.0).await;
             assert!(commits() == before, "a slot was written behind the fence");
+            cluster.add(Role::Compact).await;
+            wait(30.0).await;
             let refusal = tree.describe("query-0").await.unwrap_err();
             assert!(refusal.code == Code::Corrupt && refusal.message.contains(&lost.key), "{refusal}");
             assert!(cluster.repair("main").await.unwrap().problems[0].contains(&lost.key));
