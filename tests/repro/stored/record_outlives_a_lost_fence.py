@@ -4,12 +4,10 @@ arrives there. The owner lives on, no request fails and no parent is lost, but t
 Promises: R12; docs/promises.md, "The owner keeps each slot until a look after its record has found it. Otherwise it puts the slot back and stops, unless
 a later slot that it has sent has lost a parent". "What is not promised" excepts such a record only if its writer ends or a parent is lost.
 
-Cause: ingest/put_back.rs, `without_a_gap`, puts nothing back behind a slot that the owner has not kept, and ingest/log.rs does not keep the owner's fence.
+Cause: ingest/put_back.rs, `without_a_gap`, puts nothing back behind a slot that the owner has not kept, and ingest/log.rs did not keep the owner's fence.
 
 Expected: after a restart of all nodes the tree answers, with or without the last node.
 --control makes the replica after the takeover."""
-
-# Open: A record of a log's end that reaches a replica from before its writer's fence leaves the tree `corrupt` until that record is deleted.
 
 from rig_gateway import *
 

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use super::end::EndRecorder;
 use super::footing::Footing;
 use super::pace::Pace;
-use super::put_back::{Kept, lost_among, without_a_gap};
+use super::put_back::{Kept, lacks_only_fence, lost_among, without_a_gap};
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Reservation, Runtime, Trace};
@@ -83,6 +83,8 @@ impl Commit {
 pub struct Log {
     partition: Arc<Partition>,
     epoch: Epoch,
+    /// When its fence was written.
+    fenced_ms: u64,
     pub nudger: Arc<Nudger>,
     pub recent: RecentSlots,
     state: Mutex<State>,
@@ -180,6 +182,8 @@ impl Log {
         banks: usize,
         nudger: Arc<Nudger>,
     ) -> Result<Arc<Self>> {
+        let fenced_ms = partition.known().slot(epoch.start).map(|fence| fence.header.written_ms);
+        let fenced_ms = fenced_ms.unwrap_or_else(|| partition.storage.runtime.unix_ms());
         let recorder = EndRecorder::after_fence(partition.clone(), epoch).await?;
         let state = State {
             last: epoch.start,
@@ -200,7 +204,16 @@ impl Log {
         };
         let recent = RecentSlots::after(partition.clone(), epoch.start);
         let (filled, landed) = (Notify::new(), Notify::new());
-        Ok(Arc::new(Log { partition, epoch, nudger, recent, state: Mutex::new(state), filled, landed }))
+        Ok(Arc::new(Log {
+            partition,
+            epoch,
+            fenced_ms,
+            nudger,
+            recent,
+            state: Mutex::new(state),
+            filled,
+            landed,
+        }))
     }
 
     pub fn has_failed(&self) -> bool {
@@ -388,12 +401,18 @@ impl Log {
 
     async fn put_back_if_lost(&self, sent: Vec<(u64, Option<Bytes>)>) -> Result<()> {
         let (store, key) = (&self.partition.storage.store, self.partition.key);
-        let lost = lost_among(&self.partition, self.epoch, sent).await?;
+        let mut lost = lost_among(&self.partition, self.epoch, sent).await?;
         let Some(&(first, _)) = lost.first() else { return Ok(()) };
         // This stops the node.
         store.has_lost(&key.slot(first).path());
         let Some(ties) = self.state.lock().kept.ties_after(first) else { return Ok(()) };
         if ties.is_empty() || self.nudger.tree.store_has_parents(&ties).await? {
+            if first == self.epoch.start + 1 && lacks_only_fence(&self.partition, self.epoch).await? {
+                // Only the fence showed that the store has the partition and its banks.
+                self.nudger.tree.clone().confirm().await?;
+                let fence = File::fence(self.epoch, SlotKind::Fence, self.fenced_ms);
+                lost.insert(0, (self.epoch.start, fence.bytes));
+            }
             for (number, bytes) in without_a_gap(&self.partition, self.epoch, lost).await? {
                 store.upload(&key.slot(number).path(), bytes).await?;
             }

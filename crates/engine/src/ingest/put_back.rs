@@ -6,6 +6,8 @@
 //!
 //! Slots that were sent after a lost one may have landed in the copy too, and join the log once the gap is closed. Their
 //! [footing](super::footing) then proves nothing, so their parents are looked for first.
+//!
+//! A copy from before the takeover lacks the fence too. That is put back first, if the copy's log ends where it began.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -109,6 +111,20 @@ pub async fn lost_among(
         absent.retain(|(number, _)| is_recorded(*number) && !manifest.closed);
     }
     Ok(absent)
+}
+
+/// Whether the store lacks the fence of this `epoch`, and has the slot that it follows.
+pub async fn lacks_only_fence(partition: &Partition, epoch: Epoch) -> Result<bool> {
+    let (store, key, trace) = (&partition.storage.store, partition.key, &Trace::default());
+    if store.slot_nonce(&key.slot(epoch.start).path(), trace).await?.is_some() {
+        return Ok(false);
+    }
+    let manifest: Manifest = store.load(&key.manifest(), trace).await?;
+    if manifest.floor >= epoch.start {
+        return Ok(manifest.floor == epoch.start && manifest.epoch.id == epoch.follows);
+    }
+    let before = partition.read_slot(epoch.start - 1, trace).await?;
+    Ok(before.is_some_and(|before| before.slot.header.epoch.id == epoch.follows))
 }
 
 /// Those of the `lost` slots that would follow the store's log. Behind a gap they would hide it, since only a few strays

@@ -368,6 +368,51 @@ fn an_owner_whose_record_a_restore_overtakes_puts_its_slot_back() {
     });
 }
 
+/// The copy is from before the takeover. It may also lack the last slot of the owner before.
+#[test]
+fn an_owner_puts_its_fence_back_too_unless_the_copy_lacks_the_slot_before() {
+    for (compact_nodes, lacks_more) in [(0, false), (1, false), (0, true)] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, compact_nodes]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            wait(10.0).await;
+            let mut copy = Backup::of(&tree);
+            if lacks_more {
+                // The record stays as it is in the copy.
+                let record = hold(&world, "ingest-0", |request| request.writes(Object::LogEnd));
+                pen.attempt("ingest-0", 1);
+                record.sprung().await;
+            }
+            cluster.kill("ingest-0");
+            let owner = cluster.add(Role::Ingest).await;
+            wait_until_presumed_dead().await;
+            if !lacks_more {
+                copy = Backup::of(&tree);
+            }
+            let record = hold(&world, &owner, |request| request.writes(Object::LogEnd));
+            let batch = {
+                let ids = pen.number(2);
+                tree.model.lock().batch(ids)
+            };
+            let (caller, via) = (cluster.clone(), owner.clone());
+            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+            world.spawn(async move { caller.call(&via, append).await });
+            record.sprung().await;
+            copy.restore_unwitnessed(&tree);
+            let slots = world.stored(Object::Slot);
+            record.release();
+            wait(1.0).await;
+            assert!(cluster.has_stopped(&owner));
+            if lacks_more {
+                assert_eq!(world.stored(Object::Slot), slots);
+            } else {
+                let found = cluster.verify("main").await.unwrap();
+                assert_eq!((found.nodes, found.problems), (7, vec![]));
+            }
+        });
+    }
+}
+
 /// The next slot is on its way too, and lands behind the gap. It has a child of a node in another partition.
 #[test]
 fn an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_parent() {
