@@ -100,6 +100,10 @@ impl Forwards {
         reply.await
     }
 
+    pub fn was_slow(&self, url: &str) -> bool {
+        self.0.lock().get(url).is_some_and(|queue| queue.state.lock().was_slow())
+    }
+
     fn queue_to(&self, url: &str) -> Arc<Queue> {
         let mut queues = self.0.lock();
         if !queues.contains_key(url) {

@@ -98,9 +98,17 @@ impl SlotStart {
 /// A change to one partition's log.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Command {
-    Open { partition: u16 },
+    Open {
+        partition: u16,
+    },
     Append(Arc<Batch>),
-    Seal { first_id: NodeId },
+    Seal {
+        first_id: NodeId,
+    },
+    /// Changes nothing. It fails with `sequence_gap` if a batch that begins there would. 0.6.0 cannot read it.
+    AwaitTurn {
+        first_id: NodeId,
+    },
 }
 
 /// There is work in this partition, or (`None`) for the tree as a whole.

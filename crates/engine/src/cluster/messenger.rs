@@ -113,6 +113,11 @@ impl Messenger {
         decode(url, &reply.inspect_err(|_| self.survey_after(SURVEY_TIME, member))?)
     }
 
+    /// Whether a batch has lately been slow on its way to this member.
+    pub fn was_slow(&self, member: &Member) -> bool {
+        self.0.forwards.was_slow(&member.url)
+    }
+
     /// Tests the link itself, so it takes no detour.
     pub(super) async fn ask_directly(
         &self,

@@ -124,6 +124,10 @@ impl Ingest {
                     let owner = self.owner(tree, partition).await?;
                     owner.prove(owner.seal(first_id, &self.parents).boxed().await).await
                 }
+                Command::AwaitTurn { first_id } => {
+                    let owner = self.owner(tree, partition).await?;
+                    owner.prove(owner.await_turn(first_id).boxed().await).await
+                }
             }
         };
         in_time(run).await
@@ -207,7 +211,7 @@ fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {
             return Err(Code::BadRequest.error(format!("the tree has no partition {partition}")));
         }
         Command::Append(ref batch) => batch.first_id,
-        Command::Seal { first_id } => first_id,
+        Command::Seal { first_id } | Command::AwaitTurn { first_id } => first_id,
     };
     tree.known_partition_of(first_id).ok_or_else(|| owner::unopened(first_id))
 }

@@ -152,6 +152,11 @@ impl Owner {
         self.go_on_with(Change::Append(batch), parents, attempt.boxed()).await
     }
 
+    /// Succeeds once the stream has all the ids before this one, at least queued.
+    pub async fn await_turn(&self, first_id: NodeId) -> Result<NodeId> {
+        self.wait_for_turn(&self.stream(first_id), first_id, |_| Ok(())).await.map(|_| first_id)
+    }
+
     /// Takes the outcome of a slow attempt at the same `change`, or else makes this `attempt`.
     async fn go_on_with(
         &self,

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootline_protocol::{Code, Error, NodeId, Result, Role};
+use rootline_protocol::{Batch, Code, Error, NodeId, Result, Role};
 use tokio::time::{Instant, timeout};
 
 use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of};
 use crate::base::{Backoff, Caller, may_be_refused};
 use crate::catalog::Tree;
-use crate::cluster::{Command, Reply, Request, Roster};
+use crate::cluster::{Command, LARGE_FORWARD_BYTES, Reply, Request, Roster};
 use crate::format::roster::Member;
 
 /// A new roster ends a pause, and makes the next ones short again: the new owner may hear of it a moment later.
@@ -17,6 +17,8 @@ const RETRIES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_
 /// A command that waits for an owner looks again at who that is with each new roster, and this often, since the
 /// tree may have grown. Few appends wait so long.
 const REROUTE_INTERVAL: Duration = Duration::from_millis(400);
+/// A batch whose owner does not say so soon whether it is early is sent all the same.
+const TURN_PATIENCE: Duration = Duration::from_secs(10);
 /// What any command costs its owner, in the bytes of a batch that cost as much.
 const COMMAND_WORK: usize = 32 << 10;
 
@@ -71,7 +73,11 @@ impl Ingest {
 
     async fn forward(&self, tree: &Tree, owner: &Member, command: &Command) -> Result<(NodeId, u64)> {
         let _copy = match command {
-            Command::Append(batch) => Some(self.room.reserve_to_forward(batch, Caller::asking().1).await?),
+            Command::Append(batch) => {
+                let copy = self.room.reserve_to_forward(batch, Caller::asking().1).await?;
+                self.refuse_if_early(tree, owner, batch).await?;
+                Some(copy)
+            }
             _ => None,
         };
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
@@ -84,6 +90,20 @@ impl Ingest {
         match reply? {
             Reply::Executed { value, incarnation } => Ok((value, incarnation)),
             _ => Err(Error::unavailable(format!("{} sent an unexpected reply", owner.url))),
+        }
+    }
+
+    /// An early batch would take a slow link from the one that it waits for, and then be refused.
+    async fn refuse_if_early(&self, tree: &Tree, owner: &Member, batch: &Batch) -> Result<()> {
+        let messenger = &self.membership.messenger;
+        if !messenger.was_slow(owner) || build::memory_bytes(batch) < LARGE_FORWARD_BYTES as u64 {
+            return Ok(());
+        }
+        let command = Command::AwaitTurn { first_id: batch.first_id };
+        match messenger.ask(owner, Request::Command { tree: tree.name.clone(), command }, TURN_PATIENCE).await
+        {
+            Err(gap) if gap.code == Code::SequenceGap => Err(gap),
+            _ => Ok(()),
         }
     }
 

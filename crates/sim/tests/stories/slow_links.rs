@@ -108,6 +108,25 @@ fn a_batch_is_not_held_back_by_those_that_overtook_it_on_the_way_to_an_old_owner
     });
 }
 
+/// Each needs the link for 10 s.
+#[test]
+fn an_early_batch_is_refused_before_it_takes_a_link_that_is_known_to_be_slow() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let pen = Pen::start(&tree, 5).await;
+        let [first, second, third] = [(); 3].map(|()| large_root(&tree, &pen, 200_000));
+        world.network.links.limit("query-0", Some(20_000));
+        tree.append("query-0", first).await.unwrap();
+        let began = tokio::time::Instant::now();
+        let refusal = tree.append("query-0", third.clone()).await.unwrap_err();
+        assert_eq!(refusal.code, rootline_protocol::Code::SequenceGap);
+        assert!(began.elapsed().as_secs() < 4, "{:?}", began.elapsed());
+        for ids in [second, third] {
+            tree.append("query-0", ids).await.unwrap();
+        }
+    });
+}
+
 /// Each node sends only one, but none knows of the others'.
 #[test]
 #[should_panic(expected = "service did not resume")] // A known issue.
