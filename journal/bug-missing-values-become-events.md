@@ -8,3 +8,4 @@
 - **Test.** The scripts `copys_nulls_become_events` and `missing_values_of_r_become_events`.
 - **A tester of the fixes** showed that exports had none of these checks (`exports_nulls_become_events`), and that `--null NA` also emptied the quoted text of R (`null_option_empties_quoted_text`).
   An export is now refused if it has one word both for a parent or a time and as text. A word that `--null` names is refused if it is both bare and quoted, under a quoted header.
+- **The next tester of the clients** showed that a key had no such check, so rows without one became one node named `NA` or `\N` (`missing_keys_of_r_merge`). Such a key is refused, and `--null ''` takes it as text.

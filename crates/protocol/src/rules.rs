@@ -121,7 +121,7 @@ pub(crate) fn at_most(found: usize, limit: usize, whole: &str, unit: &str) -> Re
 /// Unknown fields are ignored, so a misspelt or misplaced one would lose its data unseen. This refuses
 /// `unknown` if it looks like `absent`, or belongs inside it.
 pub(crate) fn check_spelling(unknown: &str, absent: &str) -> Result<()> {
-    if absent == "events" && unknown.eq_ignore_ascii_case("kind") {
+    if absent == "events" && is_kind(unknown) {
         return Err(misplaced(unknown));
     }
     if unknown.len() <= 32 && strsim::jaro_winkler(&unknown.to_lowercase(), absent) > 0.85 {
@@ -136,6 +136,11 @@ pub(crate) fn check_is_no_body(unknown: &str) -> Result<()> {
     if is_body { Err(misplaced(unknown)) } else { Ok(()) }
 }
 
-fn misplaced(field: &str) -> Error {
+/// Among a node's unknown fields, this one is refused if its `events` is absent or null.
+pub(crate) fn is_kind(unknown: &str) -> bool {
+    unknown.eq_ignore_ascii_case("kind")
+}
+
+pub(crate) fn misplaced(field: &str) -> Error {
     bad_request(format!("\"{field}\" belongs to an event, and would be lost; put it in the list \"events\""))
 }

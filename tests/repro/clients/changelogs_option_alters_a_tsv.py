@@ -8,7 +8,6 @@ Expected: the option that the changelog names adds nothing.
 --control: `--quoting double` is given.
 """
 
-# Open: the changelog's option for a file between tabs alters its quoted cells
 # Needs: LAST_ROOTLINE
 
 import re

@@ -7,8 +7,6 @@ Expected: at most four times the file.
 --control: no body has an escape.
 """
 
-# Open: `import` needs over twice the stated room in `TMPDIR` for a file with escapes
-
 import contextlib
 import random
 

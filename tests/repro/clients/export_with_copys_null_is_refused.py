@@ -7,8 +7,6 @@ Expected: both files are imported.
 --control: no body is `\N`.
 """
 
-# Open: `import` refuses a CSV export that has the body `\N` and a backslash in another
-
 import rootline
 from rig import *
 

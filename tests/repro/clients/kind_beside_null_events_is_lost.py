@@ -7,8 +7,6 @@ Expected: the append is refused.
 --control: `events` is left out.
 """
 
-# Open: a `kind` on a node whose `events` is null is lost
-
 import pyarrow as pa
 from rig import *
 

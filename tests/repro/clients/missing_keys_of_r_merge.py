@@ -7,8 +7,6 @@ Expected: each file is refused.
 --control: the two keys are empty cells.
 """
 
-# Open: `import` takes the missing keys of R and `COPY` for one node's key
-
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")

@@ -7,7 +7,6 @@ Expected: the file is refused, or nothing is added.
 --control: the earlier release is given the option too.
 """
 
-# Open: `import --quoting none` saves a file again that the tree has without that option
 # Needs: LAST_ROOTLINE
 
 from rig import *

@@ -7,7 +7,6 @@ Expected: the file is refused, or nothing is added.
 --control: the earlier release is given both options.
 """
 
-# Open: `import` saves a file again that the tree has with one of its two options
 # Needs: LAST_ROOTLINE
 
 from rig import *

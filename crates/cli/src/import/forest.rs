@@ -366,10 +366,11 @@ fn look_up(
 
 /// The rows in the order of the names that an earlier release read.
 pub fn by_former_names(rows: &Records, reading: Reading) -> Result<Records> {
-    let (mut rows, mut sorted) = (rows.read()?, Sorter::new());
+    let (mut rows, mut sorted, mut buffer) = (rows.read()?, Sorter::new(), Vec::new());
     while let Some((key, encoded)) = rows.take()? {
-        let row = postcard::from_bytes::<Row<'_>>(encoded)?.in_reading(reading);
-        sorted.push(&numbered(row.name, unnumbered(key).1), encoded)?;
+        let row = postcard::from_bytes::<Row<'_>>(encoded)?.only_in_reading(reading);
+        buffer.clear();
+        sorted.push(&numbered(row.name, unnumbered(key).1), postcard::to_io(&row, &mut buffer)?)?;
     }
     sorted.finish()
 }

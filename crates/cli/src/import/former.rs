@@ -3,23 +3,36 @@
 
 use arrow_array::types::Decimal128Type;
 use arrow_cast::parse::parse_decimal;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reading {
     /// That of 0.4.0.
     Former,
     /// As at present, except that it cut a list's first parent, and let `skip` take a namesake. So did 0.4.0.
     V0_5,
-    /// As at present, but without `--null` and the escapes of `--quoting`. Up to 0.6.0, fewer files needed those.
-    Unadvised,
+    /// As at present, but without `--null`, `--quoting` or both. Up to 0.6.0, fewer files needed those.
+    Unadvised {
+        has_null: bool,
+        quotes: Quotes,
+    },
     Present,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Quotes {
+    AsGiven,
+    /// As without `--quoting`.
+    Doubled,
+    /// As with `--quoting none`.
+    Text,
+}
+
 impl Reading {
-    pub const EARLIER: [Reading; 3] = [Reading::Former, Reading::V0_5, Reading::Unadvised];
+    pub const RELEASES: [Reading; 2] = [Reading::Former, Reading::V0_5];
 
     pub fn keeps_names_whole(self) -> bool {
-        matches!(self, Reading::Unadvised | Reading::Present)
+        matches!(self, Reading::Unadvised { .. } | Reading::Present)
     }
 }
 

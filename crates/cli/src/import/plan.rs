@@ -51,9 +51,17 @@ impl Plan {
         progress.begin("Reading", 0);
         let (mut rows, mut row_count, mut encoded) = (Sorter::new(), 0u64, Vec::new());
         let mut has_rows = false;
+        // Each with whether it gives a row another name. Those of the releases also find parents differently.
+        let mut readings = Vec::from(Reading::RELEASES.map(|reading| (reading, false)));
         let mut add = |row: Row<'_>| {
             row_count += 1;
             has_rows |= !row.is_blank();
+            for (reading, renames) in row.other_readings() {
+                match readings.iter_mut().find(|(known, _)| *known == reading) {
+                    Some((_, known)) => *known |= renames,
+                    None => readings.push((reading, renames)),
+                }
+            }
             encoded.clear();
             rows.push(&numbered(row.name, row_count), postcard::to_io(&row, &mut encoded)?)
         };
@@ -81,15 +89,17 @@ impl Plan {
                 Err(fault) => bail!(nodes.explain(fault)?),
             }
         };
-        let (nodes, mut parents, mut positions) = arrange(&rows, Reading::Present)?;
+        let (mut nodes, mut parents, mut positions) = arrange(&rows, Reading::Present)?;
         if nodes.were_misread {
             let digest = |nodes: &Nodes, parents: &[u32], positions: &[u32]| {
                 nodes.place(parents, positions, |_, _| Ok(()))
             };
-            check_memory(nodes.count, MEMORY_PER_NODE + 8)?;
             let present = digest(&nodes, &parents, &positions)?;
-            for reading in Reading::EARLIER {
-                let (nodes, parents, positions) = match arrange(&by_former_names(&rows, reading)?, reading) {
+            // So that the disk holds the nodes of one reading at a time.
+            drop((nodes, parents, positions));
+            for (reading, renames) in readings {
+                let renamed = renames.then(|| by_former_names(&rows, reading)).transpose()?;
+                let (nodes, parents, positions) = match arrange(renamed.as_ref().unwrap_or(&rows), reading) {
                     Ok(former) => former,
                     Err(error) if error.chain().any(|cause| cause.is::<std::io::Error>()) => {
                         return Err(error);
@@ -108,6 +118,7 @@ impl Plan {
                     ensure!(!has_begun(digest(&nodes, &parents, &positions)?)?, MISREAD);
                 }
             }
+            (nodes, parents, positions) = arrange(&rows, Reading::Present)?;
         }
         drop(rows);
         // Until 0.4.0 ties went by the file's names. Trees hold such imports, which a second run must find.
@@ -273,6 +284,9 @@ pub(super) mod tests {
     fn a_file_that_was_imported_without_its_option_is_refused_with_it() {
         let quoting = |quoting| Options { quoting: Some(quoting), ..Options::default() };
         let null = |word: &str| Options { null: Some(word.into()), ..Options::default() };
+        let both = || Options { quoting: Some(Quoting::Postgres), ..null("NA") };
+        let escapes_and_quotes = "key,parent_key,kind,body\na,,\"log\",x\\ny\n";
+        let escapes_and_nulls = "key,parent_key,kind,body\na,,log,x\\ny\nb,a,log,NA\n";
         let cases = [
             (
                 "key,parent_key,kind,body\na,,log,\"x\\\\y\"\nb,a,log,x\\y\n",
@@ -285,6 +299,12 @@ pub(super) mod tests {
                 quoting(Quoting::Postgres),
             ),
             ("key,parent_key,kind,body\na,,NA,NA\n", null(""), null("NA")),
+            ("key,parent_key,kind\n\"a\",,log\nb,,\"x\"\"\"\n", Options::default(), quoting(Quoting::None)),
+            (escapes_and_quotes, Options::default(), quoting(Quoting::Postgres)),
+            (escapes_and_quotes, quoting(Quoting::None), quoting(Quoting::Postgres)),
+            (escapes_and_nulls, null("NA"), both()),
+            (escapes_and_nulls, quoting(Quoting::Postgres), both()),
+            (escapes_and_nulls, null(""), both()),
         ];
         for (text, as_text, advised) in cases {
             let saved = try_plan(text, &as_text, |_| Ok(false)).unwrap().digest;

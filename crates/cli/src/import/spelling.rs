@@ -41,14 +41,17 @@ pub fn whole_number(text: &str) -> Result<Option<i64>> {
 }
 
 /// Spreadsheets write what they show, as in `1.78E+09`, and `printf` and 32-bit floats keep six to eight digits, as in `1.77236e+09`.
-/// R and SQLite keep 15, and Java and Python leave out only zeros.
+/// R and SQLite keep 15, and Java and Python leave out only zeros. So do R where that is shorter than the integer, and
+/// pyarrow from 10^10 on.
 fn is_shortened(text: &str) -> bool {
     let Some((mantissa, exponent)) = text.split_once("E+").or_else(|| text.split_once("e+")) else {
         return false;
     };
     let places = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     exponent.parse().is_ok_and(|exponent: usize| {
-        places < exponent && (text.contains('E') || matches!(places, 5..=7) || exponent >= 15)
+        let saves_nothing = places > 0 && exponent < 10 && text.trim_start_matches('-').len() > exponent;
+        places < exponent
+            && (text.contains('E') || matches!(places, 5..=7) || exponent >= 15 || saves_nothing)
     })
 }
 
@@ -99,6 +102,8 @@ mod tests {
             ("12.0", 12),
             ("-1.00", -1),
             ("1e+05", 100_000),
+            ("-1.2e+07", -12_000_000),
+            ("1.77236000012e+12", 1_772_360_000_120),
             ("1.2345678E8", 123_456_780),
             ("1.700E+03", 1700),
             ("1.772360000123456e+15", 1_772_360_000_123_456),
@@ -109,8 +114,15 @@ mod tests {
         for other in ["007", "12e3", "1.5", "1.2.0", "e4+", "."] {
             assert_eq!(whole_float(other).unwrap(), None, "{other}");
         }
-        let shortened =
-            ["1.78E+09", "1.77236e+09", "1.772361e+09", "1.77236000012346e+15", "1.7723600001235e+15"];
+        let shortened = [
+            "1.78E+09",
+            "1.23e+05",
+            "1.7724e+09",
+            "1.77236e+09",
+            "1.772361e+09",
+            "1.77236000012346e+15",
+            "1.7723600001235e+15",
+        ];
         for rounded in shortened.into_iter().chain(["9007199254740992.0", "1.15292150460685e+18"]) {
             assert!(whole_float(rounded).is_err(), "{rounded}");
         }

@@ -131,6 +131,7 @@ struct Found {
     depth: Option<u64>,
     has_key: bool,
     key: String,
+    has_null_events: bool,
     kind: String,
     time: Option<i64>,
     has_body: bool,
@@ -293,7 +294,11 @@ impl<'de> Visitor<'de> for Value<'_, '_> {
 
     fn visit_unit<E: de::Error>(self) -> Result<(), E> {
         match self.1 {
-            Slot::Parent | Slot::Key | Slot::Events | Slot::Time | Slot::Body | Slot::BodyBase64 => Ok(()),
+            Slot::Events => {
+                self.0.found.has_null_events = true;
+                Ok(())
+            }
+            Slot::Parent | Slot::Key | Slot::Time | Slot::Body | Slot::BodyBase64 => Ok(()),
             _ => self.wrong_type(),
         }
     }
@@ -314,8 +319,12 @@ impl<'de> Visitor<'de> for Value<'_, '_> {
         }
         let Value(state, slot) = self;
         let (mut seen, mut misspelt) = (0, Vec::new());
-        while let Some(field) = object.next_key_seed(Name(slot, state.nodes.side, &mut misspelt))? {
+        let (mut is_kind, mut has_kind) = (false, false);
+        while let Some(field) =
+            object.next_key_seed(Name(slot, state.nodes.side, &mut misspelt, &mut is_kind))?
+        {
             match field {
+                None if is_kind => has_kind |= object.next_value::<Option<IgnoredAny>>()?.is_some(),
                 None => drop(object.next_value::<IgnoredAny>()?),
                 Some(field) if seen & field.bit() != 0 => {
                     return Err(state.refuse(bad_request(format!("has \"{}\" twice", field.name()))));
@@ -330,12 +339,16 @@ impl<'de> Visitor<'de> for Value<'_, '_> {
         if let Some((_, error)) = misspelt.into_iter().find(|(meant, _)| seen & meant.bit() == 0) {
             return Err(state.refuse(error));
         }
+        if slot == Slot::Node && std::mem::take(&mut state.found.has_null_events) && has_kind {
+            return Err(state.refuse(rules::misplaced("kind")));
+        }
         state.end_object(seen).map_err(|placed| state.stop(placed))
     }
 }
 
-/// Reads a field's name in an object. An unknown one is noted if it looks like an optional field.
-struct Name<'m>(Slot, Side, &'m mut Vec<(Slot, Error)>);
+/// Reads a field's name in an object. An unknown one is noted if it looks like an optional field, and the flag
+/// tells whether it is an appended `kind`.
+struct Name<'m>(Slot, Side, &'m mut Vec<(Slot, Error)>, &'m mut bool);
 
 impl<'de> DeserializeSeed<'de> for Name<'_> {
     type Value = Option<Slot>;
@@ -353,9 +366,10 @@ impl Visitor<'_> for Name<'_> {
     }
 
     fn visit_str<E>(self, name: &str) -> Result<Option<Slot>, E> {
-        let Name(object, side, misspelt) = self;
+        let Name(object, side, misspelt, is_kind) = self;
         let field = object.field(name, side);
         if field.is_none() {
+            *is_kind = side == Side::Append && rules::is_kind(name);
             // No node has the field `body`, so this is always refused.
             if object == Slot::Node && misspelt.iter().all(|(meant, _)| *meant != Slot::Body) {
                 misspelt.extend(rules::check_is_no_body(name).err().map(|error| (Slot::Body, error)));

@@ -100,6 +100,10 @@ fn a_wrong_column_or_value_is_named() {
         (root_with(vec![("id", ids([7]))]), "more than one column \"id\""),
         (root_with(vec![("Event", text(None))]), "did you mean \"events\""),
         (root_with(vec![body.clone(), kind.clone()]), "\"body\" belongs to an event"),
+        (
+            root_with(vec![kind.clone(), ("events", Arc::new(NullArray::new(1)))]),
+            "\"kind\" belongs to an event",
+        ),
         (root_with(vec![("events", text(None))]), "column events must be a list"),
         (root_with(vec![("key", not_utf8.clone())]), "nodes[0].key: is not UTF-8"),
         (root_with(vec![("events", one_list(Arc::new(NullArray::new(1))))]), "nodes[0].events[0]: must not"),

@@ -60,6 +60,7 @@ fn a_mistake_is_named_with_its_place() {
             "nodes[1]: unknown field \"evnts\"; did you mean",
         ),
         (node(r#""id": "2", "parent": null, "kind": "a", "body": "b""#), "\"kind\" belongs to an event"),
+        (node(r#""id": "2", "parent": null, "kind": "a", "events": null"#), "\"kind\" belongs to an event"),
         (node(r#""id": "2", "parent": null, "events": null, "Body": "b""#), "\"Body\" belongs to an event"),
         (node(r#""id": "2", "parent": null, "body_base64": "AA""#), "\"body_base64\" belongs to an event"),
         (node(r#""id": "2", "parent": null, "key": "\ud800""#), "nodes[1].key: malformed JSON"),

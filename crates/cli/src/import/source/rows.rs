@@ -22,8 +22,8 @@ pub struct Cells<'a> {
     pub part: u64,
     /// Where 0.4.0 may have read something else.
     former: [Option<&'a [u8]>; Column::ALL.len()],
-    /// See [`Reading::Unadvised`].
-    unadvised: [Option<&'a [u8]>; Column::ALL.len()],
+    /// The cells that differ in a [`Reading::Unadvised`], with those of one reading together.
+    pub unadvised: &'a [(Reading, Column, &'a [u8])],
     /// See [`Header::once_skipped`].
     once_skipped: [bool; Column::ALL.len()],
 }
@@ -35,10 +35,6 @@ impl<'a> Cells<'a> {
 
     pub fn set_former(&mut self, column: Column, cell: &'a [u8]) {
         self.former[column as usize] = Some(cell);
-    }
-
-    pub fn set_unadvised(&mut self, column: Column, cell: &'a [u8]) {
-        self.unadvised[column as usize] = Some(cell);
     }
 
     /// For a row's header, and then for that of an item of its events.
@@ -54,14 +50,25 @@ impl<'a> Cells<'a> {
     /// Only if they differ.
     fn former(&self, reading: Reading) -> Option<Cells<'a>> {
         let cells = std::array::from_fn(|column| match self.former[column] {
-            _ if reading == Reading::Unadvised => self.unadvised[column].unwrap_or(self.cells[column]),
             _ if self.once_skipped[column] => b"",
             Some(former) if reading == Reading::Former => former,
             _ => self.cells[column],
         });
-        let has_key =
-            self.has_key && (reading == Reading::Unadvised || !self.once_skipped[Column::Key as usize]);
+        let has_key = self.has_key && !self.once_skipped[Column::Key as usize];
         (cells != self.cells).then_some(Cells { cells, has_key, ..*self })
+    }
+
+    /// The readings in which the row differs.
+    fn others(&self) -> impl Iterator<Item = (Reading, Cells<'a>)> {
+        let unadvised = self.unadvised.chunk_by(|a, b| a.0 == b.0).map(|changes| {
+            let mut cells = *self;
+            changes.iter().for_each(|&(_, column, cell)| cells.set(column, cell));
+            (changes[0].0, cells)
+        });
+        Reading::RELEASES
+            .into_iter()
+            .filter_map(|reading| Some((reading, self.former(reading)?)))
+            .chain(unadvised)
     }
 
     fn is_blank(&self) -> bool {
@@ -117,21 +124,24 @@ pub struct Row<'a> {
     #[serde(with = "serde_bytes")]
     body: &'a [u8],
     #[serde(borrow)]
-    former: [Option<Former<'a>>; Reading::EARLIER.len()],
+    former: Vec<Former<'a>>,
+    /// The other bodies of those readings, each once.
+    #[serde(borrow)]
+    former_bodies: Vec<&'a serde_bytes::Bytes>,
 }
 
 /// A row as an earlier release read it, where that differs.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Former<'a> {
+    reading: Reading,
     name: &'a str,
     parent: &'a str,
     #[serde(borrow)]
     key: RowKey<'a>,
     kind: &'a str,
     time: Option<i64>,
-    /// Only if it differs.
-    #[serde(borrow)]
-    body: Option<&'a serde_bytes::Bytes>,
+    /// Its place in [`Row::former_bodies`], if it differs.
+    body: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -156,16 +166,27 @@ impl<'a> Row<'a> {
     }
 
     pub fn was_misread(&self) -> bool {
-        self.former.iter().any(Option::is_some)
+        !self.former.is_empty()
+    }
+
+    /// The readings in which it differs, each with whether it then has another name.
+    pub fn other_readings(&self) -> impl Iterator<Item = (Reading, bool)> {
+        self.former.iter().map(|former| (former.reading, former.name != self.name))
     }
 
     pub fn in_reading(self, reading: Reading) -> Row<'a> {
-        match self.former.get(reading as usize) {
-            Some(&Some(Former { name, parent, key, kind, time, body })) => {
-                Row { name, parent, key, kind, time, body: body.map_or(self.body, |body| body), ..self }
+        match self.former.iter().find(|former| former.reading == reading) {
+            Some(&Former { name, parent, key, kind, time, body, .. }) => {
+                let body = body.map_or(self.body, |body| self.former_bodies[body]);
+                Row { name, parent, key, kind, time, body, ..self }
             }
-            _ => self,
+            None => self,
         }
+    }
+
+    /// As [`Self::in_reading`], and without the others.
+    pub fn only_in_reading(self, reading: Reading) -> Row<'a> {
+        Row { former: Vec::new(), former_bodies: Vec::new(), ..self.in_reading(reading) }
     }
 
     pub fn event(&self) -> Option<Event<'a>> {
@@ -221,16 +242,22 @@ impl<'a> Rows<'a> {
             let text = |column| cells.text(column, limits::KEY_BYTES);
             above = self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?;
         }
-        let (mut decoded, mut former_decoded) = (Vec::new(), Reading::EARLIER.map(|_| Vec::new()));
+        let mut decoded = Vec::new();
+        let mut others = Vec::from_iter(cells.others().map(|(reading, cells)| (reading, cells, Vec::new())));
         let mut row = Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? };
-        for (reading, decoded) in Reading::EARLIER.into_iter().zip(&mut former_decoded) {
+        for (reading, cells, decoded) in &mut others {
             // If this fails, that release refused the file.
-            if let Some(former) = cells.former(reading)
-                && let Ok(Row { name, parent, key, kind, time, body, .. }) =
-                    Row::of(&former, links, above, self.options, decoded)
+            if let Ok(Row { name, parent, key, kind, time, body, .. }) =
+                Row::of(cells, links, above, self.options, decoded)
             {
-                let body = (body != row.body).then(|| body.into());
-                row.former[reading as usize] = Some(Former { name, parent, key, kind, time, body });
+                let bodies = &mut row.former_bodies;
+                let body = (body != row.body).then(|| {
+                    bodies.iter().position(|&other| **other == *body).unwrap_or_else(|| {
+                        bodies.push(body.into());
+                        bodies.len() - 1
+                    })
+                });
+                row.former.push(Former { reading: *reading, name, parent, key, kind, time, body });
             }
         }
         if row.is_blank() && !row.was_misread() { Ok(()) } else { (self.sink)(row) }
@@ -294,7 +321,8 @@ impl<'a> Row<'a> {
             kind,
             time,
             body,
-            former: Default::default(),
+            former: Vec::new(),
+            former_bodies: Vec::new(),
         })
     }
 }

@@ -26,7 +26,14 @@ struct Doubling {
 }
 
 impl Escapes {
-    pub fn note(&mut self, record: &ByteRecord, quoted: &[usize], line: u64) {
+    /// `is_text` tells the cells that an export may have written itself, whatever they hold.
+    pub fn note(
+        &mut self,
+        record: &ByteRecord,
+        quoted: &[usize],
+        line: u64,
+        is_text: impl Fn(usize) -> bool,
+    ) {
         if memchr2(b'"', b'\\', record.as_slice()).is_none() {
             return;
         }
@@ -40,7 +47,7 @@ impl Escapes {
                 let mut runs = cell.split(|&byte| byte != b'"');
                 self.quotes.is_text |= runs.any(|quotes| quotes.len() % 2 == 1);
                 self.quotes.note(has(b'"'), line);
-                self.has_copys_null |= cell == b"\\N";
+                self.has_copys_null |= cell == b"\\N" && !is_text(index);
                 self.first_escape = self.first_escape.or(has_copys_escape(cell).then_some(line));
             }
         }

@@ -23,6 +23,7 @@ use self::quoting::Dialect;
 use super::header::{Column, Header, Links, check_row_number};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
+use crate::import::former::{Quotes, Reading};
 use crate::import::options::Roots;
 use crate::import::spelling::whole_float;
 use crate::import::{Options, former};
@@ -122,9 +123,17 @@ impl Table {
             return Ok(());
         }
         utf8(record.as_slice())?;
-        let with_escapes = self.dialect.with_escapes(record, written);
+        let other = |&quotes| (quotes, self.dialect.read_with(quotes, record, written, self.padding));
+        let others = Vec::from_iter(self.dialect.other_quotes().iter().map(other));
         let quoted = self.dialect.unquote(record, written, self.padding)?;
-        self.escapes.note(record, &quoted, line);
+        let may_be_ours = self.header.links != Links::Keys && self.dialect.delimiter == b',';
+        self.escapes.note(record, &quoted, line, |index| {
+            may_be_ours
+                && matches!(
+                    self.header.columns.get(index),
+                    Some(Some(Column::Key | Column::Kind | Column::Body))
+                )
+        });
         self.check_length(record)?;
         ensure!(
             !(lines.stops_in_row() && self.may_be_cut(record)),
@@ -148,14 +157,10 @@ impl Table {
             cells.set_former(column, self.former_cell(column, cell, rows.options).as_bytes());
             let is_name = column == if links == Links::Keys { Column::Key } else { Column::Id };
             let is_quoted = || quoted.contains(&index);
-            if let Some(escaped) = with_escapes.as_ref().and_then(|record| record.get(index)) {
-                cells.set_unadvised(column, escaped);
-            }
             if rows.options.null.as_deref() == Some(cell) {
                 if !cell.is_empty() && self.dialect.quotes_header {
                     self.null_words.note_named(cell, is_quoted())?;
                 }
-                cells.set_unadvised(column, cell.as_bytes());
                 cell = "";
             } else if is_name {
                 // Rounding may have given several nodes this name.
@@ -166,6 +171,10 @@ impl Table {
                     self.ids.note(cell.trim());
                     cell = from_spreadsheet_text(cell);
                 } else {
+                    ensure!(
+                        rows.options.null.is_some() || !self.dialect.may_mean_null(cell, is_quoted()),
+                        "{cell} may stand for a missing key, and every row names its node; add --null '' if it is text"
+                    );
                     self.keys.note(cell.trim());
                 }
             } else {
@@ -181,7 +190,45 @@ impl Table {
             }
             cells.set(column, cell.as_bytes());
         }
+        let unadvised = self.unadvised(record, &others, rows.options)?;
+        cells.unadvised = &unadvised;
         rows.emit(&cells, links, line)
+    }
+
+    /// See [`Cells::unadvised`]. `others` has the row with other quotes.
+    fn unadvised<'a>(
+        &self,
+        record: &'a ByteRecord,
+        others: &'a [(Quotes, Option<ByteRecord>)],
+        options: &Options,
+    ) -> Result<Vec<(Reading, Column, &'a [u8])>> {
+        let null = options.null.as_deref().filter(|word| !word.is_empty());
+        let read = |cell, has_null| {
+            utf8(cell).map(|cell| match cell {
+                _ if has_null && null == Some(cell) => "",
+                _ if self.header.links != Links::Keys => from_spreadsheet_text(cell),
+                _ => cell,
+            })
+        };
+        let mut changes = Vec::new();
+        let others = others.iter().map(|(quotes, other)| (*quotes, other.as_ref()));
+        for (quotes, other) in others.chain([(Quotes::AsGiven, None)]) {
+            for has_null in [true, false] {
+                let can_differ = if has_null { other.is_some() } else { null.is_some() };
+                if !can_differ {
+                    continue;
+                }
+                let cells = record.iter().zip(other.unwrap_or(record));
+                for (column, (present, cell)) in self.header.columns.iter().zip(cells) {
+                    let Some(column) = *column else { continue };
+                    let cell = read(cell, has_null)?;
+                    if cell != read(present, true)? {
+                        changes.push((Reading::Unadvised { has_null, quotes }, column, cell.as_bytes()));
+                    }
+                }
+            }
+        }
+        Ok(changes)
     }
 
     /// 0.4.0 also trimmed a quoted cell, and applied `--null` neither to a key nor to an export.

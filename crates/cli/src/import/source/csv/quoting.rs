@@ -3,9 +3,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
-use memchr::{memchr, memchr_iter};
+use memchr::{memchr, memchr_iter, memchr2};
 
 use super::padding::Padding;
+use crate::import::former::Quotes;
 use crate::import::options::Quoting;
 
 pub const ADVICE: &str = "write a quote inside a quoted cell as \"\", or add --quoting none if quotes are text, \
@@ -55,20 +56,45 @@ impl Dialect {
         Ok(quoted)
     }
 
-    /// The row as it reads without `--quoting`, if that can differ. `parsed` has not been through [`Self::unquote`].
-    pub fn with_escapes(self, parsed: &ByteRecord, written: &[u8]) -> Option<ByteRecord> {
-        let escape = |(index, cell): (usize, &[u8]), quoted: &[usize]| {
-            let backslash = if quoted.contains(&index) { &b"\\\\"[..] } else { b"\\" };
-            Vec::from_iter(cell.split(|&byte| byte == b'\\')).join(backslash)
-        };
-        memchr(b'\\', written)?;
-        match self.quoting? {
-            Quoting::Postgres => Some(parsed.clone()),
-            Quoting::Spark => {
-                let quoted = self.check_quotes(parsed, written, false).ok()?;
-                Some(parsed.iter().enumerate().map(|cell| escape(cell, &quoted)).collect())
+    /// How an import that lacked the right `--quoting` may have read the file.
+    pub fn other_quotes(self) -> &'static [Quotes] {
+        match self.quoting {
+            None | Some(Quoting::Double) => &[],
+            Some(Quoting::Spark | Quoting::None) => &[Quotes::Doubled],
+            Some(Quoting::Postgres) => &[Quotes::Doubled, Quotes::Text],
+        }
+    }
+
+    /// The row with one of those, if that can differ. `parsed` has not been through [`Self::unquote`].
+    pub fn read_with(
+        self,
+        quotes: Quotes,
+        parsed: &ByteRecord,
+        written: &[u8],
+        padding: Option<Padding>,
+    ) -> Option<ByteRecord> {
+        memchr2(b'\\', b'"', written)?;
+        let (mut record, mut quoted) = (ByteRecord::new(), Vec::new());
+        if self.quoting == Some(Quoting::Spark) {
+            quoted = self.check_quotes(parsed, written, false).ok()?;
+            for (index, cell) in parsed.iter().enumerate() {
+                let backslash = if quoted.contains(&index) { &b"\\\\"[..] } else { b"\\" };
+                record.push_field(&Vec::from_iter(cell.split(|&byte| byte == b'\\')).join(backslash));
             }
-            Quoting::Double | Quoting::None => None,
+        } else {
+            for (index, cell) in parsed.iter().enumerate() {
+                match cell {
+                    [b'"', text @ .., b'"'] if quotes == Quotes::Doubled => {
+                        quoted.push(index);
+                        record.push_field(str::from_utf8(text).ok()?.replace("\"\"", "\"").as_bytes());
+                    }
+                    _ => record.push_field(cell),
+                }
+            }
+        }
+        match padding {
+            Some(padding) => padding.remove(&record, &quoted).ok(),
+            None => Some(record),
         }
     }
 

@@ -1,24 +1,19 @@
-"""`%.5g`, as in `1.7724e+09`, and `%.12g`, as in `1.77236000012e+12`, leave digits out. `import` exits with 0 and saves a rounded time. Two siblings
-whose keys were rounded so become one node. The same numbers with 6 to 8 digits, or with a capital `E`, are refused.
+"""`%.12g`, as in `1.77236000012e+12`, leaves digits out. `import` exits with 0 and saves a rounded time.
 
-Promise: I13 (cli.md: a number "that may have lost digits is refused"; CHANGELOG.md: "floats that leave digits out").
-Cause: crates/cli/src/import/spelling.rs, `is_shortened`, takes a small `e` below 1e15 for shortened only with five to seven places.
-Expected: each file is refused.
---control: the numbers have all their digits.
+Promise: I13 (cli.md: a number "that may have lost digits is refused").
+Cause: crates/cli/src/import/spelling.rs, `is_shortened`, lets it pass, since pyarrow writes the exact 1772360000120 with the same bytes.
+Expected: the file is refused.
+--control: the number has all its digits.
 """
 
-# Open: `import` takes numbers that were cut to under 6 digits, or to 9 to 14
+# Open: `import` takes a rounded number that is written as pyarrow or R writes an exact one
 
 import rootline
 from rig import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "1GiB")
 url, wrong = c.url("query0"), {}
-files = {
-    "seconds": (5, {7: 1772360123}),
-    "millis": (12, {7: 1772360000123}),
-    "keys": (5, {123456: 1, 123457: 2}),
-}
+files = {"millis": (12, {7: 1772360000123})}
 for name, (digits, times) in files.items():
     form = "d" if "--control" in sys.argv else f".{digits}g"
     with open(f"{c.dir}/{name}", "w") as file:
