@@ -1,0 +1,55 @@
+"""A log has a gap, and the operator sets out to give up the two slots after it. The writes of `verify --repair` get 503, so it exits with 75. The operator
+then finds the lost slot and puts it back, `verify` says sound, and appends resume. Then a write of the repair lands, and cuts the log below an acknowledged node.
+
+Promises: acknowledged nodes survive (B1); late writes at the store lose nothing (F10).
+
+Cause: `set_strays_aside` in lsm/holes.rs makes its void conditional on the slot's bytes alone, which stay the same when that slot joins the log again.
+
+Expected: the node that was acknowledged after the log was whole stays.
+--control drops the late write."""
+
+# Open: a failed repair's late write cuts a log whose lost slot has been put back.
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+store, url = c.url("store0"), c.url("ingest0")
+c.stop("query0")
+c.stop("compact0")
+must(url, "PUT", "/v1/trees/t?partitions=1")
+first = stream(url, "t")
+for n in range(3):
+    append(url, "t", [node(first + n, None, ("log", "before"))])
+c.stop("ingest0")
+keys = sorted(objects(store, "trees/"))
+*_, lost, _, _ = [key for key in keys if "/log/" in key]
+kept = call(store, "GET", f"/rootline/{lost}")[1]
+for key in lost, next(key for key in keys if "/ends/" in key):
+    call(store, "DELETE", f"/rootline/{key}")
+
+late = []
+
+
+def answer(method, path, headers):
+    if method == "PUT" and "/log/" in path:
+        late.append((method, path, headers.body, dict(headers)))
+        return s3_error(503, "ServiceUnavailable", "The request has timed out.")
+
+
+code, said = run(
+    "verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", Proxy(store, answer).url
+)
+assert code == 75, said
+call(store, "PUT", f"/rootline/{lost}", kept)
+assert c.verify("t")[0] == 0
+
+c.start("ingest0")
+new = stream(url, "t")
+append(url, "t", [node(new, None, ("crash", "after"))])
+if "--control" not in sys.argv:
+    call(store, *late[-1])
+c.stop("ingest0")
+c.start("query0")
+status, body, _ = call(c.url("query0"), "GET", f"/v1/trees/t/nodes/{new}/path")
+print(status, body[:300].decode(), c.verify("t"), sep="\n")
+verdict(status != 200, f"the path of an acknowledged node gives {status}")

@@ -1,0 +1,59 @@
+"""The compact node is paused while it merges a log. A slot is lost, and the operator gives up the appends from there on as docs/operating.md says. Appends
+resume, and the log uses those slots' numbers again. Then the compact node wakes, and publishes its merge of the old slots. The acknowledged node is gone,
+those that were given up are back, and `verify` says sound.
+With --late the node dies, and only its last swap of the manifest takes effect late.
+
+Promises: acknowledged nodes survive (B1); pausing a node costs time and never a right answer (F1); late writes lose nothing (F10).
+
+Cause: `set_strays_aside` in lsm/holes.rs shortens the log, and leaves the manifest as it is. So a claim on slots past the new end stands, and its job raises
+the floor over the new slots. The new owner's fence does not revoke it either.
+
+Expected: the node that was acknowledged after the repair stays.
+--control kills the compact node, so that its merge is never published."""
+
+# Open: a merge that was claimed before a repair replaces the nodes that were acknowledged after it.
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+store, url = c.url("store0"), c.url("ingest0")
+c.stop("query0")
+c.stop("compact0")
+must(url, "PUT", "/v1/trees/t?partitions=1")
+first = stream(url, "t")
+for n in range(3):
+    append(url, "t", [node(first + n, None, ("log", "before"))])
+
+swaps, has_come, may_go = [], threading.Event(), threading.Event()
+
+
+def answer(method, path, _):
+    if method == "PUT" and path.endswith("/0/manifest"):
+        swaps.append(path)  # the claim, its seal, and the job's result
+    if method == "PUT" and (len(swaps) == 3 if "--late" in sys.argv else "/0/data/" in path):
+        has_come.set()
+        may_go.wait()
+
+
+compact = Node("compact", "s3://rootline", Proxy(store, answer).url).process
+assert has_come.wait(30)
+compact.send_signal(signal.SIGKILL if {"--late", "--control"} & set(sys.argv) else signal.SIGSTOP)
+time.sleep(4)
+c.stop("ingest0")
+keys = sorted(objects(store, "trees/"))
+*_, lost, _, _ = [key for key in keys if "/log/" in key]
+for key in lost, next(key for key in keys if "/ends/" in key):
+    call(store, "DELETE", f"/rootline/{key}")
+code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)
+assert code == 0, said
+
+c.start("ingest0")
+new = stream(url, "t")
+append(url, "t", [node(new, None, ("crash", "after"))])
+may_go.set()
+compact.send_signal(signal.SIGCONT)
+time.sleep(6)
+c.start("query0")
+status, body, _ = call(c.url("query0"), "GET", f"/v1/trees/t/nodes/{new}/path")
+print(status, body[:300].decode(), c.verify("t"), sep="\n")
+verdict(status != 200, f"the path of an acknowledged node gives {status}")
