@@ -1,7 +1,8 @@
-"""The compact node is paused while it merges a log. A slot is lost, and the operator gives up the appends from there on as docs/operating.md says. Appends
-resume, and the log uses those slots' numbers again. Then the compact node wakes, and publishes its merge of the old slots. The acknowledged node is gone,
-those that were given up are back, and `verify` says sound.
-With --late the node dies, and only its last swap of the manifest takes effect late.
+"""The compact node dies as it publishes the merge of a log. A slot is lost, and the operator gives up the appends from there on as docs/operating.md says.
+Appends resume, and the log uses those slots' numbers again. Then the merge's swap of the manifest lands. The acknowledged node is gone, those that were
+given up are back, and `verify` says sound.
+With --paused no write is late: the node is paused during the merge, and mostly publishes it as it wakes.
+With --last the lost slots are the log's last, so deleting the record of its end is enough, and no repair runs.
 
 Promises: acknowledged nodes survive (B1); pausing a node costs time and never a right answer (F1); late writes lose nothing (F10).
 
@@ -9,7 +10,7 @@ Cause: `set_strays_aside` in lsm/holes.rs shortens the log, and leaves the manif
 the floor over the new slots. The new owner's fence does not revoke it either.
 
 Expected: the node that was acknowledged after the repair stays.
---control kills the compact node, so that its merge is never published."""
+--control never lets the swap land."""
 
 # Open: a merge that was claimed before a repair replaces the nodes that were acknowledged after it.
 
@@ -30,27 +31,29 @@ swaps, has_come, may_go = [], threading.Event(), threading.Event()
 def answer(method, path, _):
     if method == "PUT" and path.endswith("/0/manifest"):
         swaps.append(path)  # the claim, its seal, and the job's result
-    if method == "PUT" and (len(swaps) == 3 if "--late" in sys.argv else "/0/data/" in path):
+    if method == "PUT" and ("/0/data/" in path if "--paused" in sys.argv else len(swaps) == 3):
         has_come.set()
         may_go.wait()
 
 
 compact = Node("compact", "s3://rootline", Proxy(store, answer).url).process
 assert has_come.wait(30)
-compact.send_signal(signal.SIGKILL if {"--late", "--control"} & set(sys.argv) else signal.SIGSTOP)
+compact.send_signal(signal.SIGSTOP if "--paused" in sys.argv else signal.SIGKILL)
 time.sleep(4)
 c.stop("ingest0")
 keys = sorted(objects(store, "trees/"))
-*_, lost, _, _ = [key for key in keys if "/log/" in key]
-for key in lost, next(key for key in keys if "/ends/" in key):
+lost = [key for key in keys if "/log/" in key][-3 : None if "--last" in sys.argv else -2]
+for key in *lost, next(key for key in keys if "/ends/" in key):
     call(store, "DELETE", f"/rootline/{key}")
-code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)
-assert code == 0, said
+if "--last" not in sys.argv:
+    code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)
+    assert code == 0, said
 
 c.start("ingest0")
 new = stream(url, "t")
 append(url, "t", [node(new, None, ("crash", "after"))])
-may_go.set()
+if "--control" not in sys.argv:
+    may_go.set()
 compact.send_signal(signal.SIGCONT)
 time.sleep(6)
 c.start("query0")

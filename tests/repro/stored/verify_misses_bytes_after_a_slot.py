@@ -1,0 +1,26 @@
+"""A slot has gained a byte at its end. Every backup exits with 1 and points to `verify`, which says sound, also with --repair.
+
+Promise: `verify` names each damaged object (R1).
+
+Cause: `verify_file` in verify/mod.rs reads only the frames that a file's index lists. A backup's `if_sound` also compares their sum with the file's length.
+
+Expected: `verify` names the slot, or the backup succeeds.
+--control leaves the slot alone."""
+
+# Open: `verify` misses bytes after a file's last frame, which stop every backup.
+
+from rig_store import *
+
+c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
+store, url = c.url("store0"), c.url("ingest0")
+WHERE = ("t", "--store", "s3://rootline", "--endpoint", store)
+c.stop("compact0")
+must(url, "PUT", "/v1/trees/t?partitions=1")
+append(url, "t", [node(stream(url, "t"), None, ("log", "saved"))])
+c.stop("ingest0")
+slot = "/rootline/" + max(key for key in objects(store, "trees/") if "/log/" in key)
+if "--control" not in sys.argv:
+    call(store, "PUT", slot, call(store, "GET", slot)[1] + b"\n")
+backup, verify = run("backup", *WHERE, "--backups", "s3://backups"), run("verify", *WHERE, "--repair")
+print(*backup, *verify, sep="\n")
+verdict(backup[0] != 0 and verify[0] == 0, "no backup can be made of a tree that `verify` calls sound")
