@@ -12,8 +12,6 @@ the floor over the new slots. The new owner's fence does not revoke it either.
 Expected: the node that was acknowledged after the repair stays.
 --control never lets the swap land."""
 
-# Open: a merge that was claimed before a repair replaces the nodes that were acknowledged after it.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

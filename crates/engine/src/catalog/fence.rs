@@ -59,6 +59,11 @@ pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc
         if race_began.elapsed() > PATIENCE {
             return Err(Error::unavailable("another node keeps writing to the partition's log"));
         }
+        if kind == SlotKind::Fence && !view.merges_past_the_end().is_empty() {
+            partition.revoke_outlived_merges(&view, &trace).await?;
+            view = partition.prove_even_if_closed(&trace).await?;
+            continue;
+        }
         if failures() > earlier_failures {
             look_again().await?;
         }

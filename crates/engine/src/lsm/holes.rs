@@ -114,7 +114,8 @@ impl Partition {
         // Before the end is found: another repair may have let the log go on into these keys.
         let examine = async |&number| store.examine(&self.key.slot(number).path(), Some).await;
         let examined = try_join_all(doubtful.iter().map(examine)).await?;
-        let end = self.prove_up_to_a_hole(trace).await?.end();
+        let view = self.prove_up_to_a_hole(trace).await?;
+        let end = view.end();
         // A stray record may have replaced one that showed the hole. It was sent after its slots had landed.
         let record: LogEnd = store.load(&self.key.log_end(), trace).await?;
         if recorded > end
@@ -122,6 +123,13 @@ impl Partition {
             || doubtful.iter().any(|&number| number < end.max(record.end))
         {
             return Ok(Vec::new());
+        }
+        if !view.merges_past_the_end().is_empty() {
+            self.revoke_outlived_merges(&view, trace).await?;
+            // One that was published first has filled the hole.
+            if self.prove_up_to_a_hole(trace).await?.end() > end {
+                return Ok(Vec::new());
+            }
         }
         let mut done = Vec::new();
         for (number, found) in doubtful.into_iter().zip(examined) {

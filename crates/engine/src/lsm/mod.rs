@@ -13,6 +13,7 @@ mod file_blocks;
 mod holes;
 pub mod kinds;
 mod lost_manifest;
+mod outlived;
 mod partition;
 #[cfg(test)]
 mod races;

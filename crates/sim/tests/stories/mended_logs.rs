@@ -1,6 +1,8 @@
 //! `verify --repair` replaces slots of a log. However late it is, it replaces none that the log needs.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_engine::{VerifyOptions, verify};
 use rootline_protocol::Role;
@@ -104,6 +106,48 @@ fn a_repair_writes_a_damaged_newest_fence_again_and_keeps_its_bytes() {
             let found = cluster.repair("main").await.unwrap();
             assert!(found.problems.is_empty() && found.repairs[0].contains(&fence), "{found:?}");
             assert_eq!(Vec::from_iter(world.stored(Object::SetAside).iter().map(bytes)), [damaged]);
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+/// A gap takes a repair. The last slots are given up with the record of the log's end alone.
+#[test]
+fn a_merge_of_slots_that_were_given_up_is_not_published() {
+    for is_gap in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let (backup, tip) = (Backup::of(&tree), pen.tip);
+            for _ in 0..3 {
+                pen.write(5).await;
+            }
+            let later = world.commits().last_chunk::<2>().unwrap().to_vec();
+
+            // The claim and its seal pass.
+            let swaps = AtomicUsize::new(0);
+            let publish = hold(&world, "compact-0", move |request| {
+                request.writes(Object::Manifest) && swaps.fetch_add(1, Relaxed) >= 2
+            });
+            cluster.add(Role::Compact).await;
+            publish.sprung().await;
+            cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+            let (commits, mut store) = (world.commits(), world.store.bucket.lock().clone());
+            let lost = commits[commits.len() - 3..].iter().filter(|key| !is_gap || !later.contains(key));
+            lost.chain(&world.stored(Object::LogEnd)).for_each(|key| store.delete(key));
+            backup.restore(&tree);
+            (*world.store.bucket.lock(), pen.tip) = (store, tip);
+            if is_gap {
+                assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]);
+                assert!(!world.inspect(&world.stored(Object::Manifest)[0]).contains("Merge("));
+            }
+
+            for name in ["ingest-0", "query-0"] {
+                cluster.restart(name).await;
+            }
+            pen.write(5).await;
+            publish.release();
+            world.store.all_writes_landed().await;
             assert_intact(&tree).await;
         });
     }
