@@ -10,7 +10,6 @@ after a place for the log's, so every place between the fence before and the voi
 Expected: the token, the backup and the query node go on.
 --control lets the write land before the appends resume."""
 
-# Open: a repair's void that lands below the floor voids tokens and backups.
 # Needs: MINIO
 
 from rig_minio import *

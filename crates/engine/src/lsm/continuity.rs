@@ -208,13 +208,17 @@ impl Partition {
         if let Some(id) = last.before(end) {
             return Ok(Some(id));
         }
+        let mut from = end;
         loop {
-            let next = self.list_slots_from(end, 1, trace).await?.into_iter().find(|&next| next < last.start);
+            let next =
+                self.list_slots_from(from, 1, trace).await?.into_iter().find(|&next| next < last.start);
             // The manifest has all that the last fence says, so that one may be lost.
             let Some(next) = next else { return Ok(Some(last.follows)) };
-            if let Some(read) = self.read_slot(next, trace).await? {
+            let Some(read) = self.read_slot(next, trace).await? else { continue };
+            if !read.is_a_repairs_void() {
                 return Ok(read.slot.header.epoch.before(end).or(Some(read.slot.header.epoch.follows)));
             }
+            from = next + 1;
         }
     }
 
@@ -228,7 +232,8 @@ impl Partition {
         let earlier = self.slot_numbers(&listed).into_iter().rev().filter(|&number| number < end);
         let mut before = Epoch::default();
         for number in earlier {
-            if let Some(read) = self.read_slot(number, trace).await? {
+            if let Some(read) = self.read_slot(number, trace).await?.filter(|read| !read.is_a_repairs_void())
+            {
                 before = read.slot.header.epoch;
                 break;
             }

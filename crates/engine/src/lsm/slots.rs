@@ -15,6 +15,7 @@ use super::{Partition, Slot};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::descriptor::{Descriptor, State};
+use crate::format::epoch::Epoch;
 use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
 use crate::format::names;
 use crate::store::{Attempts, Fetched};
@@ -36,6 +37,15 @@ pub struct StoredSlot {
     pub slot: Arc<Slot>,
     pub(super) start: Bytes,
     version: UpdateVersion,
+}
+
+impl StoredSlot {
+    /// No log has such a slot, and a late one may lie below the floor. Format 3's voids and a live tree's closing
+    /// fence are part of their logs.
+    pub(super) fn is_a_repairs_void(&self) -> bool {
+        let stored = || Index::decode(&self.start).and_then(|index| index.slot);
+        self.slot.header.epoch != Epoch::default() && stored().is_some_and(|slot| slot.kind == SlotKind::Void)
+    }
 }
 
 impl Partition {

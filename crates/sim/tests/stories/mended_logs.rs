@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootline_engine::{VerifyOptions, verify};
-use rootline_protocol::Role;
+use rootline_engine::{Node, VerifyOptions, verify};
+use rootline_protocol::{Role, SearchQuery};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
@@ -151,4 +151,30 @@ fn a_merge_of_slots_that_were_given_up_is_not_published() {
             assert_intact(&tree).await;
         });
     }
+}
+
+#[test]
+fn a_void_that_lands_below_the_floor_spares_a_token() {
+    story(|world| async move {
+        let (tree, mut pen, later) = log_with_a_gap(&world).await;
+        let cluster = &tree.cluster;
+        cluster.repair("main").await.unwrap();
+        let void = world.store.bucket.lock().get(&later[1]).unwrap().1;
+
+        cluster.restart_all().await;
+        pen.write(5).await;
+        let plan = |node: Node| async move { node.export_plan("main", None).await };
+        let since = Some(cluster.call("query-0", plan).await.unwrap().since);
+        pen.write(5).await;
+        cluster.restart("ingest-0").await;
+        pen.write(5).await;
+        cluster.add(Role::Compact).await;
+        fall_silent(cluster).await;
+        assert!(!exists(&world, &later[1]));
+        world.store.bucket.lock().put(&later[1].as_str().into(), void, &Default::default(), 0).unwrap();
+
+        let query = SearchQuery { since, ..Default::default() };
+        cluster.call("query-0", |node: Node| async move { node.search("main", query).await }).await.unwrap();
+        assert_intact(&tree).await;
+    });
 }
