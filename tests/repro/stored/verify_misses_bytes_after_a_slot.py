@@ -7,8 +7,6 @@ Cause: `verify_file` in verify/mod.rs reads only the frames that a file's index 
 Expected: `verify` names the slot, or the backup succeeds.
 --control leaves the slot alone."""
 
-# Open: `verify` misses bytes after a file's last frame, which stop every backup.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")

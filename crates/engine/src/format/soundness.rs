@@ -1,9 +1,8 @@
 //! Tells whether a partition's file or a stream's name is whole, from its bytes alone.
 
 use bytes::Bytes;
-use itertools::Itertools;
 
-use super::file::{Index, Prelude};
+use super::file::{Extent, Index, Prelude};
 use super::manifest::Run;
 use super::record::Record;
 use super::stream_name::StreamName;
@@ -21,15 +20,19 @@ fn is_sound(file: &Bytes) -> bool {
             || Run::decode(file).is_some()
             || StreamName::decode(file).is_some();
     };
+    // Otherwise a section that a later format adds would go unchecked.
+    Prelude::decode(file).map(|prelude| checked_bytes(prelude, &index)) == Some(file.len() as u64)
+        && frames(&index).all(|frame| frame.within(file, 0).is_some_and(|frame| unframe(&frame).is_some()))
+}
+
+/// The length of a sound file.
+pub fn checked_bytes(prelude: Prelude, index: &Index) -> u64 {
+    frames(index).map(|frame| frame.len).chain([prelude.index_end]).map(u64::from).sum()
+}
+
+fn frames(index: &Index) -> impl Iterator<Item = Extent> {
     let blocks =
         index.blocks.iter().filter(|block| !block.is_seal()).flat_map(|block| [block.head, block.body]);
     let pages = index.pages.iter().map(|page| page.extent);
-    let frames =
-        blocks.chain(pages).chain(index.excerpts.extents.iter().map(|(_, extent)| *extent)).collect_vec();
-    // Otherwise a section that a later format adds would go unchecked.
-    let checked = |prelude: Prelude| {
-        frames.iter().fold(prelude.index_end as usize, |sum, frame| sum + frame.len as usize)
-    };
-    Prelude::decode(file).map(checked) == Some(file.len())
-        && frames.iter().all(|frame| frame.within(file, 0).is_some_and(|frame| unframe(&frame).is_some()))
+    blocks.chain(pages).chain(index.excerpts.extents.iter().map(|(_, extent)| *extent))
 }

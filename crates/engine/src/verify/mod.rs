@@ -20,14 +20,16 @@ use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Cut, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
-use crate::format::file::Item;
+use crate::format::file::{Extent, Item, PRELUDE_BYTES, Prelude};
 use crate::format::names::{FileName, Folder};
 use crate::format::rows::sum_row;
+use crate::format::soundness::{checked_bytes, if_sound};
 use crate::format::tally::Sum;
 use crate::levels::Repairer;
 use crate::lsm::Storage;
 use crate::lsm::scan;
 use crate::lsm::{Partition, Source, View};
+use crate::store::Fetched;
 
 const MEMORY_BYTES: u64 = 4 << 30;
 const PARTITIONS_IN_FLIGHT: usize = 8;
@@ -275,11 +277,24 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
         stream::iter(blocks).map(check).buffer_unordered(BLOCKS_IN_FLIGHT).try_collect::<()>().await?;
     }
     excerpts.are_right().then_some(()).ok_or_else(|| Fault::Damaged(path.to_string()))?;
+    verify_length(storage, &source).await?;
     let mut rows = scan::rows(storage, vec![source]);
     while let Some(window) = rows.try_next().await? {
         sum += window.iter().map(sum_row).sum();
     }
     Ok((nodes, sum))
+}
+
+/// No reader meets bytes after the last frame, but a backup refuses them.
+async fn verify_length(storage: &Storage, source: &Source) -> Outcome<()> {
+    let (path, trace) = (source.file.path(), &Trace::default());
+    let decode = |read: Fetched| Some((Prelude::decode(&read.bytes)?, read.meta.size));
+    let (prelude, bytes) = storage.store.read(&path, Extent::first(PRELUDE_BYTES), trace, decode).await?;
+    if checked_bytes(prelude, &*source.index(storage, trace).await?) == bytes {
+        return Ok(());
+    }
+    // It may be a fence that has refilled a collected slot.
+    storage.store.read_whole(source.file, if_sound).await.map(drop)
 }
 
 /// Whether the block's nodes have its sum, and each entry's ancestry is right.

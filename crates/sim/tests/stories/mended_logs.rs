@@ -178,3 +178,18 @@ fn a_void_that_lands_below_the_floor_spares_a_token() {
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn verify_names_a_file_with_bytes_after_its_last_frame() {
+    for compact_nodes in [0, 1] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, compact_nodes]).await;
+            Pen::start(&tree, 5).await;
+            wait(20.0).await;
+            let key = if compact_nodes == 0 { world.commits() } else { world.stored(Object::Data) }.remove(0);
+            world.store.bucket.lock().damage(&key, |bytes| bytes.push(0));
+            let problems = cluster.verify("main").await.unwrap().problems;
+            assert!(problems.iter().any(|problem| problem.contains(&key)), "{problems:?}");
+        });
+    }
+}
