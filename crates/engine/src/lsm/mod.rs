@@ -14,6 +14,7 @@ mod holes;
 pub mod kinds;
 mod lost_manifest;
 mod new_files;
+mod outlived;
 mod partition;
 #[cfg(test)]
 mod races;
