@@ -22,6 +22,8 @@ use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 const ONE_SUSPENDED_IN: usize = 3;
 /// After an outage, members find the store back at different times, but within this of each other.
 const WITHOUT_STORE_FOR: Duration = Duration::from_secs(2);
+/// Beyond those of its peers. They make a probation of 8 s.
+const MOST_SHARED_STRIKES: u8 = 2;
 
 pub struct Coordinator {
     /// Every member with a seat, and those that ask for one.
@@ -123,6 +125,7 @@ impl Coordinator {
             self.suspend_slow(&mut roster);
             self.suspend_those_without_store(&mut roster);
         }
+        self.excuse_shared_stalls(stored, &mut roster);
         self.seat_newcomers(&mut roster);
         self.reinstate(&mut roster);
         self.forget(&mut roster);
@@ -209,6 +212,19 @@ impl Coordinator {
         };
         let lost = self.serving(roster).filter(is_lost).map(|watch| watch.member.id).collect_vec();
         lost.into_iter().for_each(|id| suspend(roster, id));
+    }
+
+    /// Where most keep stalling, chance decides who is suspended most often. That earns no long probation.
+    fn excuse_shared_stalls(&self, stored: &StoredRoster, roster: &mut StoredRoster) {
+        for seat in &mut roster.seats {
+            let (before, usual) = (stored.seat(seat.member.id), usual_strikes(stored, &seat.member));
+            let late = peers(stored, &seat.member).map(|peer| self.of(&peer.member).pulse.was_lately_late());
+            let (late, steady): (Vec<_>, Vec<_>) = late.partition(|&is_late| is_late);
+            if let Some(before) = before.filter(|_| late.len() > steady.len().max(1)) {
+                let most = before.strikes.max(usual.saturating_add(MOST_SHARED_STRIKES));
+                seat.strikes = seat.strikes.min(most);
+            }
+        }
     }
 
     /// Whether a slow peer keeps its work only because too many are suspended.

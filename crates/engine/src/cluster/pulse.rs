@@ -92,8 +92,12 @@ impl Pulse {
 
     /// The silence that is too long for this node, by its own record.
     pub fn patience(&self) -> Duration {
-        let is_steady = self.is_known() && self.was_late.is_none_or(|late| late.elapsed() > STEADY_AFTER);
+        let is_steady = self.is_known() && !self.was_lately_late();
         if is_steady && !self.is_calling() { SILENT_AFTER } else { 2 * SILENT_AFTER }
+    }
+
+    pub fn was_lately_late(&self) -> bool {
+        self.was_late.is_some_and(|late| late.elapsed() <= STEADY_AFTER)
     }
 
     pub fn is_silent(&self) -> bool {
