@@ -102,7 +102,7 @@ A tester, a model that wrote none of the changes, gave each verdict, from b7bca7
 | The rig's proxy | It shows a request's body | as strict |
 | `a_swap_that_a_restore_overtakes_…`, and the scripts of fixed bugs | They are no longer expected to fail; `forgotten_connections_hold_appends` now runs in CI | stricter, and nothing else in them has changed. `stalls_of_a_shared_store_suspend_owners` still runs only by hand |
 
-**From 1c3ba1d1 to the fixes of import and of repairs,** another tester, a model that wrote none of the changes, gave each verdict. It judged by reading, and ran the two scripts of drops on 0.6.0. Pure additions are left out.
+**From 1c3ba1d1 to the fixes of import and of repairs,** another tester, a model that wrote none of the changes, gave each verdict. It judged by reading, and ran the two scripts of drops on 0.6.0 and on this release. Pure additions are left out.
 
 | test | change | verdict |
 |---|---|---|
@@ -110,7 +110,7 @@ A tester, a model that wrote none of the changes, gave each verdict, from b7bca7
 | `paused_drop_takes_the_next_trees_records --restore` | It holds the second write again | as strict as when it was added, and 0.6.0 fails it again. In this release that write renews the records' descriptor, so no case pauses at the write that frees the name |
 | `giving_up_a_descriptor_ends_nodes` | It follows the error's advice, which is now a drop. It always deleted `used-names/NAME` | as strict on the promise, with **a smaller fault**. It fails on 0.6.0, and also demands that the name is free. But that delete still ends nodes: the fix withdrew the advice |
 | `numbers_cut_to_5_or_12_digits_are_imported` | Split into a script for 5 digits, and one for 12 that is still expected to fail | as strict. The three files and the demand are the same, and the README lists the open one. The manual's promise is narrower for it |
-| `merge_outlives_a_repair` | Before its fix, the late swap became the default, and the paused node an option. `--last` is new | as strict, with the same verdict. The paused node, which struck only mostly, now runs only by hand |
+| `merge_outlives_a_repair` | Before its fix, the late swap became the default, and the paused node an option. `--last` is new | as strict, with the same verdict. The paused node, which struck only mostly, now runs only by hand, and passed one run |
 | The recorder's proxy | It reads on after `100 Continue`, and passes that on unless the reply is muted, slow or cut | as strict. It took the interim reply for the last; the faults now strike the real one, and the checker is the same |
 | `a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged`, `a_damaged_tree_is_dropped_…`, the tests of codecs, spellings and plans | A compact node runs for 30 s before the verdict; more cases | stricter; every earlier case is kept |
 | The unit tests of `upgrade.rs` and `listing.rs` | A new signature | as strict |
