@@ -19,8 +19,7 @@ Then each began when the last was given up, with half of its own time left, and 
 Such an owner, a lost batch and slow connections all held others back, until [samples](bug-slow-connections-forward-one-batch-at-a-time.md) told them from a slow link.
 
 **Still open.** Each node paces only its own batches. Those of several nodes, or of clients, share their owner's link, and all can still be given up together. An owner would have to receive bodies in turn.
-`batches_of_many_nodes_that_share_their_owners_slow_link_are_saved` is expected to fail. Seed 1000000811563 fails, and is not in `failed-seeds.txt`: one of its batches misses its 28 s three times,
-twice as the only one from its node, on links that other transfers share. So does 1000000930123, as it did before.
+`batches_of_many_nodes_that_share_their_owners_slow_link_are_saved` is expected to fail. So do [seeds 1000000811691](bug-early-batches-waste-a-slow-link.md) and 1000000930123.
 
 **Tests.** `forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_saved`, `neither_a_slow_store_nor_lost_batches_nor_a_frozen_node_hold_others_back`; the script `forwarded_batches_fill_a_slow_link`.
 

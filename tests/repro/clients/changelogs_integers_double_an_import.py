@@ -8,7 +8,6 @@ Expected: the file is taken, or the changelog's cure adds nothing.
 --control: the keys have a prefix.
 """
 
-# Open: `import` refuses text keys such as `2.5e+04`, and the changelog's cure saves the file again
 # Needs: LAST_ROOTLINE
 
 from pathlib import Path

@@ -7,8 +7,6 @@ Expected: the node keeps to `--memory`.
 --control: the dictionary has one value.
 """
 
-# Open: a dictionary of nulls in an Arrow append's `kind` takes memory that is not counted
-
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa

@@ -7,7 +7,6 @@ Expected: the file is refused, or nothing is added.
 --control: the escape is a doubled backslash.
 """
 
-# Open: `import --quoting spark` saves a file with an escaped line end again, which the tree has without that option
 # Needs: LAST_ROOTLINE
 
 from rig import *

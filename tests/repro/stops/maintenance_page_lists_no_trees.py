@@ -8,8 +8,6 @@ Cause: any XML element parses as a listing with no objects (engine/src/store/lis
 Expected: the tree is listed, or the call gets 503. --control sends the same page with 503.
 """
 
-# Open: a gateway's page passes for an empty listing.
-
 from rig_store import *
 
 PAGE, is_down = b"<html><body>Down for maintenance</body></html>", threading.Event()

@@ -8,8 +8,6 @@ Cause: `give_up_if_damaged` and `least_version` take the clock's milliseconds fo
 Expected: the records are dropped, and the nodes go on. --control does not drop the tree in between.
 """
 
-# Open: the drop of a tree raises its records' version past the clock.
-
 from rig import *
 
 RECORDS = "t--rootline-copies"

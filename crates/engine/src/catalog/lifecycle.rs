@@ -23,6 +23,9 @@ use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::names;
 use crate::lsm::Storage;
 
+/// Of a descriptor's version. Versions must rise more slowly than the clock's milliseconds.
+const MOST_RENEWAL: u64 = 64;
+
 /// Creates the tree with `default` partitions, unless it exists. Either way it ends with at least `wanted`.
 pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, default: u16) -> Result<()> {
     match wanted {
@@ -162,10 +165,10 @@ async fn begin_to_drop_records(tree: &Arc<Tree>) -> Result<()> {
         if found.state != State::Live {
             return Ok(());
         }
-        // By a random step, so that no late twin of this write gives that store the same bytes.
+        // By a random step, so that a late twin of this write is unlikely to give that store the same bytes.
         let renew = |records: &mut Descriptor| {
             if records.version == found.version {
-                records.version += 1 + u64::from(storage.runtime.random() as u32);
+                records.version += 1 + storage.runtime.random() % MOST_RENEWAL;
             }
             Ok(())
         };

@@ -35,7 +35,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(14);
 const WAIT_AFTER_SLOW: Duration = Duration::from_secs(5);
 /// A batch sends no sample before it has waited so long.
 const SAMPLE_AFTER: Duration = Duration::from_millis(200);
+/// A sample has this part of the longest passage, and each connection carries this part of a batch.
 const BYTES_PER_SAMPLED: u32 = 16;
+/// Of all the bytes on their way. If it is in time, the link carries them in under `SLOW`.
+const LINK_BYTES_PER_SAMPLED: usize = 6;
 const MOST_SAMPLE_PARTS: usize = 32;
 /// The longest that samples let a batch take. An owner cuts no body sooner.
 const LONGEST_PASSAGE: Duration = Duration::from_secs(10);
@@ -142,8 +145,8 @@ impl Queue {
         let sampled = |bytes: usize| bytes / BYTES_PER_SAMPLED as usize;
         let part =
             Bytes::from(vec![0; sampled(waiting.max(on_their_way / batches)).max(LARGE_FORWARD_BYTES)]);
-        let parts =
-            (0..sampled(on_their_way).div_ceil(part.len()).max(1)).map(|_| peers.call(url, part.clone()));
+        let parts = (0..(on_their_way / LINK_BYTES_PER_SAMPLED).div_ceil(part.len()).max(1))
+            .map(|_| peers.call(url, part.clone()));
         let (began, patience) = (Instant::now(), LONGEST_PASSAGE / BYTES_PER_SAMPLED);
         let is_in_time = matches!(timeout(patience, try_join_all(parts)).await, Ok(Ok(_)));
         let mut state = self.state.lock();

@@ -59,16 +59,24 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
     collect_with(batch.num_rows(), node, event, nodes)?;
     // Only now is the number of rows known to be within the limit.
     for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        if nodes.side == Side::Append && is_kind(field.name()) {
-            let nulls = column.logical_nulls();
-            let has_kind = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-            if let Some(row) = (0..batch.num_rows()).find(|&row| has_kind(row) && event_ranges(row).is_none())
-            {
-                return Err(misplaced(field.name()).at(format_args!("node {}", ids(row).unwrap_or_default())));
-            }
+        if nodes.side == Side::Append
+            && is_kind(field.name())
+            && !holds_only_nulls(field.data_type())
+            && let Some(row) =
+                (0..batch.num_rows()).find(|&row| column.is_valid(row) && event_ranges(row).is_none())
+        {
+            return Err(misplaced(field.name()).at(format_args!("node {}", ids(row).unwrap_or_default())));
         }
     }
     Ok(())
+}
+
+/// `logical_nulls` would make a bitmap of all a dictionary's values, however many it claims.
+fn holds_only_nulls(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Dictionary(_, values) => holds_only_nulls(values),
+        other => other.is_null(),
+    }
 }
 
 pub(super) fn collect_with<'a>(

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::Method;
 use object_store::client::{
@@ -116,9 +117,14 @@ impl HttpService for Connector {
             return client.call(in_pieces(request).await?).await;
         }
         let place = self.place_for_read(is_copy_of_slow_request()).await;
-        if request.uri().query().is_some_and(pages::continues_a_listing) {
+        let query = request.uri().query().unwrap_or_default();
+        if pages::is_listing(query) {
+            let send = || client.call(request.clone()).and_then(pages::unless_foreign);
+            if !pages::continues_a_listing(query) {
+                return send().await;
+            }
             note_next_page();
-            return pages::fetch(|| client.call(request.clone())).await;
+            return pages::fetch(send).await;
         }
         let hold_until_read = move |frame| {
             let _held = &place;

@@ -1,4 +1,4 @@
-//! Asks again for a listing's later page that fails or stalls.
+//! Checks a listing's pages, and asks again for a later one that fails or stalls.
 //!
 //! The engine repeats every other request. But it has no page's token, and could only begin again at the last key,
 //! which may lie any number of pages of delete markers back.
@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hyper::StatusCode;
-use object_store::client::{HttpError, HttpResponse};
+use object_store::client::{HttpError, HttpErrorKind, HttpResponse};
 use tokio::time::{Instant, sleep_until};
 
 /// Their pauses add up to about the engine's deadline for a page.
@@ -17,6 +17,22 @@ const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// By the parameter of S3 and Google, or of Azure.
+pub fn is_listing(query: &str) -> bool {
+    query.split('&').any(|pair| pair == "list-type=2" || pair == "comp=list")
+}
+
+/// Any XML parses as a listing of nothing, and so would the page of a gateway that is down.
+pub async fn unless_foreign(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = reply.into_parts();
+    let body = body.bytes().await?;
+    let has = |root: &str| body.windows(root.len()).any(|at| at == root.as_bytes());
+    if head.status.is_success() && !has("ListBucketResult") && !has("EnumerationResults") {
+        let cause = "something in front of the object store has answered a listing";
+        return Err(HttpError::new_boxed(HttpErrorKind::Interrupted, cause.into()));
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
+}
+
 pub fn continues_a_listing(query: &str) -> bool {
     query.split('&').any(|pair| pair.starts_with("continuation-token=") || pair.starts_with("marker="))
 }

@@ -77,9 +77,12 @@ impl Dialect {
         let (mut record, mut quoted) = (ByteRecord::new(), Vec::new());
         if self.quoting == Some(Quoting::Spark) {
             quoted = self.check_quotes(parsed, written, false).ok()?;
+            let mut rest = written;
             for (index, cell) in parsed.iter().enumerate() {
-                let backslash = if quoted.contains(&index) { &b"\\\\"[..] } else { b"\\" };
-                record.push_field(&Vec::from_iter(cell.split(|&byte| byte == b'\\')).join(backslash));
+                let is_quoted = quoted.contains(&index);
+                let length = if is_quoted { self.quoted_length(cell, rest)? } else { cell.len() };
+                record.push_field(if is_quoted { &rest[1..length - 1] } else { cell });
+                rest = rest.get(length + 1..).unwrap_or_default();
             }
         } else {
             for (index, cell) in parsed.iter().enumerate() {
