@@ -115,3 +115,12 @@ A tester, a model that wrote none of the changes, gave each verdict, from b7bca7
 | `a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged`, `a_damaged_tree_is_dropped_…`, the tests of codecs, spellings and plans | A compact node runs for 30 s before the verdict; more cases | stricter; every earlier case is kept |
 | The unit tests of `upgrade.rs` and `listing.rs` | A new signature | as strict |
 | Two stories of a lost slot's or fence's place, and the scripts of fixed bugs | They are no longer expected to fail | stricter, and nothing else in them has changed |
+
+**From there to 0ab398ad,** a last tester, a model that wrote none of the changes, gave each verdict. It judged by reading, and ran the seeds with a release build of `sweep`.
+
+| test | change | verdict |
+|---|---|---|
+| Seed 1000000811691 | It has left `failed-seeds.txt` for a test of its own, which is expected to fail | **weaker**. The seed, its workload and the 90 s are the same, and the README lists the bug. But 0.6.0 had to pass it, and this release does not. The run ends at that failure, so the seed's final checks no longer run. At 0ab398ad the test also expects the wrong words: the seed ends with "service did not resume", so no batch is shown to be saved after 95 s |
+| Seed 1000000811563 | It has joined `failed-seeds.txt` | stricter, and it passes. It shows no fix of the last slow-link changes, since 1c3ba1d1 passes it too |
+| `tests/check` | 17 scripts run at once on 32 cores, in the place of 10 | as strict. No script's limits, workload or verdict have changed, and none is skipped for load. Each has less of the machine, so a deadline is harder to meet, and a race may strike more or less often |
+| Five scripts of the last testers' finds | They are no longer expected to fail | stricter, and nothing else in them has changed |
