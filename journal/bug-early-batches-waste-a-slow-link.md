@@ -7,7 +7,7 @@
 - **What failed.** Giving the simulation's calls an age, as the server does, so that no 429 comes late: the seed failed at the same moment. Random rests after a batch has timed out, of up to three times its time:
   seven settings changed hardly any of the 21 hardest seeds, since the first round of timeouts is what costs most.
   With the fix, four settings of them still left both seeds failing, and saved one of 36 batches of the story of six nodes in 900 s.
-- **Still open.** 1000000811691 still fails, for the second cause. It has moved from `failed-seeds.txt` to a test of its own, which is expected to fail. 0.6.0 passed it, by another history. 1000000811563, which 0.6.0 failed, now passes.
+- **Still open.** 1000000811691 still fails, for the second cause. It has moved from `failed-seeds.txt` to a test of its own, which is expected to fail. 0.6.0 passed it, by another history. 1000000811563, which 0.6.0 failed, now passes, but did so before this fix too.
   The question could also grant turns on the owner's link. That was not built: one batch at a time would slow links that are only a little slow.
 - **Cost.** On such a link a forward takes one more round trip, and an early batch gets `sequence_gap` where it might have waited for the link. An owner of 0.6.0 cannot read the question, and is sent the batch.
 - **Test.** `an_early_batch_is_refused_before_it_takes_a_link_that_is_known_to_be_slow`.

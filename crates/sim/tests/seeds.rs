@@ -81,6 +81,24 @@ fn a_seed_whose_nodes_share_their_owners_slow_link_keeps_every_promise() {
 }
 
 #[test]
+#[should_panic(expected = "reports damage where there is none")] // A known issue.
+fn a_seed_whose_owner_leaves_a_stray_in_an_old_copy_needs_no_repair() {
+    run([3000007002531]);
+}
+
+#[test]
+#[should_panic(expected = "main lags")] // A known issue.
+fn a_seed_whose_idle_tree_loses_its_levels_manifest_catches_up() {
+    run([2000007001702]);
+}
+
+#[test]
+#[should_panic(expected = "files are live")] // A known issue.
+fn a_seed_whose_slot_comes_back_late_leaves_no_garbage() {
+    run([2000007011533]);
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     // Backwards, each seed follows others on its thread.
     let hashes = Vec::from_iter(endings((0..25).chain((0..25).rev())).iter().map(|ending| ending.trace_hash));
