@@ -87,6 +87,12 @@ fn a_seed_whose_owner_leaves_a_stray_in_an_old_copy_needs_no_repair() {
 }
 
 #[test]
+#[should_panic(expected = "verify finds damage")] // A known issue.
+fn a_seed_whose_store_has_gone_back_lacks_no_fence() {
+    run([3000007018318]);
+}
+
+#[test]
 #[should_panic(expected = "main lags")] // A known issue.
 fn a_seed_whose_idle_tree_loses_its_levels_manifest_catches_up() {
     run([2000007001702]);
