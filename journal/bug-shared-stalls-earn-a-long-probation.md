@@ -5,4 +5,4 @@
 - **Cause.** By chance it had been suspended three times, which means 32 s. Only the strikes that every peer has were excused, and among eight some peer has none.
 - **Fix.** While most peers, and at least two, have been late in the last 20 s, a suspension raises the probation to 8 s at most.
 - **Rejected.** To excuse the median peer's strikes: that was 0 too. To excuse the worst peer's: two failing nodes would excuse each other.
-- **Cost.** A node that really keeps failing, in a cluster that stalls, is given work again every 8 s.
+- **Cost.** A node that really keeps failing, in a cluster that stalls, is given work again every 8 s. A tester saw that pauses of the coordinator alone count as such a stall.
