@@ -7,13 +7,13 @@ and eight older commits that had had no check. Pure additions are left out. The 
 a wrong test is replaced by one as strict, and a fix may record what it cost.
 
 **Since then,** the eleven weaker changes were undone. A second checker, a model that wrote none of it, read the result and found ten as strict as before. The links' limits were restored after that, as it asked;
-one seed [failed with them for a time](bug-large-events-on-very-slow-links.md). It also judged `many_small_trees_…`, which failed with 83,029 requests of 80,000, to show a recorded cost: the 7,161 for
+one seed [failed with them for a time](bugs/large-events-on-very-slow-links.md). It also judged `many_small_trees_…`, which failed with 83,029 requests of 80,000, to show a recorded cost: the 7,161 for
 [watermarks](names-and-deletes.md#cost) now have a bound of their own, and at its request the others have 77,000. So the total may reach 85,000.
 A tester found `an_unlisted_root_has_its_key_as_written` as strict on what its name says. The new script `contending_exports_are_whole` took a 429 for a reply, and now retries it; a third checker found it as strict.
 
 | test | change | verdict | why |
 |---|---|---|---|
-| `a_restore_under_a_busy_owner_…`, `a_write_that_a_restore_overtakes_…` | After a short loss they accept `corrupt`, and run a repair before they recover | **weaker** | That was a [recorded cost](bug-gap-reads-as-the-end.md) of 729e134. Since 6c2ac1d [only a writer with no record in the copy](strays-and-holes.md#what-needs-verify---repair) needs a repair, and these writers have one. Call `assert_recovers` again |
+| `a_restore_under_a_busy_owner_…`, `a_write_that_a_restore_overtakes_…` | After a short loss they accept `corrupt`, and run a repair before they recover | **weaker** | That was a [recorded cost](bugs/gap-reads-as-the-end.md) of 729e134. Since 6c2ac1d [only a writer with no record in the copy](strays-and-holes.md#what-needs-verify---repair) needs a repair, and these writers have one. Call `assert_recovers` again |
 | `a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node` | `verify` must name the lost fence, and a repair writes it again | **weaker** | The new demands are stricter, but restarted nodes now read the tree back only after the repair. Restart them and read it back before, too |
 | The simulated clients (a8e5720) | Creates, drops and the writers' appends retry on `corrupt` | **weaker** | It is meant for the seeds that lose objects, and holds wherever `corrupt` is excused. In `the_files_of_a_tree_with_a_damaged_descriptor_go_with_its_drop` the drop may now get `corrupt` for 90 s. Retry only in those seeds |
 | The simulated start of a node (a8e5720) | It may refuse the store for "racing writes" wherever stops are excused | **weaker** | The reason is a store that goes back during the probe, but the excuse also covers stories and seeds that only lose an object. Give it a flag of its own |
@@ -22,18 +22,18 @@ A tester found `an_unlisted_root_has_its_key_as_written` as strict on what its n
 | The stories of `catch_up` (01788e5) | The closing audit has 8 GiB, not 256 MiB | **weaker** | The audit was wrong to demand an answer past a documented limit. But one question needed the room, and now every read of 52 MB of bodies has it. Keep the memory, and accept `too_large` where the model proves it |
 | The stories of `keep_writing` (fdfe585) | 200 bodies repeat, where all differed | **weaker** | The same wrong audit, mended by easing the workload. A body from 200 batches away passes for the right one. Make them distinct again, with the same change to the audit |
 | `those_that_would_wait_in_vain_are_refused_early` (feb150e) | It raises the door's count of entered bytes by hand | **weaker** | Its figures are now exact, but it passes if the door never counts what enters. Assert that count after the first ticket |
-| `a_page_comes_back_whole_and_a_short_row_…` | It measures the short row of 0.4.0 | **weaker** | The larger row is a [recorded cost](bug-shared-key-never-answers.md), 18.6 bytes for 10.3. But the row that is now written has no bound here. Add one |
-| `aged_tree_for_a_year`, a path's rounds | 1.3 times the first day's, where it was 1.25 | **weaker** | The miss, 1.27, is [recorded](bug-aged-tree-was-loosened.md), and no fix caused it. The bound of 1.25 comes after the assertion that is expected to fail, so the year never reaches it. Give it an expected failure of its own |
-| `a_trickle_in_two_partitions_is_cheap_and_prompt` | $700 and 430 ms, from $400 and 300 | a recorded cost | Of [confirming parents](bug-lost-parent-from-the-cache.md) and of [the record of a log's end](bug-last-slots-lost-with-their-owner.md). The bounds are 9% and 11% over the measured figures |
+| `a_page_comes_back_whole_and_a_short_row_…` | It measures the short row of 0.4.0 | **weaker** | The larger row is a [recorded cost](bugs/shared-key-never-answers.md), 18.6 bytes for 10.3. But the row that is now written has no bound here. Add one |
+| `aged_tree_for_a_year`, a path's rounds | 1.3 times the first day's, where it was 1.25 | **weaker** | The miss, 1.27, is [recorded](bugs/aged-tree-was-loosened.md), and no fix caused it. The bound of 1.25 comes after the assertion that is expected to fail, so the year never reaches it. Give it an expected failure of its own |
+| `a_trickle_in_two_partitions_is_cheap_and_prompt` | $700 and 430 ms, from $400 and 300 | a recorded cost | Of [confirming parents](bugs/lost-parent-from-the-cache.md) and of [the record of a log's end](bugs/last-slots-lost-with-their-owner.md). The bounds are 9% and 11% over the measured figures |
 | `a_writer_that_waits_for_each_acknowledgement_is_not_paced` | 140 ms, from 80 | a recorded cost | Of the same record: 125 ms. The bound equals the commit interval, so a writer that is always paced still fails |
-| `a_second_backup_copies_only_what_is_new_…` | Reads of the backup's files are not counted against it | a recorded cost | Of [finding damaged copies](bug-backup-keeps-a-damaged-file.md). It demands exactly one for each file |
-| `fresh_keys_come_from_the_owner_…` | The tree falls idle after 600 s, not 10 | a recorded cost | An idle tree now [loses its caches](bug-caches-outlive-their-tree.md). The story is about a merge, and its assertion is the same |
+| `a_second_backup_copies_only_what_is_new_…` | Reads of the backup's files are not counted against it | a recorded cost | Of [finding damaged copies](bugs/backup-keeps-a-damaged-file.md). It demands exactly one for each file |
+| `fresh_keys_come_from_the_owner_…` | The tree falls idle after 600 s, not 10 | a recorded cost | An idle tree now [loses its caches](bugs/caches-outlive-their-tree.md). The story is about a merge, and its assertion is the same |
 | The garbage audit (0977871) | One sweep for each 2,000 objects of a folder | as strict | It demanded more than the promise, which had that limit before seed 40403200 failed. Smaller folders still get one sweep, and no garbage may remain. Seed 7004079 only joined the fixed list; why it failed is not recorded |
 | The `errors` check of `chaos` (d0d9c76; ffc7e1e changed only documents) | It accepts `too_large` for counts and outcomes | as strict | The old check forbade a documented refusal. The new one works out the answer's size, and has five doctored records. It believes the limit that the node names, from 4 MiB up |
 | `a_query_outlives_the_files_that_it_began_with` (fdfe585) | One tier | as strict | The file is replaced sooner. It still goes under the held read, and the same attempt must succeed |
 | `a_follower_prints_each_crash_once_through_restarts` (5c77c9b) | It skips one warning of an unknown kind | as strict | That warning is right, and the restart's must still follow |
 | `compare-releases` (c1fad9d) | 120 s for a shape, from 85 | as strict | It is a benchmark's time-out and judges nothing. Both sides had it, and each run of that comparison took under 85 s |
-| `a_path_reads_the_keys_that_it_returns_and_they_add_no_round` | Means of 40 readings, within a quarter of a round | as strict | Single readings [failed on the old code too](bug-large-event-above-a-fork.md). A round that keys add still fails it |
+| `a_path_reads_the_keys_that_it_returns_and_they_add_no_round` | Means of 40 readings, within a quarter of a round | as strict | Single readings [failed on the old code too](bugs/large-event-above-a-fork.md). A round that keys add still fails it |
 | `a_query_storm_is_capped_…` | Files of 512 bytes are cached whole | as strict | Longer names had undone its set-up. It still wants four hanging reads and a commit within 1 s |
 | The stories of `copied_of_one_window` | The slow builder is never the levels' keeper | as strict | Their seeds had chosen so by luck. The assertions are the same |
 | `a_hole_in_a_busy_log_gives_corrupt` | It no longer checks that the next slot has no voucher | as strict | That described the set-up under the old rule for holes. The hole and the verdict are the same |
@@ -45,7 +45,7 @@ A tester found `an_unlisted_root_has_its_key_as_written` as strict on what its n
 | `abandoned.rs`, the fixtures' helpers, the codecs' and other unit tests | New signatures, and shared helpers | as strict | The inputs and assertions are the same |
 | `collector_deletes_from_restored_copy` | It skips the store's unfinished uploads | as strict | They have no key, and broke the script |
 | `backup_beside_a_drop_wipes_names` | Any request for a name is slow, not only a write | as strict | The drop still comes while the backup is at the names |
-| `many_long_kinds_memory` | Unmerged logs, 32 callers and four questions | as strict | The bound is the same, and the first version [missed the cause](bug-very-many-kinds.md) |
+| `many_long_kinds_memory` | Unmerged logs, 32 callers and four questions | as strict | The bound is the same, and the first version [missed the cause](bugs/very-many-kinds.md) |
 | The other reproductions, and the rest of the recorder | Imports, formats, lints and marks | as strict | Their syntax trees differ in no limit, workload or verdict. Those marked `By hand` do not run in CI |
 | `aged_tree_for_a_year`, requests | A path's reads keep 1.25, and an append's 1.5, where both had 2 | stricter | An append's 1.25 is an expected failure |
 | `chaos`; the recorder's check of counts | A group's `newest` must be its last, in the recorder under skewed clocks too. SIGTERM gets 20 s, not 45 | stricter | Any member passed in `chaos`, and the recorder allowed 2 s |
@@ -63,11 +63,11 @@ A tester who did not write the change gave each verdict.
 | `workload/losses.rs`, `merging.rs`, the builder's script | No repair of the levels; a check is back; no lag is allowed | stricter |
 | `built_past_damage` | It sets the patience to zero | The assertions are the same, but its two stories no longer run the builder as shipped |
 | `damaged_drops.rs`, `killed_backup_lacks_records_of_copies`, `import_spellings.rs` | The name's copy is damaged too; exact counts; another refused index | as strict |
-| `workload/losses.rs`, putting an object back | It overwrites a write that was sent before the loss | slightly looser, [with reason](bug-late-write-in-a-lost-objects-place.md) |
+| `workload/losses.rs`, putting an object back | It overwrites a write that was sent before the loss | slightly looser, [with reason](bugs/late-write-in-a-lost-objects-place.md) |
 | The model's `preceded_by`; `format_v4`; the tests of admission | A memo; moved; rewritten for the new rule | as strict. Nothing bounds a late query's wait if no place ever comes free |
 | `scans_refused_late`, `node_larger_than_memory` | More assertions | stricter, but the first now runs only by hand |
 | The reproductions' rig, the recorder, `clouds.rs` | `--replica-lag 12` | as strict, but they do not run the default of 900 |
-| The simulation's settings | No replica's lag, but in `overtaken.rs` | **looser in effect**: no swept seed runs the collector as shipped, and [three tests of cost fail with it](bug-delete-overtaken-by-a-failover.md) |
+| The simulation's settings | No replica's lag, but in `overtaken.rs` | **looser in effect**: no swept seed runs the collector as shipped, and [three tests of cost fail with it](bugs/delete-overtaken-by-a-failover.md) |
 | `lost_store_during_drain_exits_with_0` | It deletes every object, since a lost witness alone is written again | the same assertion, on a larger fault |
 | The rig's SIGSTOP, `old_upload_overwrites_new_run` | A store is copied only once it is still | as strict |
 | `no_delete_harms_a_replica_whose_lag_is_allowed`, `record_outlives_its_writer_in_a_restore` | No case with a drop; the record is deleted by hand | **weaker**. Both were new, and follow the undoing of part of their fix |

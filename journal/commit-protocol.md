@@ -68,7 +68,7 @@ Nothing in the protocol above, but several ways for work to be stranded around i
 
 ## Hurried commits
 
-**Not shipped.** The code and its story are [hurried-commits.patch](hurried-commits.patch), against commit 5c77c9b.
+**Not shipped.** The code and its story are [hurried-commits.patch](rivals/hurried-commits.patch), against commit 5c77c9b.
 
 On three 4-core machines, `relay` and `shuffle` stayed at 1.36M nodes/s with a quarter of the ingest nodes' CPU idle. Each of their batches needs another writer's acknowledgement, so the guess was that
 the commit interval of 140 ms set the pace. In the patch a log notices batches whose parent is in the slot that it has only just written. When those stand for a third of its batches, it commits three times as often for a second.

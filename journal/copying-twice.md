@@ -19,7 +19,7 @@ named two nodes, and counts doubled. Adding the day's reproductions to a tree of
 | **record them in a tree of their own** | chosen. It needs no new call or format |
 
 The price is a second tree for each target. At first it showed in `trees`, was in no backup, and outlived a drop by any other client. A script that keeps the newest seven trees would
-have counted it. Now tokens, the list, the drop, `backup` and `restore` all [take it for a part of its target](bug-records-of-copies-leak-and-get-lost.md).
+have counted it. Now tokens, the list, the drop, `backup` and `restore` all [take it for a part of its target](bugs/records-of-copies-leak-and-get-lost.md).
 
 Is there a simpler sound design? Without records, twins cannot be told apart. Stream names alone cannot hold them, since a name gives only a first id and cannot be listed. A record inside
 the target needs a new stored format. So the tree stays.
@@ -35,4 +35,4 @@ A record states an intent. It counts only for a node that the target has, with t
 
 They are still paired by content, since that finds what earlier releases copied, imports, and copies of copies. Merging nodes of equal content, as a trie does, is wrong: a million corpus
 nodes below one parent may all look alike. So pairs are one to one, and as many as both sides have of a history. Among twins the choice goes by the parent's partner, the subtree, and a proposal
-from below. A pair is then recorded, and never changes. Where the shapes cannot agree, [adding nothing twice comes first](bug-copy-doubles-below-look-alikes.md).
+from below. A pair is then recorded, and never changes. Where the shapes cannot agree, [adding nothing twice comes first](bugs/copy-doubles-below-look-alikes.md).

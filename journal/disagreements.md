@@ -6,7 +6,7 @@ promise, and otherwise to make the documents say what it does. A released versio
 | about | settled |
 |---|---|
 | A store that goes back (two places) | The system was mended: see [strays and holes](strays-and-holes.md) and [names and deletes](names-and-deletes.md). The 7 s now name their exception, single trees |
-| Appends with no compact node (two places) | See [the Compose file](bug-compose-gives-too-little-memory.md) and [the cut-off compactor](bug-cut-off-compactor-stops-appends.md) |
+| Appends with no compact node (two places) | See [the Compose file](bugs/compose-gives-too-little-memory.md) and [the cut-off compactor](bugs/cut-off-compactor-stops-appends.md) |
 | Stopping within 20 s | `chaos` allowed 45 s, and now allows 20 |
 | The brief's rate, latency and lag | The README gives the misses on small machines among its known issues. Its figures name their machine |
 | Every level as files | Three are stored as files, and the nodes' towers link the others. [The index](index.md) has the reason. More files would change no answer |

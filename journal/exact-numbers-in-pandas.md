@@ -21,6 +21,6 @@ These were tried with pyarrow 27, pandas 3.1, Polars 2.2 and DuckDB 2.0, on a li
 | unchanged, and the metadata names a dtype that our client registers | exact, but the frame can no longer be written to Parquet | files gain nothing, since their readers have not imported the client |
 
 The type could change only in the files that need it, since it stands in the footer. Then a Polars program would work on one export and fail on the next.
-So every cure breaks more programs than it mends. That case was left at first. Files now [change the type](bug-pandas-rounds-times-in-parquet.md), since an error is better than a wrong time. `rootline.events` is exact.
+So every cure breaks more programs than it mends. That case was left at first. Files now [change the type](bugs/pandas-rounds-times-in-parquet.md), since an error is better than a wrong time. `rootline.events` is exact.
 
-The client's own tables [were cured later](bug-pandas-rounds-nested-times.md), by a registered conversion that gives plain objects.
+The client's own tables [were cured later](bugs/pandas-rounds-nested-times.md), by a registered conversion that gives plain objects.

@@ -1,7 +1,7 @@
 # Pull against push, in the lowest level
 
 **Pulling ships.** At the usual memory it cost less in every shape, and its lag was as low or lower. At a tenth of that, pushing built 1.6 times as much of `shuffle`, but neither kept up.
-The rival is [pull-against-push.patch](pull-against-push.patch), against commit 8a1665f.
+The rival is [pull-against-push.patch](rivals/pull-against-push.patch), against commit 8a1665f.
 
 ## The problem
 

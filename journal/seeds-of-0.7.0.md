@@ -4,7 +4,7 @@
 
 | seeds | what fails | reading of the trace |
 |---|---|---|
-| 11 with large events, such as 1000007003079 | a call gets no answer in 90 s | Not traced. The messages are those of [the open bug of slow links](bug-early-batches-waste-a-slow-link.md) |
+| 11 with large events, such as 1000007003079 | a call gets no answer in 90 s | Not traced. The messages are those of [the open bug of slow links](bugs/early-batches-waste-a-slow-link.md) |
 | 1000007004197 | the seed does not end in an hour | The check of exports goes on, and each takes 12 s. Nothing hangs |
 | 2000007002862, 2000007015446, 2000007019674 | a partition stays `corrupt` | The simulation's fault. A node wrote in the lost slot's place, and the simulation then does not put the slot back. The error is right |
 | 2000007005853, 2000007011533, 2000007015294, 2000007015661 | garbage is left | In the first two it is one file, after a slot was put back many seconds late. The cause was not found. Open |

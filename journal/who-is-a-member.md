@@ -17,6 +17,6 @@ as long as they call.
 - Talking to 0.4.0 in its own messages: its replies do not say who gave them, so a forwarded append could still be acknowledged by a stranger.
 
 **Cost.** Nodes of 0.4.0 and later ones do not understand each other. In the upgrade a new query node reads from the store alone until the ingest
-nodes are replaced. It first refused appends too, which [was a bug](bug-upgraded-query-node-takes-no-append.md). A newcomer costs each node that it calls one read in each store, until it has a seat. A restarted node gets forwarded appends only once it is seated.
+nodes are replaced. It first refused appends too, which [was a bug](bugs/upgraded-query-node-takes-no-append.md). A newcomer costs each node that it calls one read in each store, until it has a seat. A restarted node gets forwarded appends only once it is seated.
 
 Not covered: two stores that are synced both ways while both have running nodes. Conditional writes do not hold there either.

@@ -2,7 +2,7 @@
 
 Promise: I10 (cli.md: pandas reads an export).
 Cause: pandas makes floats of a column of digits, quoted or not, that has a missing value, as a root's parent is.
-Expected: exact parents. journal/bug-pandas-rounds-parents-in-text.md shows why no file can give them.
+Expected: exact parents. journal/bugs/pandas-rounds-parents-in-text.md shows why no file can give them.
 --control: with the options that python.md gives.
 """
 

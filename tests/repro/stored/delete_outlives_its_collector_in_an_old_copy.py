@@ -2,7 +2,7 @@
 
 Promise R12 and B1: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised".
 
-Cause: the delete is unconditional, and nobody is left to put the file back. journal/bug-delete-overtaken-by-a-failover.md has the proof.
+Cause: the delete is unconditional, and nobody is left to put the file back. journal/bugs/delete-overtaken-by-a-failover.md has the proof.
 
 Expected: the five nodes that the copy held are there.
 --control lets the delete land just before the failover."""
