@@ -59,6 +59,7 @@ impl Node {
     ) -> Result<Node> {
         let shares = settings.shares(role);
         let storage = Storage::new(&environment, settings, role);
+        // guard store-probe: drop
         storage.store.probe_conditional_writes().await?;
         storage.witness.start().await?;
         storage.runtime.spawn(storage.store.clone().keep_time());
@@ -205,6 +206,7 @@ impl Node {
     pub async fn open_named_stream(&self, tree: &str, name: &str) -> Result<Routed<NodeId>> {
         validate_tree_name(name).map_err(|error| error.at("name"))?;
         let open = |tree| self.0.ingest.open_named(tree, name);
+        // guard fresh-stream-names: `Freshness::All` -> `Freshness::Refusals`
         self.0.catalog.with_tree(tree, Freshness::All, &Trace::default(), open).await
     }
 

@@ -21,6 +21,7 @@ use crate::lsm::Storage;
 
 pub async fn claim_an_incarnation(target: &Storage, name: &str, image: &Image) -> Result<u64> {
     let mut id = image.descriptor.current.id;
+    // guard restores-need-a-new-incarnation: `!claim(target, name, image, id).await?` -> `$ && false`
     while !claim(target, name, image, id).await? {
         id = mix(!id);
     }
@@ -44,6 +45,8 @@ async fn claim(target: &Storage, name: &str, image: &Image, id: u64) -> Result<b
         // A damaged claim counts as ended.
         let found: RestoreClaim = store.hold(&path).await?.record;
         let is_free = match found.snapshot.as_ref().and_then(Image::decode) {
+            // guard restores-claim-their-incarnation: `&& !was_used(target, &stored, &earlier, id)`
+            //   -> `|| !was_used(target, &stored, image, id)`
             Some(earlier) => image.continues(&earlier) && !was_used(target, &stored, &earlier, id).await?,
             None => is_empty,
         };
@@ -61,6 +64,7 @@ async fn claim(target: &Storage, name: &str, image: &Image, id: u64) -> Result<b
             break claimed;
         }
     };
+    // guard claims-are-taken-over: if claimed.version == 0
     if claimed.version > 1 {
         void_earlier_publishing(target, name, image).await?;
     }

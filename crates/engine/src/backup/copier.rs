@@ -205,6 +205,7 @@ impl Copier {
         {
             return Ok(());
         }
+        // guard backups-check-reads: `if_sound` -> `|bytes| $(bytes.clone()).or(Some(bytes))`
         let bytes = self.from.storage.store.examine(&from, if_sound).await?.content?;
         // A slot that was collected may have been refilled with a fence.
         if lacks_nonce(&bytes, nonce) {

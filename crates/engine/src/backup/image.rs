@@ -107,6 +107,7 @@ impl Image {
         let history = tree.history(cut.ends(), trace).await?;
         let Some(history) = history.filter(|_| tree.bank_count() == banks) else { return Ok(None) };
         let partitions = izip!(&earlier, &views)
+            // guard closed-snapshots: `cut.end(earlier.key.number)` -> `later.end()`
             .map(|(earlier, later)| PartitionImage::up_to(tree, earlier, later, cut.end(earlier.key.number)));
         let partitions = try_join_all(partitions.collect_vec()).await?;
         let (lists_fences, displaced) = (true, BTreeMap::new());

@@ -77,5 +77,6 @@ async fn compare(shelf: &Shelf, image: &PartitionImage) -> Outcome<Option<Vec<Fi
             }
         }
     }
+    // guard backups-are-whole: `slots == image.nonces.len() && data == manifest.stored()` -> `true`
     Ok((slots == image.nonces.len() && data == manifest.stored()).then_some(replaced))
 }

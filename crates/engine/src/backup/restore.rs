@@ -160,6 +160,7 @@ impl Restore {
             if confirmed.is_err() && found != target.store.load(&path, &Trace::default()).await? {
                 continue;
             }
+            // guard restores-need-a-new-incarnation: drop
             confirmed?;
             if found.current != self.vacated.0 {
                 self.vacated = (found.current, Instant::now());
@@ -208,6 +209,9 @@ async fn restore_stream_names(copier: &Copier, tree: &Tree) -> Result<()> {
             return Ok(false);
         };
         let opening = Term::STREAM.row(first_id);
+        // guard restored-stream-names: `!tree.partition(number).rows(&(opening..=opening), 1,
+        //   trace).await?.is_empty()`
+        //   -> `true`
         Ok(!tree.partition(number).rows(&(opening..=opening), 1, trace).await?.is_empty())
     };
     copier.copy_names((tree.salt, tree.id), was_opened).await

@@ -145,6 +145,7 @@ impl Staged {
         let Staged { shelf, version, image, replaced, copied, .. } = self;
         let (backup, record, committed) = (&shelf.storage, image.record(version), image.record(version + 1));
         let commit = |stored: &mut BackupRecord| {
+            // guard one-backup-commits: `stored.version == version` -> `*stored != committed`
             if stored.version == version {
                 stored.clone_from(&record);
             } else if *stored != committed {
@@ -186,6 +187,8 @@ async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> 
     let trace = &Trace::default();
     tree.prove_all(trace).await?;
     let ends = previous.partitions.iter().map(|part| (part.key.number, part.end())).collect();
+    // guard backups-go-forward: `!tree.has_history(ends, previous.history, trace).await?`
+    //   -> `tree.history(ends, trace).await?.is_none()`
     if previous.descriptor.salt != tree.salt || !tree.has_history(ends, previous.history, trace).await? {
         return Err(another_history());
     }
@@ -231,6 +234,7 @@ async fn copy_all(
 ) -> Result<Option<(Image, Vec<FileKey>)>> {
     let (mut image, mut replaced) = (copy_a_snapshot(tree, copier, archived_to).await?, Vec::new());
     for part in &mut image.partitions {
+        // guard backups-keep-fences: drop
         part.fences = files::fences(&tree.storage, part).await?;
         copier.copy_fences(part.key, &part.merged_fences()).await?;
         if let Some(earlier) =

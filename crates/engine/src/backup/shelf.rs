@@ -113,8 +113,11 @@ impl Shelf {
             }
             match found.content.as_ref().ok().map(|there| there == bytes) {
                 Some(true) => return Ok(if clashes == 0 { Placed::Already } else { Placed::Now }),
+                // guard backups-replace-nothing-sound: `Some(false) => return Ok(Placed::KeyIsTaken), None`
+                //   -> `Some(false) if clashes > 8 => return Ok(Placed::KeyIsTaken), _`
                 Some(false) => return Ok(Placed::KeyIsTaken),
                 None if store.replace(path, found, bytes.clone()).await? => return Ok(Placed::Now),
+                // guard backups-replace-nothing-sound: `None` -> `_`
                 None => {}
             }
         }

@@ -116,6 +116,7 @@ impl Clock {
         let (mut setting, earliest) = (self.0.lock(), Duration::from_millis(stamp_ms));
         let (time, latest) = (setting.now(), earliest + STAMP_PRECISION + since.elapsed());
         if setting.standing == Standing::Guessed {
+            // guard store-clock: drop
             setting.time = time.clamp(earliest, latest);
         } else if setting.followed.is_none_or(|followed| followed.elapsed() > FOLLOWS_FOR) {
             setting.reach(earliest);

@@ -41,6 +41,8 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
     where
         F: Future<Output = Outcome<V>> + Send + 'static,
     {
+        // guard merged-reads: add `if std::any::type_name::<K>().contains("FileKey") ||
+        //   std::any::type_name::<K>().contains("Stored") { return work(trace.clone()).await; }`
         let (sender, receiver) = oneshot::channel();
         let mut first = false;
         let landing = (self.running.lock().entry(key.clone()))
@@ -54,6 +56,10 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
             let work = containment::inherited(work(strand.clone())).boxed();
             runtime.spawn(async move {
                 let result = std::panic::AssertUnwindSafe(work).catch_unwind().await;
+                // guard race-in-flights (races): `running.lock().remove(&key); result.map(|result|
+                //   sender.send((result, strand.rounds())).is_ok())`
+                //   -> `drop(result.map(|result| sender.send((result, strand.rounds())).is_ok()));
+                //   running.lock().remove(&key);`
                 running.lock().remove(&key);
                 result.map(|result| sender.send((result, strand.rounds())).is_ok())
             });
@@ -114,6 +120,8 @@ impl<V: Clone + Send + Sync + 'static> Refresher<V> {
                     turn = turns[0].lock() => turn,
                     Some(turn) = beside => turn,
                 };
+                // guard race-in-refresher (races): `raise(&mut begun.lock(), ticket); read.await`
+                //   -> `let value = read.await; raise(&mut begun.lock(), ticket); value`
                 raise(&mut begun.lock(), ticket);
                 read.await
             }

@@ -60,6 +60,8 @@ pub fn frame(mut bytes: Vec<u8>) -> Vec<u8> {
 /// A frame's contents, if its checksum matches.
 pub fn unframe(frame: &[u8]) -> Option<&[u8]> {
     let (contents, checksum) = frame.split_last_chunk()?;
+    // guard checksums: `crc32c::crc32c(contents) == u32::from_le_bytes(*checksum)`
+    //   -> `u32::from_le_bytes(*checksum) <= u32::MAX`
     (!contents.is_empty() && crc32c::crc32c(contents) == u32::from_le_bytes(*checksum)).then_some(contents)
 }
 

@@ -33,6 +33,8 @@ pub async fn close(tree: &Arc<Tree>, number: u16) -> Result<u32> {
         }
         Err(error) => return Err(error),
     };
+    // guard drops-close-the-last-slot: `close_after_the_last_slot(tree, &partition).await?`
+    //   -> `let _ = close_after_the_last_slot`
     close_after_the_last_slot(tree, &partition).await?;
     Ok(streams)
 }
@@ -71,6 +73,7 @@ async fn close_after_the_last_slot(tree: &Arc<Tree>, partition: &Arc<Partition>)
         let (path, file) =
             (key.slot(end).path(), File::fence(epoch, SlotKind::Close, storage.runtime.unix_ms()));
         let is_wanted = || tree.clone().confirm_dropped();
+        // guard second-look-of-a-drop: drop
         is_wanted().await?;
         storage.store.offer_slot(&path, &file, PutMode::Create, &Attempts::default(), is_wanted).await?;
         from = end;

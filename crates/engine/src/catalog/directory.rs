@@ -91,6 +91,7 @@ impl Catalog {
                     (result, Some(newest?))
                 }
             };
+            // guard freshness-of-trees: `|error| !error.is_retryable()` -> `|_| false`
             if result.as_ref().is_err_and(|error| !error.is_retryable()) {
                 newest = Some(self.reopen(name, trace).await?);
             }
@@ -136,6 +137,7 @@ impl Catalog {
             witness.confirm(WITNESSED_WITHIN, &beside),
         ));
         let (descriptor, ()): (Descriptor, _) = reads.await?;
+        // guard descriptors-go-forward: if false && $
         if descriptor.version < seen {
             return Err(store.has_lost(&path));
         }

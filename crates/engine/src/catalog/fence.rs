@@ -47,12 +47,17 @@ pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc
         // A successor must not build on strays that this node remembers.
         Ok(try_join(partition.prove_even_if_closed(&trace), partition.confirm_view(&trace)).await?.0)
     };
+    // guard stopped-nodes-write-no-slots: `partition.storage.witness.confirm(Duration::ZERO, &trace)`
+    //   -> `async { Ok(Duration::ZERO).map(drop) }`
     let (mut view, (), ()) =
         try_join3(find_end, partition.storage.witness.confirm(Duration::ZERO, &trace), is_wanted()).await?;
     let race_began = Instant::now();
     loop {
         let epoch =
             Epoch { id: partition.storage.runtime.random(), start: view.end(), follows: view.epoch().id };
+        // guard closing-fence: if $ || kind == SlotKind::Close
+        // guard fence: add `if view.end() > 0 && kind == SlotKind::Fence { let epoch = view.epoch(); return
+        //   Ok((view, epoch)); }`
         if view.is_closed() {
             return Ok((view, epoch));
         }
@@ -76,6 +81,7 @@ pub async fn fence(tree: &Arc<Tree>, number: u16, kind: SlotKind) -> Result<(Arc
         (view, ()) = try_join(partition.prove_up_to_a_hole(&trace), is_wanted()).await?;
         let is_in_log = view.slot(epoch.start).is_some_and(|slot| slot.header.epoch == epoch);
         // Fences fill a log that was cut back to before a restore, or its next commits would count as restored.
+        // guard floor-check-of-contenders: `is_in_log` -> `($ || true)`
         if won && is_in_log && kind == SlotKind::Fence && view.end() >= tree.past_restores(number) {
             return Ok((view, epoch));
         }

@@ -87,6 +87,7 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
         let seen = self.state.lock().version;
         let mut record: T = self.store.load(&self.path, &trace).await?;
         let mut state = self.state.lock();
+        // guard deleted-levels: `state.version == seen` -> `false`
         if *record.version() < seen && state.version == seen {
             // It has been deleted, which derived data may be.
             *state = State::default();

@@ -142,6 +142,7 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
     begin_to_drop_records(&tree).await?;
     let change = |descriptor: &mut Descriptor| {
         if descriptor.state == State::Live && descriptor.current.id == tree.id {
+            // guard last-look-of-a-drop: `Err(tree.has_gone_back())` -> `Ok(())`
             return Err(tree.has_gone_back());
         } else if descriptor.state == State::Dropping && descriptor.current.id == tree.id {
             descriptor.state = State::Absent;

@@ -103,9 +103,13 @@ impl Tree {
         };
         let (mut cut, mut nodes) =
             (Cut::of(&views), views.iter().map(|view| view.tallies().map(Tally::nodes).sum::<u64>()).sum());
+        // guard snapshot-without-orphans: if $ && nodes == 0
         if cut != known {
             let later = async {
                 // The newest slots may have nodes of a bank that is newer than the last look at the descriptor.
+                // guard banks-of-a-snapshot: `let (later, _) = try_join(self.prove_all(trace),
+                //   self.is_still_live())`
+                //   -> `let later = self.prove_all(trace)`
                 let (later, _) = try_join(self.prove_all(trace), self.is_still_live()).await?;
                 self.commits(Cut::of(&later).regions_since(&cut, self), false).await
             };

@@ -221,6 +221,7 @@ impl Tree {
 
     /// The partition that would hold `id`. `None` proves that the tree had no such node when the call began.
     pub async fn find_partition(&self, id: NodeId, trace: &Trace) -> Result<Option<Arc<Partition>>> {
+        // guard freshness-of-banks: `self.known_partition_of(id).is_none()` -> `false`
         if self.known_partition_of(id).is_none() && !self.reread(trace).await? {
             return Err(unknown_tree(&self.name));
         }

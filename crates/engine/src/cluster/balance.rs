@@ -15,6 +15,7 @@ use crate::format::names::PartitionKey;
 use crate::format::roster::{MemberId, StoredRoster};
 
 /// A node with more room than this keeps what it has.
+// guard balance: `0.4` -> `400.0`
 const BUSY: f64 = 0.4;
 /// Only a node that is this busy loses its last partition, after which its cost can no longer be measured.
 const FULL: f64 = 0.8;

@@ -19,6 +19,7 @@ use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, LATE_AFTER, MINORITY_PATIEN
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
 /// Of a role's members that answer, at most one in this many is kept from work.
+// guard a-third-at-most: `3` -> `1`
 const ONE_SUSPENDED_IN: usize = 3;
 /// After an outage, members find the store back at different times, but within this of each other.
 const WITHOUT_STORE_FOR: Duration = Duration::from_secs(2);
@@ -108,6 +109,7 @@ impl Coordinator {
         let is_minority =
             heard.len() < roster.serving().filter(|member| !heard.contains(&member.url)).count();
         let is_silent = |watch: &&Watch| {
+            // guard patience-of-a-minority: `!is_minority` -> `is_minority || $`
             watch.health == Health::Silent && (!is_minority || watch.pulse.silence() > MINORITY_PATIENCE)
         };
         self.serving(roster).filter(is_silent).map(|watch| watch.member.id).collect()
@@ -119,6 +121,7 @@ impl Coordinator {
         let mut roster = stored.clone();
         roster.seats.retain(|seat| !self.is_leaving(stored, &seat.member));
         silent.iter().for_each(|&id| suspend(&mut roster, id));
+        // guard slow-members: if $ && false
         if is_sound {
             // A slow member and the one that takes its place change in one write, as the next is a second away.
             self.reinstate(&mut roster);
@@ -248,6 +251,7 @@ impl Coordinator {
                 && !self.is_leaving(roster, member)
             {
                 let strikes = earlier.map_or(0, |seat| seat.strikes.saturating_add(seat.is_serving.into()));
+                // guard strikes-of-an-address: `<= 1` -> `<= 250`
                 let is_serving = is_heard
                     && *health == Health::Well
                     && strikes.saturating_sub(usual_strikes(roster, member)) <= 1;
@@ -278,6 +282,8 @@ impl Coordinator {
             let Seat { member, strikes, .. } = &roster.seats[index];
             let watch = self.of(member);
             let probation = match self.can_spare(roster, member) && !self.is_awaited(roster, member) {
+                // guard probation: `probation(strikes.saturating_sub(usual_strikes(roster, member)))`
+                //   -> `probation(strikes / 255) / 4`
                 true => probation(strikes.saturating_sub(usual_strikes(roster, member))),
                 false => Duration::ZERO,
             };

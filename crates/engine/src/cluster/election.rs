@@ -53,6 +53,7 @@ impl Candidate {
         // coordinator that nobody can reach would otherwise keep all newcomers apart.
         let wins_a_tie = !roster.coordinator_has_clients
             && (self.is_new || (self.has_clients && coordinator.url != self.me.url));
+        // guard majority-in-elections: `ours > theirs` -> `ours > 0`
         ours > theirs || (ours == theirs && wins_a_tie)
     }
 

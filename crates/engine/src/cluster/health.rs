@@ -87,6 +87,7 @@ impl Signs<'_> {
             (false, true) => SILENT_AFTER,
             (false, false) => self.pulse.patience(),
         };
+        // guard shared-stalls: `WORSE` -> `0`
         own.max(WORSE * usual_gap.unwrap_or_default())
     }
 
@@ -98,15 +99,18 @@ impl Signs<'_> {
     fn fits_into(self, peers: &[Signs]) -> bool {
         let reports = peers.iter().filter(|peer| peer.is_serving).filter_map(|peer| peer.report);
         let room: f64 = reports.map(|report| (FULL - report.busy).max(0.0)).sum();
+        // guard room-for-the-work: `.max(FULL / 2.0)` -> `+ 100.0`
         self.report.is_none_or(|report| report.busy < room.max(FULL / 2.0))
     }
 }
 
 /// The greater one, if there are two.
 fn median<'a, T: Ord>(peers: &[Signs<'a>], measure: impl Fn(Signs<'a>) -> T) -> Option<T> {
+    // guard shared-slowness: `.sorted().nth(peers.len() / 2)` -> `.min()`
     peers.iter().copied().map(measure).sorted().nth(peers.len() / 2)
 }
 
 fn most(peers: &[Signs], holds: impl Fn(&Signs) -> bool) -> bool {
+    // guard shared-slowness: `peers.len()` -> `0`
     2 * peers.iter().filter(|peer| holds(peer)).count() > peers.len()
 }

@@ -23,6 +23,7 @@ use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId};
 
 /// Members that are asked to relay a probe.
+// guard detours: `3` -> `0`
 const RELAYS_TRIED: usize = 3;
 /// For a probe, and from one survey of a link to the next.
 const SURVEY_TIME: Duration = Duration::from_secs(1);

@@ -72,6 +72,7 @@ impl Root for Manifest {
     }
 
     fn irreplaceable_files(&self) -> Vec<u64> {
+        // guard publishing-looks-for-files: `self.named_files().collect()` -> `Vec::new()`
         self.named_files().collect()
     }
 
@@ -86,6 +87,7 @@ impl Root for Manifest {
         }
     }
 
+    // guard fence-in-a-strays-place: `_: u64` -> `bytes: u64`
     async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
         let name = match file {
             _ if self.names(file) => return Ok(true),
@@ -94,10 +96,12 @@ impl Root for Manifest {
             }
             FileName::Slot(number) => {
                 // A stray may have given way to a fence since its size was listed.
+                // guard fence-in-a-strays-place: `slot(number), 0` -> `slot(number), bytes`
                 return Ok(collect::is_fence(&files.storage, files.folder.slot(number), 0).await?);
             }
             FileName::Data(name) => name,
         };
+        // guard archived-files-stay: if $ && false
         if is_archived(&self.archive, files, name).await? {
             return Ok(true);
         }
@@ -128,6 +132,7 @@ pub async fn run(
         Work::Merge(slots) => {
             // What an owner remembers, a store that was restored before the claim may have lost.
             if slots.start == manifest.floor && view.tail.iter().any(|slot| slot.whole.is_some()) {
+                // guard owners-memory-is-confirmed: drop
                 partition.confirm_view(&Trace::default()).await?;
             }
             Output::Merged(merge::merge(files, &budgets, &view, &tree, slots, job).await?)

@@ -110,6 +110,7 @@ pub async fn merge(
     let read_slots = try_join_all(slots.iter().map(|slot| view.whole_slot_source(&storage, slot)));
     // Once the floor has passed a slot that has taken a lost one's place, the lost one cannot be put back.
     let confirm = async {
+        // guard merges-read-the-record: if false
         if runs.is_empty() {
             tree.partition(view.key.number).confirm_by_stored_record().await?;
         }
@@ -135,6 +136,7 @@ pub async fn merge(
     let rows = inputs.iter().map(|files| scan::rows(&storage, files.clone()));
     merge_rows(&storage, rows.chain([stream::iter([Ok(children)]).boxed()]).collect(), &mut writer).await?;
     let (written, sum) = writer.finish().await?;
+    // guard merge-balance: if $ && false
     if sum != sums.into_iter().chain([of_children]).sum() {
         return Err(Code::Corrupt.error(format!(
             "the merge of slots {:?} in {} does not balance",

@@ -261,6 +261,7 @@ impl Compactor {
                 };
                 let result = self.levels.build(&tree).await;
                 if !tree.is_still_live().await? {
+                    // guard levels-of-dropped-trees: `tree.id` -> `!$`
                     let key = PartitionKey { tree: tree.id, number: 0 };
                     self.request(Chore::RetireAgain { tree: tree.name.clone(), key });
                 } else if let Ok(Some(pause)) = result {
@@ -339,7 +340,10 @@ impl Compactor {
             }
             Ok(())
         };
+        // guard lost-descriptors: if true
         if collect::is_closed(&self.storage, key).await? {
+            // guard durable-stragglers: `self.storage.store.swap(&names::descriptor(&name), record).await?`
+            //   -> `let _: Result<()> = record(&mut Descriptor::default())`
             self.storage.store.swap(&names::descriptor(&name), record).await?;
         }
         self.request(Chore::Stragglers { tree: name, key });

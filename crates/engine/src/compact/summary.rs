@@ -48,6 +48,7 @@ impl LogSummary {
             summary.nodes.add_nodes(&header.tally);
             summary.streams = summary.streams.max(header.streams);
             summary.epoch = header.epoch;
+            // guard fences-are-no-garbage: `== SlotKind::Commit` -> `!= SlotKind::Close`
             summary.commits.extend((header.kind == SlotKind::Commit).then_some(header.number));
         }
         let of_slots = slots.iter().flat_map(|slot| slot.header.ties.iter());

@@ -208,6 +208,7 @@ impl Visit<'_> {
             policy::is_log_merge(&view.manifest, &claim.work) && self.is_stuck(duty, &view, claim)
         };
         if view.manifest.jobs.claims.iter().any(is_stuck) {
+            // guard draining-after-a-takeover: `.end()` -> `.manifest.floor + 1`
             self.taken_over_to = view.end();
         }
         let due = policy::log_merge(&view, self.last_merged().elapsed() >= interval, room, settings);
@@ -271,6 +272,7 @@ impl Visit<'_> {
     fn take_requests(&mut self) {
         if self.compactor.chores.take_requests(&Chore::partition(self.tree, self.partition.key.number)) {
             self.has_news = true;
+            // guard news-after-a-search: `self.search.outdate();` -> `if false { $ }`
             self.search.outdate();
         }
     }
@@ -373,6 +375,8 @@ impl Visit<'_> {
             let is_stuck =
                 stuck.iter().any(|stuck| (stuck.holder, &stuck.work) == (claim.holder, &claim.work));
             // A new member may be in the manifest before it is in the roster.
+            // guard lost-mergers: `!is_serving(claim.holder)` -> `$ && false`
+            // guard stuck-mergers: `is_stuck` -> `$ && false`
             is_stuck || seen >= settings.housekeeping_interval && !is_serving(claim.holder)
         };
         if let Some(manifest) = self.worker.update(&*view.manifest, is_lost, next, start).await? {

@@ -63,6 +63,7 @@ impl Banks {
 
     /// None yet, for the name's next tree. It goes on after these, so that it gives out other ids.
     pub fn successor(&self) -> Banks {
+        // guard banks-of-the-next-tree: `(self.first + self.partitions.len() as u16) % BANKS` -> `self.first`
         Banks { first: (self.first + self.partitions.len() as u16) % BANKS, partitions: Vec::new() }
     }
 

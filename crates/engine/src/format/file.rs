@@ -358,6 +358,7 @@ impl FileWriter {
             encoded = postcard::to_extend(ties, encoded).expect("ties are plain data");
         }
         let encoded = frame(encoded);
+        // guard nonce: add `let nonce = xxhash_rust::xxh3::xxh3_64(&encoded);`
         let prelude = Prelude { nonce, index_end: PRELUDE_BYTES + encoded.len() as u32 };
         index.shift(prelude.index_end, prelude.index_end, prelude.index_end);
 

@@ -84,6 +84,7 @@ impl<W> Jobs<W> {
     /// A count goes back with its root, and the store's clock does not. So no job is numbered below the time of its
     /// claim, which runs faster than jobs are counted.
     pub fn catch_up(&mut self, unix_ms: u64) {
+        // guard numbers-by-the-clock: `self.next = self.next.max(unix_ms)` -> `let _ = unix_ms`
         self.next = self.next.max(unix_ms);
     }
 
@@ -136,6 +137,8 @@ impl<W> Jobs<W> {
 
     /// Whether the file is waiting to be deleted, or is a job's that is claimed or not numbered yet.
     pub fn accounts_for(&self, file: FileName) -> bool {
+        // guard claims-protect-files: `.job == job` -> `$ && false`
+        // guard files-of-later-jobs: `job >= self.next ||` -> ``
         let is_open = |job| job >= self.next || self.claims.iter().any(|claim| claim.job == job);
         matches!(file, FileName::Data(name) if is_open(job_of(name))) || self.has_discarded(file)
     }

@@ -31,9 +31,11 @@ impl LevelsManifest {
     ///
     /// An absent one is first only created, since a copy of that write may land after it has been lost again.
     pub fn begin(&mut self, unix_ms: u64) {
+        // guard late-first-manifest: if false
         if self.version == 0 {
             self.version = 1;
         } else if !self.has_begun() {
+            // guard level-job-numbers: `.max(1)` -> `.min(1)`
             let first = unix_ms.max(1);
             (self.version, self.first_job, self.jobs.next, self.jobs.collected) =
                 (first, first, first, first);

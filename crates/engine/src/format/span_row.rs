@@ -125,6 +125,7 @@ impl Row for SpanRow {
 
     /// A span is built again if it was lost, so the later row is the better one.
     fn absorb(&mut self, other: &Self) {
+        // guard later-copy-wins: `other.job) >` -> `other.job) <`
         if (!other.is_hole(), other.job) > (!self.is_hole(), self.job) {
             self.clone_from(other);
         }

@@ -186,6 +186,7 @@ impl Log {
         let fenced_ms = fenced_ms.unwrap_or_else(|| partition.storage.runtime.unix_ms());
         let recorder = EndRecorder::after_fence(partition.clone(), epoch).await?;
         let state = State {
+            // guard fence: `epoch.start` -> `partition.known().end() - 1`
             last: epoch.start,
             last_began: Instant::now(),
             last_silence: Instant::now(),
@@ -304,6 +305,7 @@ impl Log {
     async fn write_waiting(self: Arc<Self>) {
         while let Some(group) = self.next_group().await {
             let (began, recorded) = (Instant::now(), self.state.lock().recorded);
+            // guard identical-retry: add `let last = self.state.lock().last;`
             let number = match self.write(group.entries, group.bytes).await {
                 Ok(number) => number,
                 Err(error) => {
@@ -406,6 +408,7 @@ impl Log {
         // This stops the node.
         store.has_lost(&key.slot(first).path());
         let Some(ties) = self.state.lock().kept.ties_after(first) else { return Ok(()) };
+        // guard parents-of-later-slots: `ties.is_empty()` -> `true`
         if ties.is_empty() || self.nudger.tree.store_has_parents(&ties).await? {
             if first == self.epoch.start + 1 && lacks_only_fence(&self.partition, self.epoch).await? {
                 // Only the fence showed that the store has the partition and its banks.
@@ -414,6 +417,8 @@ impl Log {
                 lost.insert(0, (self.epoch.start, fence.bytes));
             }
             for (number, bytes) in without_a_gap(&self.partition, self.epoch, lost).await? {
+                // guard slot-of-an-overtaken-record: `store.upload(&key.slot(number).path(), bytes).await?`
+                //   -> `drop(bytes)`
                 store.upload(&key.slot(number).path(), bytes).await?;
             }
         }
@@ -425,6 +430,9 @@ impl Log {
         // The slot may have landed all the same.
         self.nudger.nudge();
         let mut state = self.state.lock();
+        // guard identical-retry: `state.failed = true;`
+        //   -> `if error.message.contains("does not answer") { state.last = last; state.writing = false; }
+        //   else { $ }`
         state.failed = true;
         state.waiting.clear();
     }
@@ -452,6 +460,9 @@ impl Log {
 
     async fn next_group(&self) -> Option<Group> {
         self.wait_until_due().await;
+        // guard race-in-log (races): `mut state = self.state.lock(); let group = state.waiting.pop_front();
+        //   state`
+        //   -> `group = self.state.lock().waiting.pop_front(); self.state.lock()`
         let mut state = self.state.lock();
         let group = state.waiting.pop_front();
         state.writing = group.is_some();
@@ -545,9 +556,12 @@ impl Log {
         let look = try_join(partition.confirm_log_through(first..number, &trace), self.confirm_new_banks());
         let began = Instant::now();
         let won = if turn == Turn::Busy {
+            // guard slot-before-a-commit: `look)` -> `std::future::ready(Result::<()>::Ok(())))`
             let (won, looked) = join(self.write_slot(file), look).await;
+            // guard slot-before-a-commit: `looked` -> `$.or(Ok(()))`
             looked.and(won)?
         } else {
+            // guard witness-after-a-silence: `Duration::ZERO` -> `Duration::MAX`
             let trusted_for = if turn == Turn::AfterSilence { Duration::ZERO } else { Duration::MAX };
             try_join(look, partition.storage.witness.confirm(trusted_for, &trace)).await?;
             self.write_slot(file).await?
@@ -559,6 +573,7 @@ impl Log {
             partition.confirm_in_log(number, self.epoch).await?;
         }
         // The drop of a damaged partition may not have found where its log ends.
+        // guard closed-manifests-stop-commits: if false
         if partition.known().manifest.closed {
             return Err(Error::unavailable("the tree was dropped"));
         }

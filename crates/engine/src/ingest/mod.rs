@@ -109,6 +109,7 @@ impl Ingest {
     pub async fn execute(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<NodeId> {
         let partition = partition_of(&tree, &command)?;
         if !self.keeps(&tree, partition) {
+            // guard doubts-of-owners: drop
             tree.doubt()?;
             return Err(Error::unavailable(format!("partition {partition} is moving to another node")));
         }
@@ -135,6 +136,7 @@ impl Ingest {
 
     /// The stream may be in another of this node's partitions, if the caller of a slow opening has left it there.
     async fn open_here(self: &Arc<Self>, tree: Arc<Tree>, partition: u16) -> Result<NodeId> {
+        // guard abandoned-openings-are-checked: `owner.is_still_stored().await` -> `Ok(owner.is_working())`
         let is_stored = async |(owner, _): Opened| owner.is_still_stored().await;
         if let Some((_, first_id)) = self.slow_openings.take_abandoned(tree.id, is_stored).await? {
             return Ok(first_id);

@@ -26,6 +26,7 @@ use crate::store::{Store, denied};
 async fn claim(store: &Store, path: &Path, offer: NodeId, void: &[NodeId]) -> Result<NodeId> {
     let claim = |named: &mut StreamName| {
         named.first_id.take_if(|first_id| void.contains(first_id));
+        // guard first-offer-wins: `.get_or_insert(offer)` -> `= Some(offer)`
         named.first_id.get_or_insert(offer);
         Ok(())
     };

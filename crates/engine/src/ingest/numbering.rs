@@ -57,6 +57,7 @@ impl Numbering {
             if let Some(commit) = free.commit.clone() {
                 commit.wait().await?;
             }
+            // guard random-first-ids: `mix(seed ^ self.tree.id)` -> `0 * seed`
             free.ids = self.find_free(mix(seed ^ self.tree.id)).await?;
         }
         let first_id = free.ids.start;
@@ -84,6 +85,8 @@ impl Numbering {
                 let first_id =
                     id::new(bank, streams.start + (random % streams.len() as u64) as u32, sequence);
                 let taken = self.first_opened(id::stream_start(first_id)..=last).await?;
+                // guard taken-stream-numbers: `taken`
+                //   -> `taken.filter(|&taken| id::same_stream(taken, first_id))`
                 let free = first_id..taken.map_or(last + 1, id::stream_start);
                 if !free.is_empty() {
                     return Ok(free);

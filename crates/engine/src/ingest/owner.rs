@@ -174,6 +174,9 @@ impl Owner {
 
     /// Passes a command's outcome on. A refusal becomes `unavailable` unless this owner can still commit.
     pub async fn prove<T>(&self, outcome: Result<T>) -> Result<T> {
+        // guard freshness-of-owners: `!matches!(error.code, Code::Unavailable | Code::Overloaded)`
+        //   -> `error.code == Code::UnknownParent`
+        // guard proof-of-unknown-parents: `Code::Overloaded` -> `$ | Code::UnknownParent`
         if outcome.as_ref().is_err_and(|error| !matches!(error.code, Code::Unavailable | Code::Overloaded)) {
             self.log.barrier().await?;
         }
@@ -188,6 +191,7 @@ impl Owner {
     /// Whether an earlier attempt's outcome is also this one's.
     async fn still_holds(&self, outcome: &Result<NodeId>, parents: &Arc<Parents>) -> Result<bool> {
         match outcome {
+            // guard barrier-of-slow-appends: `self.is_still_stored().await` -> `Ok(true)`
             Ok(_) => self.is_still_stored().await,
             Err(Error { code: Code::Conflict | Code::TooLarge, .. }) => Ok(true),
             &Err(Error { code: Code::UnknownParent, parent: Some(parent), .. }) => {
@@ -211,6 +215,7 @@ impl Owner {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         let (_, since) = Caller::asking();
         self.check_stream_limit(batch).await?;
+        // guard backpressure: drop
         self.check_backlog().await?;
         let memory = room.reserve(batch, since).await?;
 
@@ -222,6 +227,7 @@ impl Owner {
         young.retain(|found| self.tree.known_partition_of(found.tie.parent) != Some(number));
         let ties = young.iter().map(|found| found.tie).collect();
         young.retain(|found| footing < Some(found.by));
+        // guard footing: if false
         if !young.is_empty() {
             Box::pin(self.give_footing(young, parents)).await?;
         }

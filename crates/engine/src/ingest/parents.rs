@@ -285,6 +285,7 @@ impl Parents {
         own: u16,
     ) -> Result<Ancestries> {
         let confirm = |ids: &[NodeId]| {
+            // guard look-at-parents: `number != own` -> `$ && false`
             confirm_partitions(tree, partitions_of(tree, ids).into_iter().filter(|&number| number != own))
         };
         let (mut found, cached) = take_at_hand(tree, &mut ids, &[]);
@@ -312,6 +313,7 @@ impl Parents {
             let base_of = |ancestry: &Ancestry, id| ancestry.base().ok_or_else(|| broken_links(id));
             let bases = thin.iter().map(|&id| base_of(&found.get(id, levels)?, id)).try_collect()?;
             // A base is whole in its newest block. One that is cached from before a merge may be thin itself.
+            // guard whole-bases: `.look_up(tree, bases, &[])` -> `.look_up_as_held(tree, bases, &[])`
             let bases = Box::pin(self.look_up(tree, bases, &[])).await?;
             for id in thin {
                 let mut ancestry = found.get(id, levels)?;

@@ -49,6 +49,7 @@ impl Ingest {
             if !result.as_ref().is_err_and(is_worth_retrying) {
                 return result;
             }
+            // guard doubts-of-senders: drop
             tree.doubt()?;
             let pause = retries.pause(&self.storage.runtime);
             if timeout(pause, self.membership.changed_from(&roster)).await.is_ok() {
@@ -88,6 +89,8 @@ impl Ingest {
             reply => reply,
         };
         match reply? {
+            // guard incarnation-of-the-owner: `Ok((value, incarnation`
+            //   -> `Ok((value, if incarnation == 0 { 0 } else { tree.id }`
             Reply::Executed { value, incarnation } => Ok((value, incarnation)),
             _ => Err(Error::unavailable(format!("{} sent an unexpected reply", owner.url))),
         }

@@ -61,6 +61,7 @@ impl Change<'_> {
 
     fn key(self) -> Key {
         let Change::Append(batch) = self else { return (self.first_id(), None) };
+        // guard digest-of-slow-appends: `xxh3_128(` -> `0 & $`
         (batch.first_id, Some(xxh3_128(&postcard::to_stdvec(batch).expect("a batch is plain data"))))
     }
 }
@@ -77,6 +78,7 @@ impl SlowChanges {
             Err(attempt) => attempt,
         };
         let key = change.key();
+        // guard slow-appends: `self.attempts.lock().insert(key, attempt.clone());` -> `if key.0 == 0 { $ }`
         self.attempts.lock().insert(key, attempt.clone());
         self.take_outcome(key, attempt).await
     }

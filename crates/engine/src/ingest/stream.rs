@@ -67,6 +67,7 @@ impl Progress {
 impl Stream {
     pub fn opened(first_id: NodeId) -> Self {
         let progress = Progress { next_id: first_id, sealed: false, pending: Vec::new() };
+        // guard committed-opening: `progress: Some(progress)` -> `first_id: first_id.into(), $`
         Stream { progress: Some(progress).into(), ..Stream::default() }
     }
 

@@ -80,12 +80,16 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
     }
 
     async fn wait_for_turn(&self) {
+        // guard chores-in-turn: `let _turn = self.turn.lock().await;`
+        //   -> `if !self.turn.try_lock().is_ok_and(|_| false) { return; }`
         let _turn = self.turn.lock().await;
         sleep(START_GAPS.start).await;
         let _starts_anyway = timeout(START_GAPS.end, self.store.until_it_has_room()).await;
     }
 
     fn close_unless_requested(&self, chore: &C) -> bool {
+        // guard race-in-chores (races): `mut open = self.open.lock(); open[chore].requests == 0 && open`
+        //   -> `is_done = self.open.lock()[chore].requests == 0; is_done && self.open.lock()`
         let mut open = self.open.lock();
         open[chore].requests == 0 && open.remove(chore).is_some()
     }

@@ -39,6 +39,7 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
     let (store, path) = (&storage.store, key.manifest());
     let announce = |manifest: &mut Manifest| {
         if !manifest.closed {
+            // guard late-closing: `.searched_to = CLOSING.to_owned()` -> `.closed = true`
             manifest.searched_to = CLOSING.to_owned();
         }
         Ok(())
@@ -70,11 +71,13 @@ pub async fn is_closed(storage: &Storage, key: PartitionKey) -> Result<bool> {
 /// Deletes all of a dropped tree that is not in a partition: its levels, or the packs of earlier formats.
 pub async fn collect_derived(storage: &Arc<Storage>, tree: u64) -> Result<()> {
     let (first, folder) = (PartitionKey { tree, number: 0 }, names::tree_folder(tree));
+    // guard names-of-lost-descriptors: if false
     if !is_closed(storage, first).await? {
         return Ok(());
     }
     // A partition's folder is a number, and every other sorts after this.
     let after = folder.clone().join("A");
+    // guard names-of-lost-descriptors: `Needs::Drop` -> `Needs::Nothing`
     delete_listed(storage, (first, Needs::Drop), &folder, after, |_| async { Ok(true) }).await.map(drop)
 }
 
@@ -145,6 +148,7 @@ pub async fn is_fence(storage: &Storage, file: FileKey, bytes: u64) -> Result<bo
         false => Some(Index::decode(&read.bytes)?.slot?.kind),
     };
     match storage.store.read(&file.path(), Extent::first(FENCE_BYTES), &Trace::default(), kind).await {
+        // guard fences-stay: `!= SlotKind::Commit` -> `== SlotKind::Close`
         Ok(kind) => Ok(kind != SlotKind::Commit),
         Err(Fault::Missing(_) | Fault::Damaged(_)) => Ok(true),
         Err(Fault::Other(error)) => Err(error),

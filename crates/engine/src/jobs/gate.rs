@@ -116,6 +116,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
             && deleted != Ok(0)
             && self.is_missed(key, file, bytes.len() as u64).await?
         {
+            // guard files-of-overtaken-deletes: drop
             self.storage.store.upload(&file.path(), bytes).await?;
             tracing::warn!(path = %file.path(), "put a file back that an older copy of the store needs");
         }
@@ -169,6 +170,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     ) -> Result<u64> {
         let is_due = |path: &Path| {
             let (gate, path, allows) = (self.clone(), path.clone(), allows.clone());
+            // guard deletes-after-an-outage: `allows(&*gate.look().await?, &path)` -> `true || $`
             async move { Ok(allows(&*gate.look().await?, &path)) }
         };
         let deleted = self.storage.store.delete_if(&paths, is_due).await?;
@@ -185,6 +187,8 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
             return Ok(());
         } else if found.reached < self.version {
             let announce = |mark: &mut Watermark| {
+                // guard late-watermarks: `mark.reached = mark.reached.max(self.version)`
+                //   -> `(mark.reached, mark.least) = (mark.reached.max(self.version), self.version)`
                 mark.reached = mark.reached.max(self.version);
                 Ok(())
             };

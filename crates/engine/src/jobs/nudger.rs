@@ -127,6 +127,10 @@ impl Outbox {
     }
 
     fn take_due(&self) -> Option<Vec<(Subject, News)>> {
+        // guard race-in-outbox (races): `let (mut news, now) = (self.news.lock(), Instant::now());
+        //   news.take_if(|news| news.is_empty())`
+        //   -> `let is_done = self.news.lock().as_ref()?.is_empty(); let (mut news, now) = (self.news.lock(),
+        //   Instant::now()); news.take_if(|_| is_done)`
         let (mut news, now) = (self.news.lock(), Instant::now());
         news.take_if(|news| news.is_empty());
         Some(news.as_mut()?.extract_if(.., |_, news| news.due <= now).collect())

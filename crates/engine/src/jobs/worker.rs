@@ -104,6 +104,7 @@ pub(super) async fn swap<T: Root>(
 }
 
 fn unless_older(root: &mut impl Root, seen: u64, path: &Path) -> Result<()> {
+    // guard swaps-of-lost-manifests: if $ && false
     if *root.version() < seen { Err(gone_back(path)) } else { Ok(()) }
 }
 
@@ -136,6 +137,7 @@ pub struct Worker<T: Root> {
     seen: BTreeMap<ClaimId, Instant>,
     /// How many it has made. A seal is its claim's first token plus its own number.
     seals: AtomicU64,
+    // guard claim-revocation: `Collector, }` -> `Collector, started: Vec<Claim<T::Work>> }`
     collector: Collector,
 }
 
@@ -162,6 +164,7 @@ impl<T: Root> Worker<T> {
             is_shared: false,
             jobs: BTreeMap::new(),
             seen: BTreeMap::new(),
+            // guard claim-revocation: add `started: Vec::new(),`
             seals: 0.into(),
             collector,
         }
@@ -214,6 +217,7 @@ impl<T: Root> Worker<T> {
         F: Future<Output = Result<T::Output>> + Send + 'static,
     {
         self.note_ended();
+        // guard claim-revocation: drop
         self.note_claims(known);
         self.seal(known).await?;
         let (storage, deleted) = (self.storage.clone(), self.collector.deleted());
@@ -225,9 +229,12 @@ impl<T: Root> Worker<T> {
                 root.jobs_mut().forget_garbage_before(deleted);
             }
             for (&id, job) in mine.iter_mut() {
+                // guard claim-revocation: `.iter()` -> `$.chain(&self.started)`
                 let claim = root.jobs().claims.iter().find(|claim| claim.id() == id).cloned();
                 match (job, claim) {
                     (Job::Finished { output, may_be_published }, Some(claim)) => {
+                        // guard published-files-stay: `*may_be_published |= !is_rehearsal`
+                        //   -> `let _ = (may_be_published, is_rehearsal)`
                         *may_be_published |= !is_rehearsal;
                         root.jobs_mut().release(id.job);
                         root.publish(&claim.work, output, &storage.settings);
@@ -241,6 +248,8 @@ impl<T: Root> Worker<T> {
                 mine.contains_key(&claim.id()) || tokens.contains(&claim.token)
             };
             root.jobs_mut().revoke(|claim| {
+                // guard repairs-share-their-holder: `!is_shared || is_own(claim, &tokens)`
+                //   -> `is_shared || !is_shared`
                 match claim.holder == holder && (!is_shared || is_own(claim, &tokens)) {
                     true => !is_own(claim, &tokens),
                     false => is_lost(claim, seen.get(&claim.id()).map_or(Duration::ZERO, Instant::elapsed)),
@@ -277,6 +286,7 @@ impl<T: Root> Worker<T> {
             let job = job
                 .inspect(move |_| tracing::debug!(%folder, ?stage, took = ?began.elapsed(), "ended a job"));
             let job = storage.runtime.spawn_child(storage.runtime.in_stage(stage, job));
+            // guard claim-revocation: `Job::Running(job));` -> `$ self.started.push(claim.clone());`
             self.jobs.insert(claim.id(), Job::Running(job));
         }
         Ok(Some(root))
@@ -315,6 +325,7 @@ impl<T: Root> Worker<T> {
         let (path, seen) = (self.folder.manifest(), *known.clone().version());
         let seal = |root: &mut T| {
             for claim in root.jobs_mut().claims.iter_mut().filter(|claim| unsealed.contains(&claim.id())) {
+                // guard distinct-seals: `.fetch_add(1, Relaxed) + 1` -> `.fetch_max(1, Relaxed).max(1)`
                 claim.token = claim.token.wrapping_add(seals.fetch_add(1, Relaxed) + 1);
             }
             unless_older(root, seen, &path)
@@ -327,6 +338,8 @@ impl<T: Root> Worker<T> {
                 (Some(Job::Unsealed(output)), Some(sealed)) => {
                     self.jobs.insert(sealed, Job::Finished { output, may_be_published: false })
                 }
+                // guard claim-revocation: add `(Some(Job::Unsealed(output)), None) => self.jobs.insert(id,
+                //   Job::Finished { output, may_be_published: false }),`
                 _ => self.jobs.insert(id, Job::Abandoned),
             };
         }
@@ -360,6 +373,7 @@ impl<T: Root> Worker<T> {
 
     fn end(&mut self, id: ClaimId, result: Result<T::Output>) {
         let job = match result {
+            // guard seals: `matches!(self.folder, Folder::Partition(_))` -> `false`
             Ok(output) if matches!(self.folder, Folder::Partition(_)) => Job::Unsealed(output),
             // Levels that lack files are built again.
             Ok(output) => Job::Finished { output, may_be_published: false },

@@ -159,8 +159,11 @@ impl Builder {
             let is_lost = |claim: &Claim<Work>, seen: Duration| {
                 match claim.holder {
                     put_off::NOBODY => false,
+                    // guard dead-repairs: `seen >= repair::LONGEST_JOB` -> `false`
+                    // guard repairs-claims: `repair::HOLDER` -> `$ if false`
                     repair::HOLDER => seen >= repair::LONGEST_JOB,
                     // A new member may be in the manifest before it is in the roster.
+                    // guard lost-builders: `!roster.serves(holder)` -> `false`
                     holder => seen >= storage.settings.housekeeping_interval && !roster.serves(holder),
                 }
             };
@@ -180,6 +183,9 @@ impl Builder {
                 let takes =
                     |work: &Work| is_overdue || work.built_level().is_none() || idler(manifest).is_empty();
                 // New work first: a try needs no room, but would take that of a window.
+                // guard new-work-first: `schedule.next(manifest).filter(takes).or_else(||
+                //   retries(manifest).next(me))`
+                //   -> `retries(manifest).next(me).or_else(|| schedule.next(manifest).filter(takes))`
                 schedule.next(manifest).filter(takes).or_else(|| retries(manifest).next(me))
             };
             let start = |manifest: &LevelsManifest, claim| self.run(tree, manifest, claim);
@@ -371,9 +377,11 @@ impl Root for LevelsManifest {
 
     async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
         let FileName::Data(name) = file else { return Ok(true) };
+        // guard files-of-lost-levels: if false
         if names::job_of(name) < self.first_job {
             return Ok(false);
         } else if names::is_value_file(name) {
+            // guard published-spans-stay: `self.jobs.unpublished.contains(&names::job_of(name))` -> `true`
             return Ok(!self.jobs.unpublished.contains(&names::job_of(name)));
         }
         if self.names(file) {

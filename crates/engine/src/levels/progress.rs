@@ -17,6 +17,7 @@ use crate::lsm::View;
 ///
 /// Appends depend on the merges that ask, so a manifest that is slow to read is not waited for.
 pub async fn cursor(tree: &Tree, partition: u16) -> u64 {
+    // guard merges-do-not-wait-for-levels: `.merge_interval / 4` -> `.query_deadline`
     let patience = tree.storage.settings.merge_interval / 4;
     match timeout(patience, tree.levels_manifest.recent(&Trace::default())).await {
         Ok(Err(error)) if error.code == Code::Corrupt => u64::MAX,

@@ -167,6 +167,7 @@ impl Spans {
         wanted.dedup_by_key(|(place, ..)| *place);
         unwanted.sort_unstable();
         // No request passes over keys that are not wanted.
+        // guard unwanted-keys: `unwanted.partition_point(|keys| keys < place)` -> `0`
         let side = |place: &Place| (place.file, unwanted.partition_point(|keys| keys < place));
         let requests = store::neighbours(&wanted, JOB_GAP_BYTES, |(place, ..)| (side(place), place.extent));
         let reads = requests.map(|frames| self.read_fronts(tree, frames, trace.fork())).collect_vec();

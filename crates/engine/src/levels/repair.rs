@@ -109,6 +109,7 @@ impl Repairer {
             let next = |manifest: &LevelsManifest| {
                 work.clone().filter(|_| manifest.has_begun() && may_claim(manifest))
             };
+            // guard merges-give-way-to-repairs: `gives_way(claim, seen)` -> `$ && false`
             let is_lost = |claim: &Claim<Work>, seen| work.is_some() && gives_way(claim, seen);
             if let Some(manifest) = self.worker.update(&known, is_lost, next, start).await? {
                 tree.levels_manifest.install(manifest);

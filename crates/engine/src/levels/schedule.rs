@@ -139,6 +139,7 @@ impl Schedule<'_> {
         let is_last = self.has_ended && earliest.is_none() && !self.has_free_runs(manifest);
         // The lists above wait for these, and no window would come to add to them.
         let is_in_the_way = manifest.levels[level + 1..].iter().any(|above| windows(above) >= MOST_WAITING);
+        // guard crowded-level (units): `is_in_the_way` -> `$ && false`
         jobs.extend(((is_last || is_in_the_way) && !lists.is_empty()).then_some(lists));
         jobs
     }

@@ -69,6 +69,7 @@ impl Partition {
 
     /// The whole payloads around `id`, whose block has this `head`.
     pub async fn payloads(self: &Arc<Self>, id: NodeId, head: &Head, trace: &Trace) -> Result<BlockPayloads> {
+        // guard keys-of-a-resent-node: `&& !head.contents.has_keys_apart()` -> ``
         if head.contents.digest_has(None) && !head.contents.has_keys_apart() {
             let payloads = head.contents.digest(head.topology.len()).ok_or_else(|| broken_links(id))?;
             return Ok(BlockPayloads { ids: head.ids(), payloads });
@@ -135,6 +136,7 @@ impl Partition {
         if let Some(location) = in_tail(&self.known(), id).filter(holds) {
             return Ok(Some(location));
         }
+        // guard freshness-of-nodes: add `if view.end() > 0 { return Ok(None); }`
         let arrival = async {
             loop {
                 let extended = pin!(self.extended.notified());

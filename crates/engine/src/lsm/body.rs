@@ -57,6 +57,7 @@ impl Body {
     pub fn add_keys(&self, payloads: Payloads, first: NodeId) -> Outcome<Payloads> {
         let Some(keys) = &self.keys else { return Ok(payloads) };
         let keys = KeyList::decode(keys, self.nodes()).ok_or_else(|| self.damaged())?;
+        // guard keys-of-a-joined-block: `as usize` -> `$ * 0`
         Ok(keys.add_to(&payloads, (first - self.ids.start) as usize..))
     }
 

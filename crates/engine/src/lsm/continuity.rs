@@ -219,6 +219,7 @@ impl Partition {
         let partition = self.clone();
         self.storage.runtime.spawn(async move {
             let end = partition.known().end();
+            // guard watch-of-views: `WITNESSED_AFTER` -> `1000 * $`
             sleep(WITNESSED_AFTER).await;
             // On a copy, or what it learns of a busy log would keep an idle node watching for ever.
             let copy = Partition::with_view(partition.storage.clone(), partition.known());
@@ -236,6 +237,7 @@ impl Partition {
     /// doubt is an error.
     pub(super) async fn continues(&self, manifest: &Manifest, view: &View, trace: &Trace) -> Result<bool> {
         if manifest.version < view.manifest.version {
+            // guard manifests-go-forward: `false` -> `true`
             return Ok(false);
         }
         let ends_alike = view.epoch_before(manifest.floor.min(view.end())) == Some(manifest.epoch.id);
@@ -244,6 +246,7 @@ impl Partition {
         if manifest.closed || end < view.manifest.floor {
             return Ok(manifest.closed);
         }
+        // guard manifests-of-one-history: if true || $
         if ends_alike
             || view.epoch_before(end) == self.merged_epoch_before(manifest.epoch, end, trace).await?
         {

@@ -156,6 +156,7 @@ impl FileBlocks {
 
     pub fn holds(&self, id: NodeId, stamp: Stamp) -> bool {
         let ids = self.wanted.get(self.wanted.partition_point(|(_, ids)| ids.end <= id));
+        // guard stamps-in-excerpts: `self.slots.contains(&stamp.slot)` -> `stamp.slot < u64::MAX`
         self.slots.contains(&stamp.slot) && ids.is_some_and(|(_, ids)| ids.contains(&id))
     }
 
@@ -197,6 +198,7 @@ impl FileBlocks {
             let head = last.clone().ok_or_else(|| self.damaged())?;
             let positions = (ids.start - entry.first_id) as usize..(ids.end - entry.first_id) as usize;
             let stamps = head.stamps.iter(head.topology.len(), self.stamp);
+            // guard stamps: `self.slots.contains(&stamp.slot)` -> `stamp.slot < u64::MAX`
             let stamps = stamps.filter(|(_, stamp)| self.slots.contains(&stamp.slot));
             let nodes =
                 stamps.filter_map(|(nodes, stamp)| Some((overlap(&nodes, &positions)?, stamp))).collect_vec();

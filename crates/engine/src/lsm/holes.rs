@@ -50,11 +50,13 @@ impl Partition {
         let (mut view, mut end, (reached, record)) =
             self.find_end(|beside| self.reached(beside), trace).await?;
         // Not the view's end: another reading may have passed a hole that was filled, and be short of the log's end.
+        // guard filled-hole: if reached > view.end()
         if reached > end {
             // The slots between may have been written since the end was found.
             (view, end, _) = self.find_end(|_| ready(Ok(0)), trace).await?;
         }
         self.check_departure(&view, &record, trace).await?;
+        // guard holes: `reached > end && !view.is_closed()` -> `false && reached > end`
         if reached > end && !view.is_closed() {
             return Err(self.hole_at(end));
         }
@@ -76,6 +78,7 @@ impl Partition {
     }
 
     async fn check_departure(self: &Arc<Self>, view: &View, record: &LogEnd, trace: &Trace) -> Result<()> {
+        // guard departure-from-the-record: `view.departure_from(record).is_none()` -> `true`
         if view.is_closed()
             || view.departure_from(record).is_none()
             || self.is_stray_record(record, trace).await?
@@ -183,6 +186,7 @@ impl Partition {
             let partition = self.clone();
             async move {
                 let (later, recorded, record) = partition.past_the_view(1, &trace).await?;
+                // guard listing-for-holes: `.first()` -> `.get(1)`
                 Ok((later.first().map_or(0, |first| first + 1).max(recorded), record))
             }
         };
@@ -207,6 +211,7 @@ impl Partition {
                 let is_doubtful = match self.read_slot(number, trace).await? {
                     Some(StoredSlot { slot, .. }) => {
                         let is_next = number == view.end() && slot.header.follows() == view.epoch().id;
+                        // guard strays-are-no-holes: `&& !self.is_stray(&slot.header, trace).await?` -> ``
                         !is_next
                             && !is_unacknowledged(slot.header.epoch)
                             && !self.is_stray(&slot.header, trace).await?

@@ -38,6 +38,7 @@ pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manife
         manifest = storage.store.load(&path, trace).await?;
     }
     match manifest.version {
+        // guard watermarks: if true || $
         version if version >= least || manifest.closed => Ok(manifest),
         0 => Err(Fault::Missing(path.into())),
         version => Err(Fault::Other(Code::Corrupt.error(format!(
@@ -67,6 +68,7 @@ impl Unwritten {
         let is_whole =
             has_first_commit(partition, trace).await? || has_only_late_files(partition, trace).await?;
         let manifest: Manifest = storage.store.load(&key.manifest(), trace).await?;
+        // guard lost-manifests: `manifest.version > 0` -> `true`
         if manifest.version > 0 || is_whole {
             Ok(manifest)
         } else {

@@ -124,6 +124,7 @@ impl Partition {
                     let _tried_again_at_the_next_use = partition.check_last_slot(&Trace::default()).await;
                 }
                 // Not left to the read: this may have joined one that was already past its end.
+                // guard race-in-renewal (races): drop
                 partition.state.lock().renewing = false;
             });
         }
@@ -139,6 +140,8 @@ impl Partition {
             let end = self.follow_log(trace).await?;
             let ((), reached) = try_join(self.reload_manifest(&trace.fork()), beside(trace.fork())).await?;
             let view = self.known();
+            // guard floor-check-of-readers: `view.manifest.floor <= end`
+            //   -> `($ || view.manifest.version > 0)`
             if view.manifest.floor <= end && (end <= view.end() || view.manifest.closed) {
                 return Ok((view, end, reached));
             }
@@ -180,6 +183,8 @@ impl Partition {
         if state.manifest_read.is_none() && self.storage.witness.stores() > 1 {
             self.continuity.new_files.begin_with(&manifest);
         }
+        // guard race-in-renewal: `state.manifest_read = Some(Instant::now())`
+        //   -> `(state.manifest_read, state.renewing) = (Some(Instant::now()), false)`
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
             let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
@@ -224,6 +229,8 @@ impl Partition {
     {
         let mut failed = Vec::new();
         loop {
+            // guard retry-after-collection: `outcome = read().await`
+            //   -> `outcome: Outcome<T> = Ok(read().await?)`
             let outcome = read().await;
             let Err(Fault::Missing(path) | Fault::Damaged(path)) = &outcome else { return Ok(outcome?) };
             if failed.contains(path) {
@@ -265,6 +272,8 @@ impl Partition {
         if window > WORTH_A_CALL
             && let Some(end) = self.ask_owner(&trace).await?
         {
+            // guard tail-is-no-proof: `window = end.saturating_sub(self.known().end()) + 2`
+            //   -> `if end == self.known().end() { return Ok(end); } window = 2`
             window = end.saturating_sub(self.known().end()) + 2;
         }
         window = window.clamp(PROBE_WINDOW.start, PROBE_WINDOW.end);
@@ -277,6 +286,7 @@ impl Partition {
             let probe =
                 |number| self.storage.runtime.spawn_detached(self.clone().probe(number, trace.fork()));
             let mut probes: FuturesOrdered<_> = numbers.clone().map(probe).collect();
+            // guard last-slot-of-readers: drop
             self.check_last_slot(&trace.fork()).await?;
             for number in numbers {
                 let found = probes.next().await.expect("each slot has a probe")?;

@@ -75,6 +75,7 @@ impl Partition {
             let prefix = needed.saturating_mul(2).max(prefix_bytes.load(SeqCst) / 16 * 15);
             prefix_bytes.store(prefix.clamp(PREFIX_BYTES.start, PREFIX_BYTES.end), SeqCst);
         }
+        // guard closing-fence-of-a-live-tree: if $ && false
         if let Some(header) = index.slot.as_mut().filter(|header| header.kind == SlotKind::Close)
             && self.is_live(trace).await?
         {
@@ -111,6 +112,7 @@ impl Partition {
             async move {
                 partition.storage.witness.confirm_store_of(&partition.key.slot(number).path()).await?;
                 before_repeat.await?;
+                // guard vouchers-are-renewed: if false && $
                 if is_commit { partition.confirm_slots_before(number).await } else { Ok(()) }
             }
         };
@@ -128,12 +130,16 @@ impl Partition {
                 return Ok(false);
             };
             // The two follow different histories, and the store says whose has lasted.
+            // guard only-strays-give-way: drop
             self.confirm_end(trace).await?;
             let view = self.known();
+            // guard only-strays-give-way: if view.is_closed()
+            // guard strays-give-way: `view.is_closed()` -> `true`
             if view.is_closed() || view.end() != number || view.epoch().id != header.follows() {
                 return Ok(false);
             }
             // A drop deletes all that is there anyway.
+            // guard only-strays-give-way: `header.kind != SlotKind::Close` -> `false`
             if header.kind != SlotKind::Close && !self.is_stray(&other.slot.header, trace).await? {
                 return Ok(false);
             }
@@ -153,6 +159,7 @@ impl Partition {
 
     /// Succeeds if a slot of this number would follow the store's log. The one before may be a stray itself.
     pub async fn confirm_slots_before(self: &Arc<Self>, number: u64) -> Result<()> {
+        // guard second-slot-before-a-commit: `MOST_STRAYS` -> `$ - 1`
         self.confirm_slots(number.saturating_sub(MOST_STRAYS)..number, &Trace::default()).await
     }
 }

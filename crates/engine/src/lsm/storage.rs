@@ -74,6 +74,7 @@ impl Storage {
     /// How long garbage stays in this folder. The levels are built again if they lack files.
     pub fn grace(&self, folder: Folder) -> Duration {
         match folder {
+            // guard lag-of-replicas: `.max(self.settings.replica_lag)` -> ``
             Folder::Partition(_) => self.settings.collection_grace.max(self.settings.replica_lag),
             Folder::Levels(_) => self.settings.collection_grace,
         }

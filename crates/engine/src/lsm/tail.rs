@@ -155,6 +155,7 @@ impl Partition {
             *self.follower.checked.lock() = is_stored.then_some(began);
             Result::<_>::Ok(is_stored)
         };
+        // guard tail-is-stored: add `let is_stored = async { is_stored.await.map(|_: bool| true) };`
         let (true, ()) = try_join(is_stored, self.check_last_slot(&trace.fork())).await? else {
             return Ok(None);
         };

@@ -119,6 +119,7 @@ impl View {
 
     /// Adds a slot if it is the next, and says whether the view has passed its number.
     pub(super) fn extend(&mut self, slot: &Arc<Slot>) -> bool {
+        // guard slots-follow-their-epoch: `&& slot.header.follows() == self.epoch().id` -> ``
         if slot.header.number == self.end() && slot.header.follows() == self.epoch().id {
             self.tail.push(slot.clone());
         }
@@ -140,6 +141,7 @@ impl View {
 
     /// When the oldest unmerged commit was written. A fence holds nothing, and may land after all work has ended.
     pub fn unmerged_since_ms(&self) -> Option<u64> {
+        // guard fences-are-no-lag: `.iter().find(|slot| slot.header.kind == SlotKind::Commit)` -> `.first()`
         self.tail.iter().find(|slot| slot.header.kind == SlotKind::Commit).map(|slot| slot.header.written_ms)
     }
 

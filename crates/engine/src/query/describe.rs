@@ -80,6 +80,7 @@ async fn prove_with_levels(tree: &Tree, trace: &Trace) -> Result<(Vec<Arc<View>>
 
 /// A partition's files and their bytes. Fences hold nothing, so they count no more in the log than once merged.
 fn stored(view: &View) -> (u64, u64) {
+    // guard fences-are-no-files: `== SlotKind::Commit` -> `!= SlotKind::Close`
     let commits = view.tail.iter().filter(|slot| slot.header.kind == SlotKind::Commit);
     commits.fold(view.manifest.stored(), |(files, bytes), slot| (files + 1, bytes + slot.bytes))
 }

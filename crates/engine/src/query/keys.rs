@@ -164,6 +164,7 @@ async fn those_with(tree: &Tree, key: &str, mut ids: &[NodeId], trace: Trace) ->
         let has_key = |id: &&NodeId| payloads.get((**id - nodes.start) as usize).key() == Some(key);
         let inside;
         (inside, ids) = ids.split_at(ids.partition_point(|id| nodes.contains(id)));
+        // guard key-at-the-node (formats): `has_key` -> `|id| $(id) || true`
         found.extend(inside.iter().filter(has_key));
     }
     Ok(found)

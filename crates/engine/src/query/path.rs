@@ -52,6 +52,7 @@ impl Question {
 
     pub fn path<'a>(&'a self, allowance: &'a Allowance) -> Path<'a> {
         let Question { queries, tree, leaf, selector, .. } = self;
+        // guard keys-beside-heads: `Some(selector)` -> `$.filter(|_| false)`
         Path { queries, tree, leaf, allowance, recall: None, selector: Some(selector) }
     }
 

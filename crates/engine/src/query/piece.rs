@@ -53,6 +53,7 @@ pub fn check_gap_free(pieces: &[Piece], depths: &Range<u32>, leaf: Link) -> Resu
     };
     let spanned = pieces.first().zip(pieces.last()).map(|(first, last)| first.depths.start..last.depths.end);
     let ends_at_leaf = || depths.end <= leaf.depth || id_at(pieces, leaf.depth) == Some(leaf.id);
+    // guard gap-check: `pieces.windows(2).all(joins)` -> `($ || true)`
     let is_whole = spanned.as_ref() == Some(depths) && pieces.windows(2).all(joins) && ends_at_leaf();
     is_whole.then_some(()).ok_or_else(|| broken_links(leaf.id))
 }

@@ -124,6 +124,8 @@ impl Pipeline {
         let (path, trace) = (self.question.path(&allowance), &self.question.trace);
         let pieces = match source {
             Source::Span(span) => {
+                // guard damaged-spans-are-forgotten: `self.question.queries.spans.forget(&span)`
+                //   -> `drop(span)`
                 self.question.queries.spans.forget(&span);
                 path.resolve_without_spans(depths, trace.clone()).await?
             }

@@ -36,6 +36,7 @@ impl Recall {
     /// `None` if the budget is used up.
     pub fn new(budget: &Budget, tree: &Tree) -> Option<Recall> {
         let runtime = &tree.storage.runtime;
+        // guard recall: `.try_reserve(RECALL_BYTES)` -> `$.filter(|_| false)`
         budget.try_reserve(RECALL_BYTES).map(|memory| Recall {
             heads: BlockCache::new(RECALL_BYTES / 2),
             rows: Cache::new(RECALL_BYTES / 12, runtime.clone()),

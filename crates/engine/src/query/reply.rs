@@ -140,6 +140,7 @@ impl Sender {
                 self.flush().await;
             }
             if let Some(Current::Dropped(hash)) = self.part {
+                // guard remade-part: `== hash` -> `$ || true`
                 let part =
                     self.pipeline.first_part().await?.filter(|part| xxh3_128(&part.encoded.bytes) == hash);
                 let changed =

@@ -225,6 +225,7 @@ impl<'a> Resolver<'a> {
         let mut coverage = Coverage::new(self.depths.clone());
         self.spans.sort_by_key(|span| Reverse(span.held.len()));
         let parts = self.spans.iter().flat_map(|span| {
+            // guard copies-follow-other-branches: `.used` -> `.held`
             coverage.add(span.used.clone()).into_iter().map(|used| SpanCopy { used, ..span.clone() })
         });
         let mut copies = parts.sorted_unstable_by_key(|span| span.used.start).collect_vec();

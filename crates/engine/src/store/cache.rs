@@ -72,6 +72,7 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
     pub fn new(bytes: u64, runtime: Runtime) -> Self {
         let items = (bytes as usize >> 15).max(32 * SHARDS);
         let options = OptionsBuilder::new()
+            // guard small-caches: `(bytes as usize / SHARD_BYTES).clamp(1, SHARDS)` -> `SHARDS`
             .shards((bytes as usize / SHARD_BYTES).clamp(1, SHARDS))
             .weight_capacity(bytes)
             .estimated_items_capacity(items)

@@ -38,6 +38,7 @@ impl Store {
         match load().await {
             Err(error) if error.code == Code::Corrupt => {
                 let probe = Beat(0).encode().iter().copied().cycle().take(LONG_PROBE_BYTES).collect();
+                // guard probe-before-a-damaged-roster: `!= Some(true)` -> `== None`
                 if self.reads_back_within(probe, LONGEST_PROBE).await != Some(true) {
                     return Err(error);
                 }

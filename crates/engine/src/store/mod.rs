@@ -179,6 +179,8 @@ impl Store {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         for _ in 0..SWAP_ATTEMPTS {
+            // guard manifest-swap: `self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?`
+            //   -> `($.0, PutMode::Overwrite)`
             let (before, mode) = self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?;
             let mut after = before.clone();
             change(&mut after)?;
@@ -189,6 +191,8 @@ impl Store {
             if !self.0.traffic.pacer.take_turn(path).await {
                 continue;
             }
+            // guard version-counter: `*after.version() += 1;`
+            //   -> `if path.as_ref().ends_with("manifest") { $ }`
             *after.version() += 1;
             let bytes = after.encode();
             let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
@@ -380,6 +384,7 @@ impl Store {
                 Err(error) => return self.explain_failed_get(&path, extent, error).await,
             };
         let meta = reply.meta.clone();
+        // guard arriving-bodies: `traffic::watched(reply)` -> `(if false { $ } else { reply })`
         let bytes = traffic::watched(reply).bytes().await?;
         self.metrics().count_read_bytes(bytes.len());
         trace.count_bytes(bytes.len());
@@ -414,6 +419,7 @@ impl Store {
         self.metrics().count_written_bytes(bytes.len());
         match self.0.objects.put_opts(&path, bytes.into(), mode.into()).await {
             Ok(written) => {
+                // guard late-losers: if $ && false
                 if traffic::has_lost_its_race() {
                     self.0.written_late.lock().extend(Folder::of_file(&path));
                 }

@@ -36,6 +36,7 @@ pub fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<
         ["<Code>NoSuchKey</Code>", "<Code>BlobNotFound</Code>"].iter().any(|code| body.contains(code))
     };
     match &result {
+        // guard absence-is-named: `names_the_object` -> `|reply| $(reply) || true`
         Err(error @ StoreError::NotFound { .. })
             if causes(error).find_map(|cause| cause.downcast_ref()).is_none_or(names_the_object) =>
         {

@@ -37,6 +37,7 @@ impl Attempts {
     /// For a write that has landed: whether the store has refused every other attempt.
     pub fn are_settled(&self) -> bool {
         let Counts { unanswered, landed } = *self.0.borrow();
+        // guard settled-footing: `<= 1` -> `<= 99`
         unanswered + landed <= 1
     }
 
@@ -77,6 +78,7 @@ impl Store {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
+        // guard stopped-nodes-write-no-slots: drop
         self.runtime().unless_stopped()?;
 
         let attempt = || {
@@ -88,6 +90,7 @@ impl Store {
                     return Ok(true);
                 }
                 // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
+                // guard read-back: add `if nonce != 0 { return Ok(false); }`
                 let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
                 let prelude = found.and_then(|found| Prelude::decode(&found.bytes));
                 prelude
@@ -95,6 +98,7 @@ impl Store {
                     .ok_or_else(|| "a clash left no readable slot".into())
             }
         };
+        // guard commit-lane: `Class::Commit` -> `Class::Lookup`
         self.write(Class::Commit, path, file.bytes.len(), checking_repeats(before_repeat, attempt)).await
     }
 

@@ -114,6 +114,7 @@ impl Witness {
     /// Succeeds if the one of several stores that holds `object` has lost nothing. Other objects do not show that.
     pub async fn confirm_store_of(&self, object: &Path) -> Result<()> {
         let written = self.written.load(SeqCst);
+        // guard witness-in-the-slots-store: if true
         if self.paths.len() == 1 || written == 0 {
             return Ok(());
         }
@@ -132,6 +133,7 @@ impl Witness {
     /// Stops the node if its witness has been deleted too.
     pub fn note_deleted_roster(&self) -> Result<()> {
         self.was_roster_deleted.store(true, SeqCst);
+        // guard witness-and-roster-both-lost: if false
         if self.was_deleted.load(SeqCst) { Err(self.store.has_lost(&self.paths[0])) } else { Ok(()) }
     }
 
@@ -159,6 +161,8 @@ impl Witness {
 
     /// Whether all the stores have gone back to before another node gave this. A witness that is gone shows nothing.
     pub async fn refutes(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
+        // guard strays-need-a-witness: `1..count` -> `0..count`
+        // guard witnesses-refute-strays: `1..count` -> `count..count`
         Ok(self.counts_of(witness, trace).await?.iter().all(|found| (1..count).contains(&found.count)))
     }
 
@@ -258,6 +262,7 @@ impl Witness {
 
     fn judge(&self, path: &Path, least: u64, stored: Result<Count>) -> Result<()> {
         match stored {
+            // guard witness: `stored.count >= least` -> `$ || least > 0`
             Ok(stored) if stored.count >= least => Ok(()),
             Ok(_) => Err(self.store.has_lost(path)),
             // Garbled reads say nothing of what is stored, and a damaged witness nothing of any tree.

@@ -86,6 +86,7 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
         found = Verification { repairs, ..verify_primary(&tree).await? };
     }
     if found.problems.is_empty() {
+        // guard repair-only-when-asked: `options.repair` -> `true`
         let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
         if let Err(error) = levels::verify(&tree, repairer, &mut found).await {
             let problem = as_problem(error)?;

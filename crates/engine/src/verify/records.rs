@@ -149,6 +149,7 @@ async fn log_end(partition: &Arc<Partition>) -> Result<LogEnd> {
     let (store, key, trace) = (&partition.storage.store, partition.key, &Trace::default());
     let last = store.list(&key.log()).await?.into_iter().map(|object| object.location).max();
     let view = partition.prove_up_to_a_hole(trace).await?;
+    // guard no-new-end-at-a-hole: `last >= key.slot(view.end()).path()` -> `$ && false`
     if last.is_some_and(|last| last >= key.slot(view.end()).path()) {
         return Err(partition.hole_at(view.end()));
     }

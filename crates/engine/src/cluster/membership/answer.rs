@@ -60,6 +60,8 @@ impl Membership {
     async fn probe(self: Arc<Self>, member: Member) {
         let sent = Instant::now();
         let reply = self.messenger.ask_directly(&member, Liveness::Probe, SLOW_WINDOW).await;
+        // guard probe-of-the-address: `if matches!(reply, Ok(Reply::Member(found)) if found == member)`
+        //   -> `let (sent, _) = (sent.max(Instant::now()), reply); if true`
         if matches!(reply, Ok(Reply::Member(found)) if found == member)
             && let Some(coordinator) = &mut self.state.lock().coordinator
         {

@@ -153,6 +153,8 @@ impl Membership {
     /// A node on a copy of the store may have lost the same coordinator.
     async fn supporter_at(&self, url: &str, coordinator: MemberId) -> Result<Option<Member>> {
         let Reply::Member(member) = self.messenger.poll(url, coordinator).await? else { return Ok(None) };
+        // guard voters-witness: `self.shares_store_with(member.id).await?.then_some(member)`
+        //   -> `Some(member)`
         Ok(self.shares_store_with(member.id).await?.then_some(member))
     }
 }

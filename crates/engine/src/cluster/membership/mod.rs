@@ -134,9 +134,11 @@ impl Membership {
 
     /// Refuses a call that is meant for another life, or comes from another cluster.
     pub async fn admit(&self, Address { from, to }: Address) -> Result<()> {
+        // guard addressee: `to != self.me.id` -> `$ && false`
         if to.is_some_and(|to| to != self.me.id) {
             return Err(Error::unavailable(format!("another node is at {} now", self.me.url)));
         }
+        // guard callers-witness: if $ && false
         if !self.shares_store_with(from).await? {
             return Err(Error::unavailable(format!("the node at {} uses another store", self.me.url)));
         }
@@ -286,6 +288,7 @@ impl Membership {
         let mut state = self.state.lock();
         if let Some(time) = time.filter(|_| state.stored.coordinator == Some(to.id)) {
             state.pulse.note_answer(sent.elapsed());
+            // guard coordinators-clock: `self.runtime().clock.follow(time, sent)` -> `let _ = time`
             self.runtime().clock.follow(time, sent);
             state.report = report;
             state.store_checks.is_wanted |= wants_store_check;

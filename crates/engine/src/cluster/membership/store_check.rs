@@ -89,6 +89,7 @@ impl Membership {
             };
             tries.push(self.runtime().spawn_detached(one));
             let next_try = match began.elapsed() {
+                // guard several-keys: `HEARTBEAT.max(2 * usually)` -> `SLOW_WINDOW`
                 waited if waited < HEARTBEAT => HEARTBEAT.max(2 * usually),
                 waited if waited < STORE_CHECK => usually.max(HEARTBEAT / 3),
                 _ => PAUSE,

@@ -39,6 +39,7 @@ impl Membership {
 
     fn stop_for_twin(&self) {
         let cause = format!("another running node advertises {}; give each its own --advertise", self.me.url);
+        // guard twins: `self.runtime().stop(Error::unavailable(cause))` -> `drop(Error::unavailable(cause))`
         self.runtime().stop(Error::unavailable(cause));
     }
 }

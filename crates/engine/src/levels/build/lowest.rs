@@ -107,6 +107,7 @@ impl Job {
         };
         // What could not be read gets no row, by which `verify` tells it from a hole.
         for (at, Path { mut rows, .. }) in paths.into_iter().enumerate() {
+            // guard unreadable-is-no-hole: `.copies(at, &copies)` -> `$.or(Some(Vec::new()))`
             if let Some(copies) = forks.copies(at, &copies) {
                 rows.iter_mut().for_each(|row| row.use_copies(&copies));
                 self.keep_rows(0, rows);

@@ -129,6 +129,7 @@ impl Job {
     /// Leaves these nodes, whose spans it cannot build, to a later job if damage may be the cause. Says whether it does.
     fn put_off(&self, level: usize, nodes: impl IntoIterator<Item = Link>) -> bool {
         // A repair reports what is left.
+        // guard putting-off: `self.has_met_damage.load(Relaxed)` -> `false`
         let is_put_off = self.has_met_damage.load(Relaxed) && self.damaged.is_empty();
         if is_put_off {
             self.put_off[level].lock().extend(nodes);

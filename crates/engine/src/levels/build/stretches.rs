@@ -86,6 +86,7 @@ impl Stretch {
         let mut ends = self.ends().peekable();
         for node in self.depths().zip(ids).map(|(depth, &id)| Link { depth, id }) {
             let is_end = ends.next_if_eq(&&node).is_some();
+            // guard shared-trunks: `stored.reaches(0, node.id) || is_end` -> `is_end`
             if stored.reaches(0, node.id) || is_end {
                 let (key, links) = (stored.key(0, node, &tower), stored.links(0, &tower, &anchors));
                 rows.push(SpanRow::hole(key, links));
@@ -164,6 +165,7 @@ impl Job {
                 let anchor = above.anchors.last().copied();
                 let early = early_top(end, above).map(|key| key.node).filter(|top| !whole.contains(top));
                 ends.extend(early.filter(|link| seen.insert(link.id)));
+                // guard shared-trunks: `early.or(anchor)` -> `anchor`
                 let (top, cell) = (early.or(anchor), stored.nearest(1, &above.tower).map(|root| root.id));
                 let known = above.trail.iter().copied().filter(|&link| Some(link) > top).collect();
                 let moved_ms = top.filter(|top| !id::same_stream(top.id, end.id)).map(|_| above.written_ms);

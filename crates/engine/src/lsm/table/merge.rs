@@ -164,6 +164,8 @@ impl Job<'_> {
 
     /// What is left of an input, as a run that is no deeper than it was.
     async fn close<R: Row>(&self, mut input: Input<R>, has_filters: bool) -> Outcome<Run<R::Key>> {
+        // guard rows-read-ahead (units): `take(&mut input.rows)`
+        //   -> `$.into_iter().skip(1).collect::<Vec<_>>()`
         let mut run = self.writer.files_of(take(&mut input.rows), has_filters).await?;
         while let Some(segments) = input.unread.pop() {
             run.extend(segments);

@@ -64,6 +64,8 @@ pub async fn children(
     // Shared, so that the parent and the rows are looked up meanwhile.
     let up_to = async {
         match cursor {
+            // guard children-of-one-snapshot: `Some(Cursor { up_to, .. }) => Result::<_>::Ok(up_to)`
+            //   -> `Some(_) => Result::<_>::Ok(tree.snapshot(trace).await?.cut)`
             Some(Cursor { up_to, .. }) => Result::<_>::Ok(up_to),
             None => Ok(tree.snapshot(trace).await?.cut),
         }

@@ -124,6 +124,7 @@ async fn followers(tree: &Tree, ids: Vec<Range<NodeId>>) -> Result<Vec<NodeId>> 
         let is_there = tree.partition_of(ids.start, &Trace::default()).await?.has_at_hand(ids.end).await?;
         Ok(Vec::from_iter(is_there.then_some(ids.end)))
     };
+    // guard side-by-side-walks: `READS_IN_FLIGHT` -> `1`
     stream::iter(ids).map(look_up).buffered(READS_IN_FLIGHT).try_concat().await
 }
 

@@ -47,11 +47,13 @@ impl Parameter {
         // One from before format 4 ends sooner, and all its slots are of the first epoch.
         let (token, history) =
             match bytes.and_then(|bytes| extended::<(u64, T, History)>(unframe(&bytes)?, [0u8; 2])) {
+                // guard token-of-this-tree: `id == tree.id` -> `id != 0`
                 Some((id, token, history)) if id == tree.id => (token, history),
                 Some(_) => return Err(self.refuse("is from another tree, which may have had this name")),
                 None => return Err(self.refuse("is not one that this call returned")),
             };
         let trace = &Trace::default();
+        // guard token-of-this-history: `.await?` -> `$.map(|_| history)`
         if tree.history(token.ends(), trace).await? == Some(history) {
             return Ok(token);
         }

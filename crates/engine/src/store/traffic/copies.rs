@@ -68,6 +68,7 @@ impl Copies {
         let mut state = self.state.lock();
         let waited = std::mem::replace(&mut state.credited, Instant::now()).elapsed();
         state.credit = MOST_CREDIT.min(state.credit + CREDIT_A_SECOND * waited.as_secs_f64());
+        // guard copies-budget: `state.credit > 0.0` -> `true`
         let has_credit = state.credit > 0.0;
         if has_credit {
             state.credit -= bytes.max(LEAST_BYTES) as f64;

@@ -32,6 +32,7 @@ const LEAST_FOR_LOOKUPS: usize = 1 << 20;
 /// A smaller commit or lookup never waits, and its time says little of the link.
 const LARGE_BYTES: usize = 64 << 10;
 /// What the slowest link moves in a second. Nothing shows that a write is moving, so its size must.
+// guard moving-writes: `4` -> `64`
 pub const LARGE_WRITE_BYTES: usize = 4 << 10;
 /// About what TCP sends in its first round.
 const SHARE_BYTES: usize = 16 << 10;
@@ -99,6 +100,8 @@ fn is_large_lookup(class: Class, bytes: usize) -> bool {
 impl Link {
     pub async fn enter(&self, class: Class, bytes: usize) -> Transfer<'_> {
         let is_large = class == Class::Commit && bytes >= LARGE_BYTES || is_large_lookup(class, bytes);
+        // guard link-order: `(class.can_wait() && bytes > 0) || is_large`
+        //   -> `class.can_wait() && bytes == usize::MAX`
         let _turn = match (class.can_wait() && bytes > 0) || is_large {
             true => Some(self.wait_for_room(class).await),
             false => None,

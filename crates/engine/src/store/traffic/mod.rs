@@ -266,6 +266,7 @@ impl Traffic {
         let at_least_speed = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND);
         let mut moves_until = is_large_commit.then(|| sent + LONGEST_COMMIT.min(allowed + at_least_speed));
         let (mut patience, mut backoff) = (copies.delay() + transfer, BACKOFFS.start);
+        // guard hedging: `sent + patience` -> `deadline`
         let (mut next_attempt, mut copied) = (sent + patience, sent);
         let (mut cause, mut is_noted, mut needs_retry) = ("no reply".into(), false, false);
         loop {

@@ -42,6 +42,7 @@ pub async fn check(
     let manifest = match tree.levels_manifest.reload(&Trace::default()).await {
         Err(error) if error.code == Code::Corrupt => {
             match repairer {
+                // guard later-manifests-stay: `!has_sound_checksum(tree).await?` -> `true`
                 Some(repairer) if !has_sound_checksum(tree).await? => {
                     repairer.delete_manifest().await?;
                     note(true, format!("{} (all levels are built afresh)", error.message));

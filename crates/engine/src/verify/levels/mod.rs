@@ -81,6 +81,7 @@ impl Report {
         let (mut tried, mut left, mut known) = (BTreeMap::<SpanId, (Flaw, usize)>::new(), Flaws::new(), 0);
         while !flaws.is_empty() {
             let mut suspects: BTreeSet<_> = flaws.keys().copied().collect();
+            // guard verify-knows-what-waits: if false
             if flaws.values().contains(&Flaw::NoRow) {
                 let strike = |span| {
                     if flaws.get(&span) == Some(&Flaw::NoRow) {

@@ -181,6 +181,7 @@ fn judge(row: &SpanRow, read: &Read, expected: Option<Sum>) -> Option<Flaw> {
     match &read[&row.key.node.id] {
         Ok(span) => {
             let is_elsewhere = span.ids.iter().last() != Some(row.key.node.id);
+            // guard verify-compares-spans: `sum != span.sum` -> `$ && false`
             (is_elsewhere || expected.is_some_and(|sum| sum != span.sum)).then_some(Flaw::Damaged { file })
         }
         Err(faults) => {
