@@ -15,6 +15,7 @@ mod tree;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use futures::future::LocalBoxFuture;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use args::Args;
@@ -23,17 +24,19 @@ use crate::phases::{Bench, Phase};
 use crate::report::{PhaseReport, Report};
 use crate::target::Target;
 
-pub async fn run(args: Args) -> Result<()> {
-    args.validate()?;
-    // Every writer has connections of its own.
-    rlimit::increase_nofile_limit(u64::MAX)?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    // Returning drops a local cluster, which ends its processes.
-    tokio::select! {
-        result = measure(args) => result,
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
-    }
+pub fn run(args: Args) -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(async move {
+        args.validate()?;
+        // Every writer has connections of its own.
+        rlimit::increase_nofile_limit(u64::MAX)?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        // Returning drops a local cluster, which ends its processes.
+        tokio::select! {
+            result = measure(args) => result,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    })
 }
 
 async fn measure(args: Args) -> Result<()> {

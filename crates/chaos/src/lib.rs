@@ -23,6 +23,7 @@ mod workload;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use futures::future::LocalBoxFuture;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args, Debug)]
@@ -41,28 +42,30 @@ enum Command {
 }
 
 /// Fails if any promise is broken.
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    let run = match args.command {
-        Some(Command::Check { file }) => return check_file(&file),
-        None => args.run,
-    };
-    let seed = run.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    if !run.url.is_empty() {
-        run.against_urls(seed).await?;
-        return check_file(&run.history);
-    }
-    let scratch = tempfile::Builder::new().prefix("rootline-chaos-").tempdir()?;
-    let dir = run.local.dir.as_deref().unwrap_or(scratch.path());
-    let mut terminate = signal(SignalKind::terminate())?;
-    // Dropping the run kills its processes, which a signal's default action would leave behind, frozen.
-    let recorded = tokio::select! {
-        recorded = run.against_local_cluster(seed, dir) => recorded,
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
-    };
-    recorded.and_then(|()| check_file(&run.history)).with_context(|| {
-        let dir = run.local.dir.unwrap_or_else(|| scratch.keep());
-        format!("seed {seed} failed, with its data and logs in {}", dir.display())
+pub fn run(args: Args) -> LocalBoxFuture<'static, anyhow::Result<()>> {
+    Box::pin(async move {
+        let run = match args.command {
+            Some(Command::Check { file }) => return check_file(&file),
+            None => args.run,
+        };
+        let seed = run.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        if !run.url.is_empty() {
+            run.against_urls(seed).await?;
+            return check_file(&run.history);
+        }
+        let scratch = tempfile::Builder::new().prefix("rootline-chaos-").tempdir()?;
+        let dir = run.local.dir.as_deref().unwrap_or(scratch.path());
+        let mut terminate = signal(SignalKind::terminate())?;
+        // Dropping the run kills its processes, which a signal's default action would leave behind, frozen.
+        let recorded = tokio::select! {
+            recorded = run.against_local_cluster(seed, dir) => recorded,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        };
+        recorded.and_then(|()| check_file(&run.history)).with_context(|| {
+            let dir = run.local.dir.unwrap_or_else(|| scratch.keep());
+            format!("seed {seed} failed, with its data and logs in {}", dir.display())
+        })
     })
 }
 

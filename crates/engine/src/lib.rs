@@ -47,7 +47,7 @@ pub use format::inspect::inspect;
 pub use format::names::stripe_of;
 pub use ingest::Routed;
 pub use node::Node;
-pub use query::PathReply;
 pub use query::across::Chunks;
+pub use query::{Fold, PathReply};
 pub use store::{REWRITE_INTERVAL, Throttling, is_copy_of_slow_request, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

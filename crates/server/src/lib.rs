@@ -4,9 +4,6 @@
 //! log line), `tokens` and `admission`, to a handler in `routes` that parses, calls the engine and renders.
 //! The engine reaches the world through `store`, `transport::peers` and `host`.
 
-// Proving that a handler is `Send` follows its future through all the engine's layers.
-#![recursion_limit = "256"]
-
 mod admission;
 mod backup;
 mod health;

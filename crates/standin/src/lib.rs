@@ -28,6 +28,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 pub use behaviour::{Faults, Hold, HoldPoint, Profile};
+use futures::future::LocalBoxFuture;
 pub use server::Standin;
 pub use stats::Stats;
 use tracing_appender::non_blocking;
@@ -50,18 +51,20 @@ pub struct Args {
 }
 
 /// Serves until the process is ended. Any signal may do that: nothing confirmed is left to save.
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        args.allow_plaintext_store || args.listen.ip().to_canonical().is_loopback(),
-        "refusing to listen on {}, beyond loopback, with no TLS and no credentials: \
+pub fn run(args: Args) -> LocalBoxFuture<'static, anyhow::Result<()>> {
+    Box::pin(async move {
+        anyhow::ensure!(
+            args.allow_plaintext_store || args.listen.ip().to_canonical().is_loopback(),
+            "refusing to listen on {}, beyond loopback, with no TLS and no credentials: \
          add --allow-plaintext-store if the network is private",
-        args.listen
-    );
-    // Output that nobody reads must not stop the store.
-    let ((mut output, _printing), (log, _logging)) = (non_blocking(stdout()), non_blocking(stderr()));
-    tracing_subscriber::fmt().with_writer(log).with_ansi(false).init();
-    rlimit::increase_nofile_limit(u64::MAX)?;
-    let store = Standin::start(&args.dir, args.listen, args.profile).await?;
-    output.write_all(format!("listening on {}\n", store.url()).as_bytes())?;
-    std::future::pending().await
+            args.listen
+        );
+        // Output that nobody reads must not stop the store.
+        let ((mut output, _printing), (log, _logging)) = (non_blocking(stdout()), non_blocking(stderr()));
+        tracing_subscriber::fmt().with_writer(log).with_ansi(false).init();
+        rlimit::increase_nofile_limit(u64::MAX)?;
+        let store = Standin::start(&args.dir, args.listen, args.profile).await?;
+        output.write_all(format!("listening on {}\n", store.url()).as_bytes())?;
+        std::future::pending().await
+    })
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectStore;
@@ -29,8 +30,12 @@ use crate::format::watermark::Watermark;
 use crate::jobs::nudge_from_outside;
 use crate::lsm::{Storage, View};
 
-pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, name: &str) -> Result<Copied> {
-    restore_after(&environment, backups, name, || ready(Ok(()))).await
+pub fn restore(
+    environment: Environment,
+    backups: Arc<dyn ObjectStore>,
+    name: &str,
+) -> BoxFuture<'_, Result<Copied>> {
+    Box::pin(async move { restore_after(&environment, backups, name, || ready(Ok(()))).await })
 }
 
 /// Awaits `prepare` once a snapshot's files are in place, and before the tree appears.

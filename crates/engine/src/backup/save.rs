@@ -3,6 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::future::ready;
 use itertools::Itertools;
 use object_store::ObjectStore;
@@ -26,8 +27,12 @@ use crate::format::soundness::if_sound;
 use crate::lsm::Storage;
 
 /// The backup then holds every append that was acknowledged before the call.
-pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Copied> {
-    stage(&environment, backups, tree).await?.commit().await
+pub fn back_up(
+    environment: Environment,
+    backups: Arc<dyn ObjectStore>,
+    tree: &str,
+) -> BoxFuture<'_, Result<Copied>> {
+    Box::pin(async move { stage(&environment, backups, tree).await?.commit().await })
 }
 
 pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Staged> {

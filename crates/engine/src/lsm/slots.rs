@@ -99,7 +99,7 @@ impl Partition {
         self: &Arc<Self>,
         mut file: File,
         attempts: &Attempts,
-        before_repeat: impl Fn() -> F,
+        before_repeat: impl Fn() -> F + Sync,
     ) -> Result<bool>
     where
         F: Future<Output = Result<()>> + Send + 'static,

@@ -42,7 +42,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-pub use path::PathReply;
+pub use path::{Fold, PathReply};
 use rootline_protocol::{Code, Error, EventFilter, Result};
 
 use self::link_turns::LinkTurns;

@@ -1,5 +1,6 @@
 //! The root-to-leaf query and its narrowings.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,15 +90,23 @@ pub async fn path(
     Ok(PathReply { summary, body: reply::body(question, pipeline), later_cost })
 }
 
-/// Folds a path's rows on the compute threads, a part at a time. `start` is given the whole path's length.
-pub async fn fold<T: Send + 'static>(
+/// Takes a path's rows in order, a part at a time.
+pub trait Fold: Any + Send {
+    fn add(&mut self, rows: &Rows);
+}
+
+/// Makes a [`Fold`] for a path of so many nodes.
+pub type StartFold<'a> = &'a (dyn Fn(u32) -> Box<dyn Fold> + Sync);
+
+/// Folds a path's rows on the compute threads.
+pub async fn fold(
     queries: &Arc<Queries>,
     tree: Arc<Tree>,
     leaf: NodeId,
     query: &PathQuery,
-    (start, add): (impl Fn(u32) -> T, fn(&mut T, &Rows)),
+    start: StartFold<'_>,
     trace: &Trace,
-) -> Result<T> {
+) -> Result<Box<dyn Fold>> {
     let lane = &queries.pools(&query.filter).scans;
     let (question, plan) = prove(queries, lane, tree, leaf, query, Format::Arrow, trace).await?;
     question.admission.work(plan.steps.iter().map(Step::decoded_bytes).sum()).await;
@@ -106,7 +115,7 @@ pub async fn fold<T: Send + 'static>(
     while let Some(part) = pipeline.first_part().await? {
         let bytes = pipeline.pop().decoded_bytes();
         let work = move || {
-            add(&mut folded, &decode_arrow_part(part.encoded.bytes.clone())?);
+            folded.add(&decode_arrow_part(part.encoded.bytes.clone())?);
             drop(part);
             Result::<_>::Ok(folded)
         };

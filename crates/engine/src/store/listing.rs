@@ -123,7 +123,12 @@ impl Store {
     }
 
     /// The next objects of an `open` listing, or of one that `begin` gives in its place.
-    async fn walk(&self, open: Option<Listing>, begin: impl Fn() -> Listing, most: usize) -> Result<Walk> {
+    async fn walk(
+        &self,
+        open: Option<Listing>,
+        begin: impl Fn() -> Listing + Sync,
+        most: usize,
+    ) -> Result<Walk> {
         let (open, mut furthest) = (Mutex::new(open.map(Walk::new)), 0);
         loop {
             let attempt = || {

@@ -173,7 +173,7 @@ impl Store {
         &self,
         path: &Path,
         mut change: impl FnMut(&mut T) -> Result<()>,
-        check: impl Fn(&T, &T) -> F,
+        check: impl Fn(&T, &T) -> F + Sync,
     ) -> Result<T>
     where
         F: Future<Output = Result<()>> + Send + 'static,
@@ -209,7 +209,7 @@ impl Store {
     pub async fn swap_anew<T: Versioned + Send + 'static>(
         &self,
         path: &Path,
-        change: impl Fn(&mut T) -> Result<()>,
+        change: impl Fn(&mut T) -> Result<()> + Sync,
     ) -> Result<T> {
         for _ in 0..SWAP_ATTEMPTS {
             let (before, mode) = self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?;
@@ -290,7 +290,7 @@ impl Store {
     }
 
     /// The same, but each request, repeated or not, is sent only if `is_due` has just said so. Counts those that were.
-    pub async fn delete_if<F>(&self, paths: &[Path], is_due: impl Fn(&Path) -> F) -> Result<u64>
+    pub async fn delete_if<F>(&self, paths: &[Path], is_due: impl Fn(&Path) -> F + Sync) -> Result<u64>
     where
         F: Future<Output = Result<bool>> + Send + 'static,
     {
@@ -348,15 +348,9 @@ impl Store {
     ) -> Outcome<T> {
         for reads in 1..=READS_BEFORE_DAMAGED {
             if reads == READS_BEFORE_DAMAGED {
-                self.rule_out_a_gateway(class, path).await?;
+                self.rule_out_a_gateway(class, path).boxed().await?;
             }
-            let traced = trace.clone();
-            let attempt = move |store: Store, path| store.get(path, extent, traced.clone());
-            let bytes = extent.map_or(0, |extent| extent.len as usize);
-            let fetched = self.transfer(path, Request { class, bytes, written: None }, attempt).await?;
-            trace.add_rounds(1);
-            tracing::trace!(%path, ?extent, round = trace.rounds(), "read");
-            match decode(fetched.ok_or_else(|| Fault::Missing(path.to_string()))?) {
+            match decode(self.fetch(class, path, extent, trace).boxed().await?) {
                 Some(value) => return Ok(value),
                 None => self.metrics().store_damaged_reads.inc(),
             };
@@ -364,7 +358,29 @@ impl Store {
         Err(self.judge_unreadable(path))
     }
 
-    async fn write<T, F>(&self, class: Class, path: &Path, bytes: usize, attempt: impl Fn() -> F) -> Result<T>
+    async fn fetch(
+        &self,
+        class: Class,
+        path: &Path,
+        extent: Option<Extent>,
+        trace: &Trace,
+    ) -> Outcome<Fetched> {
+        let traced = trace.clone();
+        let attempt = move |store: Store, path| store.get(path, extent, traced.clone());
+        let bytes = extent.map_or(0, |extent| extent.len as usize);
+        let fetched = self.transfer(path, Request { class, bytes, written: None }, attempt).await?;
+        trace.add_rounds(1);
+        tracing::trace!(%path, ?extent, round = trace.rounds(), "read");
+        fetched.ok_or_else(|| Fault::Missing(path.to_string()))
+    }
+
+    async fn write<T, F>(
+        &self,
+        class: Class,
+        path: &Path,
+        bytes: usize,
+        attempt: impl Fn() -> F + Sync,
+    ) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Attempt<T>> + Send + 'static,

@@ -73,7 +73,7 @@ impl Store {
         file: &File,
         mode: PutMode,
         attempts: &Attempts,
-        before_repeat: impl Fn() -> F,
+        before_repeat: impl Fn() -> F + Sync,
     ) -> Result<bool>
     where
         F: Future<Output = Result<()>> + Send + 'static,
@@ -119,7 +119,7 @@ impl Store {
         path: &Path,
         Held { mut record, unchanged, is_own_write }: Held<T>,
         attempts: &Attempts,
-        before_repeat: impl Fn() -> F,
+        before_repeat: impl Fn() -> F + Sync,
     ) -> Result<Option<Held<T>>>
     where
         F: Future<Output = Result<()>> + Send + 'static,

@@ -63,7 +63,7 @@ pub async fn answer_peer(call: Call, body: Body) -> Reply<Body> {
             call.take_place(caller("forwarded", "forwarded"))?;
             call.app.bodies.wait_for_cpu(sender, since, bytes).await
         };
-        sender.asks(since, node.answer_peer_in_turn(request, turn)).await
+        sender.asks(since, node.answer_peer_in_turn(request, Box::pin(turn))).await
     };
     Ok(match begins_at_once {
         true => Body::from_stream(answer.map(Ok::<_, Infallible>).into_stream()),

@@ -2,9 +2,11 @@
 //!
 //! The web page draws its strip from these few kilobytes, where the path itself has tens of megabytes.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 
 use axum::Json;
+use rootline_engine::Fold;
 use rootline_protocol::json::Id;
 use rootline_protocol::{Code, Keys, PathQuery, Rows};
 use serde::Serialize;
@@ -49,9 +51,9 @@ pub async fn outline(call: Call) -> Reply<Json<Outline>> {
         return Err(Code::BadRequest.error("an outline takes a filter and from_depth").into());
     }
     let from_depth = query.from_depth.unwrap_or(0);
-    let counting = node.fold_path(tree, leaf, query, |nodes| Outline::new(nodes, from_depth), Outline::add);
-    let (outline, _permit) = permit.run(counting).await?;
-    Ok(Json(outline))
+    let start = |nodes| Box::new(Outline::new(nodes, from_depth)) as Box<dyn Fold>;
+    let (outline, _permit) = permit.run(node.fold_path(tree, leaf, query, &start)).await?;
+    Ok(Json(*(outline as Box<dyn Any>).downcast().expect("it was started as an outline")))
 }
 
 impl Outline {
@@ -66,7 +68,9 @@ impl Outline {
             other_events: Vec::new(),
         }
     }
+}
 
+impl Fold for Outline {
     fn add(&mut self, rows: &Rows) {
         let buckets = self.nodes.saturating_sub(self.from_depth).div_ceil(self.bucket_depths) as usize;
         for (depth, payload) in rows.depths.iter().zip(rows.payloads.iter()) {

@@ -24,6 +24,7 @@ mod tests;
 mod trials;
 mod window;
 
+use std::any::Any;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -32,9 +33,9 @@ pub use arrival::watched;
 use arrival::{ARRIVAL, Arrival};
 use copies::{Copies, DELAYS, HAS_LOST, IS_COPY};
 pub use copies::{has_lost_its_race, is_copy_of_slow_request};
-use futures::future::{AbortHandle, abortable};
+use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use inflow::Inflow;
 use link::{LARGE_WRITE_BYTES, Link, is_large_commit};
 use object_store::path::Path;
@@ -52,6 +53,7 @@ use crate::base::{Rank, Runtime, Settings, Stage};
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub type Attempt<T> = Result<T, Failure>;
+type Answer = Box<dyn Any + Send>;
 
 const BACKOFFS: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(500);
 /// A quota that is used up does not come back within a round trip.
@@ -202,7 +204,7 @@ impl Traffic {
     }
 
     /// The first answer from any `attempt`.
-    pub async fn run<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F) -> Result<T>
+    pub async fn run<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F + Sync) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Attempt<T>> + Send + 'static,
@@ -214,11 +216,22 @@ impl Traffic {
     }
 
     /// For a writer that has taken its turn at the name.
-    pub async fn run_in_turn<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F) -> Result<T>
+    pub async fn run_in_turn<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F + Sync) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Attempt<T>> + Send + 'static,
     {
+        let erased = || attempt().map_ok(|value| Box::new(value) as Answer).boxed();
+        let answer = self.drive(request, &erased).boxed().await?;
+        Ok(*answer.downcast().expect("every attempt has the same type"))
+    }
+
+    /// The request loop. It is not generic, so that it is compiled only once.
+    async fn drive(
+        &self,
+        request: Request<'_>,
+        attempt: &(dyn Fn() -> BoxFuture<'static, Attempt<Answer>> + Sync),
+    ) -> Result<Answer> {
         let (Request { class, bytes, written }, metrics) = (request, &self.runtime.metrics);
         let direction = usize::from(written.is_some());
         let (Lane { places, window, copies }, link) =
