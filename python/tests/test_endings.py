@@ -18,7 +18,7 @@ from test_interrupts import interrupt, without_hanging
 from test_workers import Program, program  # noqa: F401
 
 import rootline
-from rootline import Client, Tree
+from rootline import Client, Tree, host
 from rootline.batch import Batch
 from rootline.bell import Bell
 from rootline.keys import RecentKeys
@@ -144,11 +144,11 @@ def test_a_refused_writer_is_freed(tree: Tree) -> None:
             writers.add(w)
             w.append(w.first_id - 1)
 
-    writers, before = weakref.WeakSet[rootline.Writer](), set(threading.enumerate())
+    writers, before = weakref.WeakSet[rootline.Writer](), set(host.threads())
     with suppress(rootline.FinalError):
         job()
-    threads = [thread for thread in set(threading.enumerate()) - before if thread.name == "rootline-keeper"]
-    assert eventually(lambda: not writers and not any(thread.is_alive() for thread in threads))
+    threads = {thread for thread in set(host.threads()) - before if thread.name == "rootline-keeper"}
+    assert eventually(lambda: not writers and not threads & set(host.threads()))
 
 
 def test_futures_end_when_close_gives_up_and_a_missed_hand_over_is_not_forgotten(

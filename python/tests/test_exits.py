@@ -3,13 +3,13 @@
 import gc
 import subprocess
 import sys
-import threading
 from pathlib import Path
 
 import pytest
 from proxy import Proxy, refusal
 
-from rootline import Tree
+from rootline import Tree, host
+from rootline.bell import Bell
 
 START = """
 import atexit, gc, multiprocessing, os, sys, time
@@ -124,13 +124,14 @@ def test_a_node_that_an_exit_handler_appends_is_saved(script: Path, tree: Tree, 
 
 
 def test_a_collected_writer_saves_its_nodes_and_ends_its_threads(tree: Tree) -> None:
-    before = set(threading.enumerate())
+    before = set(host.threads())
     w = tree.writer(linger=3600)
     future = w.durable(w.append(None))
-    threads = set(threading.enumerate()) - before
+    assert Bell().wait_for(lambda: len(set(host.threads()) - before) > 8, 60)
+    threads = set(host.threads()) - before
     del w
     gc.collect()
     for thread in threads:
         thread.join(60)
     assert (future.done(), tree.describe().nodes) == (True, 1)
-    assert not any(thread.is_alive() for thread in threads)
+    assert not threads & set(host.threads())

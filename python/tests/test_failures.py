@@ -14,13 +14,12 @@ from typing import Any
 import pyarrow as pa
 import pytest
 import trustme
-import urllib3
 from cluster import Cluster, append_chain, cluster_up, lone_node
 from proxy import Answer, Call, Proxy
 
 import rootline
-from rootline import Client, Tree, forks
-from rootline.connections import new_pool
+from rootline import Client, Tree, forks, host
+from rootline.connections import Pool
 from rootline.transport import Request, Transport
 
 
@@ -180,7 +179,7 @@ def test_a_fork_waits_for_a_handshake_and_a_handshake_for_a_fork(monkeypatch: py
             Client("https://127.0.0.1:1", retry_for=0).trees()
 
     steps, has_begun = list[str](), threading.Event()
-    monkeypatch.setattr(urllib3.connection.HTTPSConnection, "connect", connect)
+    monkeypatch.setattr(host.http.HTTPSConnection, "connect", connect)
     monkeypatch.setattr("rootline.forks.SETUP_S", 600)
     with ThreadPoolExecutor() as threads:
         asked = threads.submit(ask)
@@ -294,8 +293,8 @@ def test_writers_and_readers_carry_on_while_nodes_are_killed_and_frozen(tmp_path
 
 def test_an_upload_that_times_out_stops_taking_the_link() -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        pool = new_pool(f"http://127.0.0.1:{listener.getsockname()[1]}", None)
-        with pytest.raises(urllib3.exceptions.HTTPError):
-            pool.request("POST", "/", body=bytes(1 << 20), timeout=0.2, retries=False)
+        pool = Pool(f"http://127.0.0.1:{listener.getsockname()[1]}", ssl.create_default_context)
+        with pytest.raises(TimeoutError):
+            pool.exchange("POST", "/", {}, bytes(1 << 20), 0.2, print)
         with listener.accept()[0] as node, pytest.raises(ConnectionResetError):
             node.makefile("rb").read()

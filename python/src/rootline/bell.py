@@ -1,10 +1,10 @@
 """Waiting without a lock, which an interrupt could leave held and a signal handler could wait behind."""
 
 import math
-import queue
-import time
 from collections.abc import Callable
 from contextlib import suppress
+
+from rootline.host import queue, time
 
 #: A waiter looks this often unasked, since a caller can be interrupted between a change and its ring.
 LOOK_PERIOD_S = 0.5
@@ -24,7 +24,7 @@ class Bell:
     def wait_for(self, is_met: Callable[[], object], timeout: float = math.inf) -> bool:
         deadline = time.monotonic() + timeout
         while True:
-            waiter: queue.SimpleQueue[None] = queue.SimpleQueue()  # By that name, which gevent may replace.
+            waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
             self._waiters.add(waiter)
             try:
                 if is_met():

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Self
 from urllib.parse import urlsplit
 
+from rootline import tokens
 from rootline.batch import exact_text
 from rootline.decoding import Decoder
 from rootline.errors import BadRequest, RetryableError, UnknownTree
@@ -44,7 +45,7 @@ class Client:
         self._decoder = Decoder(cache_bytes)
         urls = _parse_urls((os.environ.get("ROOTLINE_URL") or DEFAULT_URL) if url is None else url)
         headers = {}
-        if token := (os.environ.get("ROOTLINE_TOKEN", "") if token is None else token).strip():
+        if token := tokens.from_environment() if token is None else token.strip():
             headers["Authorization"] = "Bearer " + _header_text("token", token)
         if caller:
             headers["Rootline-Caller"] = _header_text("caller", caller)

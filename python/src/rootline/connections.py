@@ -1,37 +1,29 @@
-"""A pool of connections for each node: urllib3's, with four changes.
+"""The connections to one node."""
 
-The read buffer suits replies of many megabytes. A thread gives up Python's lock at every read of a socket,
-and must win it back from the others. With the standard 8 KiB that happens three times for each chunk.
-
-A connection to an address that was only hinted must answer a challenge before it carries anything else.
-
-Idle connections are kept without a lock. An interrupt can leave the lock of the standard queue held for good.
-
-A connection that times out is reset. Closed in the usual way, it would go on sending megabytes that nobody
-waits for, and take a slow link from the next attempt.
-"""
-
-import http.client
 import io
-import queue
-import socket
-import ssl
 import struct
-import threading
 from collections import deque
-from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from collections.abc import Callable, Mapping
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
-from typing import Any
-from urllib.parse import quote
-
-import urllib3
+from typing import Any, TypeVar
+from urllib.parse import quote, urlsplit
 
 from rootline import forks
+from rootline.host import http, socket, ssl
+
+T = TypeVar("T")
 
 IDLE_CONNECTIONS = 64
+#: A thread gives up Python's lock at every read of a socket, and must win it back from the others.
 READ_BUFFER_BYTES = 1 << 20
 ANSWER_BYTES = 1024
+#: What an exchange raises when the node or the network fails.
+FAILURES = (OSError, http.HTTPException)
+
+
+class CannotConnect(ConnectionError):
+    pass
 
 
 @dataclass(frozen=True)
@@ -42,87 +34,104 @@ class Proof:
     answer: str
 
 
-class _Response(http.client.HTTPResponse):
+class _Response(http.HTTPResponse):
     def __init__(self, sock: socket.socket, *arguments: Any, **named: Any) -> None:
         super().__init__(sock, *arguments, **named)
         self.fp = io.BufferedReader(self.fp.detach(), READ_BUFFER_BYTES)
 
 
-class _Idle:
-    """What urllib3 uses of a `LifoQueue`, in a pool that does not block."""
+class Pool:
+    """Takes no lock, which an interrupt could leave held. A connection that fails is never used again.
 
-    def __init__(self, most: int) -> None:
-        self._most = most
-        self._connections: deque[Any] = deque()
+    Given a `proof`, each new connection must answer it before it carries anything else.
+    """
 
-    def get(self, block: bool = True, timeout: float | None = None) -> Any:
+    def __init__(self, url: str, tls: Callable[[], ssl.SSLContext], proof: Proof | None = None) -> None:
+        self._idle: deque[http.HTTPConnection] = deque()
+        self._url, self._tls, self._proof = urlsplit(url), tls, proof
+        self._prefix = quote(self._url.path, safe="/%")
+
+    def __del__(self) -> None:
+        for connection in self._idle:
+            connection.close()
+
+    def exchange(
+        self,
+        method: str,
+        target: str,
+        headers: Mapping[str, str],
+        body: bytes | None,
+        silence_s: float,
+        read: Callable[[http.HTTPResponse], T],
+    ) -> T:
+        connection, response = self._take_idle(silence_s) or self._connect(silence_s), None
         try:
-            connection = self._connections.pop()
-        except IndexError:
-            raise queue.Empty from None
-        connection.user = threading.get_ident()
-        return connection
+            # A proxy may refuse a body and hang up before all of it is sent. Its reply says why.
+            with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                connection.request(method, self._prefix + target, body, headers)
+            response = connection.getresponse()
+            return read(response)
+        except TimeoutError:
+            _reset(connection)
+            raise
+        finally:
+            # A reply closes itself once it is read to its end.
+            is_read = response is not None and response.isclosed() and not response.length
+            if is_read and connection.sock and len(self._idle) < IDLE_CONNECTIONS:
+                self._idle.append(connection)
+            else:
+                connection.close()
+                if response:
+                    response.close()
 
-    def put(self, connection: Any, block: bool = True) -> None:
-        # After an interrupt one can be given back twice, and two calls would then read each other's replies.
-        if connection and connection.user == threading.get_ident():
-            if self.qsize() >= self._most:
-                raise queue.Full
-            connection.user = None
-            self._connections.append(connection)
+    def _take_idle(self, silence_s: float) -> http.HTTPConnection | None:
+        while True:
+            try:
+                connection = self._idle.pop()
+            except IndexError:
+                return None
+            if _is_quiet(connection.sock):
+                connection.sock.settimeout(silence_s)
+                return connection
+            connection.close()
 
-    def qsize(self) -> int:
-        return len(self._connections)
-
-
-def new_pool(url: str, tls: ssl.SSLContext | None, proof: Proof | None = None) -> urllib3.HTTPConnectionPool:
-    parts = urllib3.util.parse_url(url)
-    base: Any = urllib3.HTTPSConnectionPool if parts.scheme == "https" else urllib3.HTTPConnectionPool
-
-    class Connection(base.ConnectionCls):  # type: ignore[misc]
-        response_class = _Response
-
-        def __init__(self, *arguments: Any, **named: Any) -> None:
-            super().__init__(*arguments, **named)
-            self.user = threading.get_ident()
-
-        def request(self, *arguments: Any, **named: Any) -> None:
-            with _reset_on_timeout(self):
-                super().request(*arguments, **named)
-
-        def getresponse(self) -> Any:
-            with _reset_on_timeout(self):
-                return super().getresponse()
-
-        def connect(self) -> None:
-            with forks.held_back() if parts.scheme == "https" else nullcontext():
-                super().connect()
-            if proof and _ask(self.sock, parts, proof.challenge) != proof.answer.encode():
-                self.close()
-                raise ConnectionError("this is not the node that was hinted")
-
-    class Pool(base):  # type: ignore[misc]
-        ConnectionCls, QueueCls = Connection, _Idle
-
-    manager = urllib3.PoolManager(maxsize=IDLE_CONNECTIONS, ssl_context=tls)
-    manager.pool_classes_by_scheme = dict.fromkeys(("http", "https"), Pool)
-    return manager.connection_from_url(url)
+    def _connect(self, silence_s: float) -> http.HTTPConnection:
+        address, is_tls = self._url.netloc.rpartition("@")[2], self._url.scheme == "https"
+        with forks.held_back() if is_tls else nullcontext():
+            if is_tls:
+                connection: Any = http.HTTPSConnection(address, timeout=silence_s, context=self._tls())
+            else:
+                connection = http.HTTPConnection(address, timeout=silence_s)
+            connection.response_class = _Response
+            connection.auto_open = False  # Such a connection would not be proven.
+            try:
+                connection.connect()
+            except (TimeoutError, ssl.SSLError):
+                raise
+            except OSError as cause:
+                raise CannotConnect(cause) from None
+        if self._proof:
+            try:
+                connection.request("GET", f"{self._prefix}/v1/proof/{quote(self._proof.challenge)}")
+                if connection.getresponse().read(ANSWER_BYTES) != self._proof.answer.encode():
+                    raise ConnectionError("this is not the node that was hinted")
+            except BaseException:
+                connection.close()
+                raise
+        return connection  # type: ignore[no-any-return]
 
 
-@contextmanager
-def _reset_on_timeout(connection: http.client.HTTPConnection) -> Iterator[None]:
+def _is_quiet(sock: socket.socket) -> bool:
+    """An idle connection has something to read only if the node has closed it."""
     try:
-        yield
-    except TimeoutError:
-        if connection.sock:
-            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        raise
+        sock.settimeout(0)
+        sock.recv(1)
+    except OSError as error:
+        return isinstance(error, BlockingIOError | ssl.SSLWantReadError)
+    return False
 
 
-def _ask(sock: socket.socket, node: urllib3.util.Url, challenge: str) -> bytes:
-    # On the bare socket, since `http.client` connects in the middle of sending a request.
-    target = f"{node.path or ''}/v1/proof/{quote(challenge)}"
-    sock.sendall(f"GET {target} HTTP/1.1\r\nHost: {node.netloc}\r\n\r\n".encode())
-    with http.client.HTTPResponse(sock) as response:
-        response.begin()
-        return response.read(ANSWER_BYTES)
+def _reset(connection: http.HTTPConnection) -> None:
+    """Closed in the usual way, it would go on sending megabytes, and take a slow link from the retry."""
+    if connection.sock:
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

@@ -1,6 +1,5 @@
 """The future of a node's durability, and the threads that complete futures and run their callbacks."""
 
-import asyncio
 import heapq
 import itertools
 import math
@@ -10,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from rootline import exits
 from rootline.errors import is_same
+from rootline.host import Thread
 from rootline.senders import Senders
 
 if TYPE_CHECKING:
@@ -25,7 +25,7 @@ class Agenda:
         self._heap: list[tuple[int, int, list[Callable[[], None]]]] = []
         self._asked = itertools.count()
         self._is_calling = self._is_over = False
-        self.thread = exits.WriterThread(self._run, name)
+        self.thread = Thread(self._run, name)
 
     def add(self, node: int, call: Callable[[], None]) -> None:
         """The caller makes it if it is due already, since the thread may have ended."""
@@ -133,6 +133,8 @@ class Durable(Future[int]):
             self._outbox.callbacks.add(self._node, call)
 
     def __await__(self) -> Generator[Any, None, int]:
+        import asyncio  # Not earlier, since its import fails if the program has replaced `socket`.
+
         if self._outbox.is_in_callback():  # The callback that wakes the loop would wait behind this one.
             self.exception()
         if not self.done():

@@ -3,9 +3,10 @@
 import copy
 import json
 from collections.abc import Mapping, Sequence
+from email.utils import mktime_tz, parsedate_tz
 from typing import ClassVar, TypeVar
 
-import urllib3
+from rootline.host import time
 
 E = TypeVar("E", bound=BaseException)
 
@@ -169,7 +170,8 @@ def is_same(error: BaseException, other: BaseException | None) -> bool:
 
 
 def _retry_after(headers: Mapping[str, str]) -> float:
-    try:
-        return urllib3.Retry().parse_retry_after(headers.get("Retry-After", "0"))
-    except urllib3.exceptions.InvalidHeader:
-        return 0.0
+    pause = headers.get("Retry-After", "").strip()
+    if pause.isdecimal():
+        return float(pause)
+    date = parsedate_tz(pause)
+    return max(0, mktime_tz(date) - time.time()) if date else 0

@@ -4,8 +4,9 @@
 |---------------------------------------------|--------------------------------------------------------|
 | the last line, `sys.exit`, an exception     | `atexit`, which cannot set the status but by `_exit`   |
 | `multiprocessing` closes its queues         | a finalizer, so that callbacks can still hand over     |
-| `os._exit`, as in every forked worker       | a wrapper, since it has no hook; also `os.exec*`       |
+| `os._exit`, as in every forked worker       | a wrapper under the same name; also `os.exec*`         |
 | SIGTERM in a worker of `multiprocessing`    | a handler, since a pool ends them so and tells nobody  |
+| C's `exit`, as in a fuzzer                  | a hook in C                                            |
 
 Any other death by a signal is a failure already. A worker's loss also fails the program's first process.
 """
@@ -16,15 +17,14 @@ import multiprocessing.util
 import os
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from types import ModuleType
 from typing import Any
 
-from rootline import lookout, notes, workers
+from rootline import c_exit, host, lookout, notes, workers
 from rootline.errors import BadRequest
-from rootline.references import replace_references
+from rootline.host import time
 
 CALLBACK_THREAD = "rootline-callbacks"
 #: Grows whenever a callback on such a thread returns, or appends while the process ends.
@@ -34,7 +34,7 @@ callback_steps = 0
 _savers: set[Callable[[], None]] = set()
 _losses: set[str] = set()
 #: Two threads that find one loss print it once, and neither ends the process before it is printed.
-_reporting = threading.RLock()
+_reporting = host.thread.RLock()
 #: When each ending that is under way began.
 _endings: dict[object, float] = {}
 _SIGTERM = object()
@@ -43,20 +43,17 @@ _is_saving_over = False
 _libraries: dict[str, ModuleType] = {}
 
 
-class WriterThread(threading.Thread):
-    def __init__(self, run: Callable[[], None], name: str) -> None:
-        super().__init__(target=run, name=name, daemon=True)
-        self.pid = os.getpid()
-
-
 class Stopped(BadRequest):
     """Ends a callback of a worker that was told to stop. That is no failure."""
 
 
-def writer_thread() -> str | None:
-    """This thread's name, if it is a writer's. In a child that it has forked it is the main thread."""
-    thread = threading.current_thread()
-    return thread.name if isinstance(thread, WriterThread) and thread.pid == os.getpid() else None
+def _is_in_callback() -> bool:
+    thread = host.current_thread()
+    return thread is not None and thread.name == CALLBACK_THREAD
+
+
+def is_in_exit_hook() -> bool:
+    return workers.is_main_thread() and not threading.main_thread().is_alive()
 
 
 def is_ending() -> bool:
@@ -66,26 +63,27 @@ def is_ending() -> bool:
 
 def count_callback_step() -> None:
     global callback_steps
-    if writer_thread() == CALLBACK_THREAD:
+    if _is_in_callback():
         callback_steps += 1
 
 
 def refuse_late_callback(allowed_s: float) -> None:
     """Callbacks that append without end would keep the process from ending."""
     endings, now = _endings.copy(), time.monotonic()
-    if writer_thread() == CALLBACK_THREAD and now - min(endings.values(), default=now) > allowed_s:
+    if _is_in_callback() and now - min(endings.values(), default=now) > allowed_s:
         refusal = Stopped if _SIGTERM in endings else BadRequest
         raise refusal(f"the process began to end over {allowed_s:g} s ago, so callbacks may append no more")
 
 
 def will_save_again() -> bool:
     """Whether the saving that is under way will come back for a node that this thread appends now."""
-    return writer_thread() == CALLBACK_THREAD and not _is_saving_over
+    return _is_in_callback() and not _is_saving_over
 
 
 def watch(save: Callable[[], None]) -> bool:
     """Says whether it is called even if a pool ends the process."""
     _savers.add(save)
+    c_exit.hook(_at_c_exit)
     if not notes.has_reader():
         lookout.post(notes.__file__)
     return not notes.is_worker() or _sigterm.catch()
@@ -109,13 +107,13 @@ def report_loss(message: str) -> None:
         if message not in _losses:
             _losses.add(message)
             with suppress(OSError):
-                os.write(2, f"rootline: {message}\n".encode(errors="backslashreplace"))
+                host.os.write(2, f"rootline: {message}\n".encode(errors="backslashreplace"))
             notes.leave(notes.LOST)
 
 
 def fail_if_saving_is_over() -> None:
     """For a loss in an exit hook that runs after ours."""
-    if _is_saving_over and threading.current_thread() is threading.main_thread():
+    if _is_saving_over and workers.is_main_thread():
         _fail_if_lost()
 
 
@@ -171,7 +169,7 @@ def _fail_if_lost() -> None:
         for output in (sys.stdout, sys.stderr):
             with suppress(Exception):
                 output.flush()
-        _exit_now(1)
+        host.os._exit(1)
 
 
 def _save_for_good(ending: object) -> bool:
@@ -184,7 +182,7 @@ def _save_for_good(ending: object) -> bool:
 
 def _at_exit() -> None:
     _save_for_good(object())
-    needed = {*sys.stdlib_module_names, "numpy", "pandas", "pyarrow", "urllib3"}
+    needed = {*sys.stdlib_module_names, "numpy", "pandas", "pyarrow"}
     _libraries.update(each for each in sys.modules.copy().items() if each[0].partition(".")[0] in needed)
     _report_workers()
     try:
@@ -192,6 +190,11 @@ def _at_exit() -> None:
             workers.end_helpers()
     finally:
         _fail_if_lost()
+
+
+def _at_c_exit() -> None:
+    _save_for_good(object())
+    _fail_if_lost()
 
 
 def _at_sigterm() -> None:
@@ -212,23 +215,17 @@ def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def _save_before(name: str) -> Callable[..., Any]:
-    """Returns the function of `os` that does not save."""
-    end: Callable[..., Any] = getattr(os, name)
-    # It is hashed by what it points to.
-    can_take_fd = end in os.supports_fd
-    os.supports_fd.discard(end)
-    built_in = getattr(sys.modules[os.name], name)  # Another library may have wrapped `end` around it.
-    original = None
-    with suppress(ImportError):  # A Python may be built without `ctypes`.
-        from rootline.redirect import redirect
-
-        original = redirect(built_in, _saving_first)
-    if not original:
-        replace_references(end, _saving_first)
-    if can_take_fd:
-        os.supports_fd.add(getattr(os, name))
-    return original or end
+def _wrap_endings() -> None:
+    """They have no hook, so their names get a wrapper: in `os`, and wherever they were imported from it."""
+    # `vars` would load a lazy module.
+    modules = [each for each in sys.modules.copy().values() if issubclass(type(each), ModuleType)]
+    for name in ("_exit", "execv", "execve"):
+        wrapper = _saving_first(end := getattr(os, name))
+        for names in (object.__getattribute__(module, "__dict__") for module in modules):
+            if names.get(name) is end:
+                names[name] = wrapper
+        if end in os.supports_fd:
+            os.supports_fd.add(wrapper)
 
 
 def _before_queues_close() -> None:
@@ -252,13 +249,11 @@ def _forget_parent() -> None:
     _savers.clear()
     _endings.clear()
     _losses.clear()
-    _reporting, _is_saving_over = threading.RLock(), False
+    _reporting, _is_saving_over = host.thread.RLock(), False
 
 
-_exit_now = _save_before("_exit")
-_save_before("execv")
-_save_before("execve")
-_sigterm = workers.Sigterm(_needs_sigterm, _at_sigterm, _exit_now)
+_wrap_endings()
+_sigterm = workers.Sigterm(_needs_sigterm, _at_sigterm)
 atexit.register(_at_exit)
 _add_finalizers()
 multiprocessing.util.register_after_fork(_sigterm, _add_finalizers)  # A worker starts without finalizers.

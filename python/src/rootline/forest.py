@@ -27,12 +27,12 @@ def union(transport: Transport, path: str, leaves: list[int] | list[str], query:
     headers = {"Accept": ARROW, "Content-Type": "application/json"}
 
     def read(reply: Reply) -> pa.Table:
-        nodes = pa.Table.from_batches(_decode(b"".join(reply.chunks()), reply.url), FOREST_SCHEMA)
+        nodes = pa.Table.from_batches(_decode(reply.body(), reply.url), FOREST_SCHEMA)
         if flaw := _flaw(nodes, ids, query):
             raise IncompleteReply(f"the paths from {reply.url} {flaw}")
         return nodes
 
-    return transport.call(Request("POST", f"{path}/paths", query, headers, body, streams=True), read)
+    return transport.call(Request("POST", f"{path}/paths", query, headers, body, only_reads=True), read)
 
 
 def _flaw(nodes: pa.Table, leaves: list[int], query: Parameters) -> str | None:
@@ -53,7 +53,7 @@ def _flaw(nodes: pa.Table, leaves: list[int], query: Parameters) -> str | None:
 def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchReader:
     """Takes the snapshot now. The parts are read as the reader is."""
     plan = transport.json("GET", f"{path}/export/plan", under=top)
-    request = Request("GET", f"{path}/export", headers={"Accept": ARROW}, streams=True)
+    request = Request("GET", f"{path}/export", headers={"Accept": ARROW})
     parts_read = [0]
 
     def read_part(part: str) -> Iterator[pa.RecordBatch]:
@@ -101,7 +101,7 @@ def _as_root(nodes: pa.RecordBatch, top: int) -> pa.RecordBatch:
 
 def _read_part(reply: Reply) -> Iterator[pa.RecordBatch]:
     """A part is checked whole but kept compressed, since decoded it can be thousands of times as large."""
-    body = b"".join(reply.chunks())
+    body = reply.body()
     for _ in _decode(body, reply.url):
         pass
     return _decode(body, reply.url)

@@ -4,13 +4,12 @@ OpenSSL takes locks for that while Python lets other threads run. A child that i
 in its first handshake. So each side announces itself and then looks for the other, without a lock.
 """
 
-import os
-import threading
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from rootline import host
 from rootline.bell import Bell
+from rootline.host import os, time
 
 #: A setup that is older waits for a silent node, and holds no lock meanwhile.
 SETUP_S = 2.0
@@ -23,7 +22,7 @@ _bell = Bell()
 
 @contextmanager
 def held_back() -> Iterator[None]:
-    thread = threading.get_ident()
+    thread = host.thread.get_ident()
     try:
         while True:
             _setups[thread] = time.monotonic()
@@ -37,17 +36,17 @@ def held_back() -> Iterator[None]:
 
 
 def _are_over(others: dict[int, float], within_s: float) -> bool:
-    thread, now = threading.get_ident(), time.monotonic()
+    thread, now = host.thread.get_ident(), time.monotonic()
     return all(other == thread or now - since > within_s for other, since in others.copy().items())
 
 
 def _withdraw(announced: dict[int, float]) -> None:
-    announced.pop(threading.get_ident(), None)
+    announced.pop(host.thread.get_ident(), None)
     _bell.ring()
 
 
 def _before_fork() -> None:
-    _forks[threading.get_ident()] = time.monotonic()
+    _forks[host.thread.get_ident()] = time.monotonic()
     _bell.wait_for(lambda: _are_over(_setups, SETUP_S))
 
 

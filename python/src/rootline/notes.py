@@ -124,7 +124,7 @@ def _inherited() -> dict[str, tuple[str, str]]:
 
 def _take_an_address() -> None:
     if not is_worker():
-        _inherited()["rootline"] = os.urandom(8).hex(), _TEMPORARY
+        _inherited()["rootline"] = f"{os.getpid()}.{_birth(os.getpid())}", _TEMPORARY
 
 
 def _fail_if_any_is_left() -> None:

@@ -12,10 +12,7 @@ threads do not refer to the `Writer`, so that one can be collected while they fi
 """
 
 import math
-import os
 import sys
-import threading
-import time
 import traceback
 from collections.abc import Callable
 
@@ -23,6 +20,7 @@ from rootline import exits, limits
 from rootline.batch import Batch, EventFields
 from rootline.durable import Agenda, Durable
 from rootline.errors import BadRequest, CallbackFailed, RetryableError, TooLarge, Unavailable, fresh, is_same
+from rootline.host import Thread, current_thread, os, time
 from rootline.keys import RecentKeys
 from rootline.senders import Senders
 from rootline.streams import Stream
@@ -40,7 +38,7 @@ class Outbox:
         #: Two threads, so that a callback may take its time, append, and wait for another future.
         self.completions = Agenda(self._senders, "rootline-futures")
         self.callbacks = Agenda(self._senders, exits.CALLBACK_THREAD)
-        self._keeper = exits.WriterThread(self._finish_if_abandoned, "rootline-keeper")
+        self._keeper = Thread(self._finish_if_abandoned, "rootline-keeper")
         #: The first that a callback raised, until `close` raises it or it is reported.
         self._callback_error: BaseException | None = None
         #: By node, what callbacks raised since `close` had given it up. It counts once a later `close` or
@@ -173,7 +171,7 @@ class Outbox:
             self._senders.notes.withdraw_before(math.inf)
 
     def is_in_callback(self) -> bool:
-        return threading.current_thread() is self.callbacks.thread
+        return current_thread() is self.callbacks.thread
 
     def callback_failed(self, node: int, error: BaseException, *, is_echo: bool) -> None:
         if isinstance(error, exits.Stopped):
@@ -289,13 +287,11 @@ class Outbox:
 
     def _can_tell(self) -> bool:
         """What is raised on a writer's thread, or while the process ends, cannot reach the exit status."""
-        thread = threading.current_thread()
-        is_in_exit_hook = thread is threading.main_thread() and not thread.is_alive()
-        return not (exits.is_ending() or is_in_exit_hook or exits.writer_thread())
+        return not (exits.is_ending() or exits.is_in_exit_hook() or current_thread())
 
     def _is_on_sender(self) -> bool:
         """The garbage collector runs destructors on any thread."""
-        return threading.current_thread() in self._senders.threads
+        return current_thread() in self._senders.threads
 
     def _check_process(self) -> None:
         if os.getpid() != self._pid:

@@ -1,6 +1,5 @@
 """Searches and children, which come a page at a time, and following a search."""
 
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from types import EllipsisType
@@ -11,6 +10,7 @@ import pyarrow as pa
 from rootline import limits, tables
 from rootline.errors import IncompleteReply, TooLarge
 from rootline.filters import Parameters, exact_number
+from rootline.host import time
 from rootline.reports import SearchPage
 from rootline.transport import Reply, Request, Transport
 

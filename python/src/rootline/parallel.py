@@ -1,20 +1,24 @@
 """Calls on threads of their own. A `ThreadPoolExecutor` takes no work once the main thread has ended."""
 
-import _thread
+import atexit
 import sys
-import threading
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import islice
-from queue import SimpleQueue
-from typing import TypeVar
+from typing import Any, TypeVar
+
+from rootline import host
 
 T = TypeVar("T")
 R = TypeVar("R")
 
+READER_THREAD = "rootline-reader"
+EXIT_WAIT_S = 2.0
+
 
 def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) -> Iterator[R]:
     """At most `at_once` results are being made, waiting, or in the caller's hands."""
-    finished: SimpleQueue[tuple[int, R | BaseException]] = SimpleQueue()
+    finished: host.queue.SimpleQueue[tuple[int, Any]] = host.queue.SimpleQueue()
 
     def run(number: int, argument: T) -> None:
         try:
@@ -28,7 +32,7 @@ def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) ->
         for number, argument in islice(waiting, at_once - len(running)):
             running[number] = argument
             if not sys.is_finalizing():
-                _start(threading.Thread(target=run, args=[number, argument], name="rootline-reader"))
+                host.Thread(partial(run, number, argument), READER_THREAD).start()
         if not running:
             return
         if sys.is_finalizing() and finished.empty():  # No other thread starts or goes on any more.
@@ -40,19 +44,10 @@ def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) ->
         yield result
 
 
-def _start(thread: threading.Thread) -> None:
-    """From a thread that gets no signals. An interrupt inside `Thread.start` can leave a lock held that the
-    new thread needs, and Python waits for that thread at its exit."""
-    outcome: SimpleQueue[BaseException | None] = SimpleQueue()
-
-    def start() -> None:
-        try:
-            thread.start()
-        except BaseException as error:
-            outcome.put(error)
-        else:
-            outcome.put(None)
-
-    _thread.start_new_thread(start, ())
-    if error := outcome.get():
-        raise error
+@atexit.register
+def _let_readers_finish() -> None:
+    """Python aborts if it has to end a thread that is inside Arrow's code."""
+    deadline = host.time.monotonic() + EXIT_WAIT_S
+    for thread in host.threads():
+        if thread.name == READER_THREAD:
+            thread.join(max(0, deadline - host.time.monotonic()))

@@ -47,7 +47,7 @@ class PathQuery:
         # The compact format saves only where most nodes of the reply have nothing to say.
         has_bare_nodes = any(value is not None for value in self.filter.values()) and not self.matching_only
         headers = {"Accept": f"{compact.MEDIA_TYPE}, {ARROW}" if has_bare_nodes else ARROW}
-        return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, headers, streams=True)
+        return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, headers)
 
     def read(self, reply: Reply, decoder: Decoder) -> pa.Table:
         try:
@@ -60,9 +60,10 @@ class PathQuery:
             summary = PathSummary(nodes, snapshot, reads, bytes_read, rounds, is_partial)
         except (KeyError, ValueError) as cause:
             raise UnexpectedReply(f"{reply.url} sent a path without Rootline's headers ({cause})") from None
+        body = reply.body()
         try:
             is_compact = reply.headers.get("Content-Type") == compact.MEDIA_TYPE
-            table = decoder.decode(reply.chunks(), is_compact=is_compact)
+            table = decoder.decode(iter([body]), is_compact=is_compact)
         except (pa.ArrowException, OSError, KeyError) as cause:
             raise IncompleteReply(f"the path from {reply.url} cannot be decoded: {cause}") from cause
         if flaw := self._flaw(table, rows, nodes):

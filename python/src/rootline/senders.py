@@ -7,15 +7,13 @@ Only senders take the locks here. Callers only read or set single fields.
 """
 
 import math
-import threading
-import time
 from collections import deque
 from functools import partial
 
 from rootline.batch import Batch, EncodedBatch, Tail
 from rootline.bell import Bell
 from rootline.errors import Overloaded, RetryableError, SequenceGap, TooLarge, Unavailable
-from rootline.exits import WriterThread
+from rootline.host import Thread, thread, time
 from rootline.notes import UnsavedNotes
 from rootline.streams import Stream
 
@@ -47,7 +45,7 @@ class Senders:
         #: When the first node of the open batch came.
         self.opened_at = 0.0
 
-        self._taking, self._recording = threading.Lock(), threading.Lock()
+        self._taking, self._recording = thread.allocate_lock(), thread.allocate_lock()
         #: The end ids of the batches in flight, oldest first, and those among them that are acknowledged.
         self._window: deque[int] = deque()
         self._acknowledged: set[int] = set()
@@ -56,7 +54,7 @@ class Senders:
         self._sendable = in_flight
         #: The smallest body that was refused for its size.
         self._refused_bytes = math.inf
-        self.threads = [WriterThread(self._send_batches, "rootline-writer") for _ in range(in_flight)]
+        self.threads = [Thread(self._send_batches, "rootline-writer") for _ in range(in_flight)]
 
     def has_ended(self) -> bool:
         return self.is_stopped or self.failure is not None

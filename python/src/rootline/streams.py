@@ -46,6 +46,7 @@ def seal(transport: Transport, tree: str, first_id: int) -> int:
 
 def _receipt(reply: Reply, tree: str, is_expected: Callable[[str, range], bool]) -> tuple[str, range]:
     """The incarnation and the ids. Another reply is retried: a load balancer may do better next time."""
+    reply.body()
     match reply.headers.get("Rootline-Receipt", "").split(" "):
         case [name, incarnation, first_id, next_id] if first_id.isdecimal() and next_id.isdecimal():
             ids = range(int(first_id), int(next_id))

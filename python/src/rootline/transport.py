@@ -3,20 +3,16 @@
 import encodings.idna  # noqa: F401  # Sockets load it at first use, which a destructor at shutdown cannot.
 import json
 import operator
-import os
-import random
-import ssl
-import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cache, partial
 from typing import Any, Self, TypeVar
-from urllib.parse import quote, urlencode, urlsplit
+from urllib.parse import quote, urlencode
 
-import urllib3
-
-from rootline import errors, exits, forks
-from rootline.connections import READ_BUFFER_BYTES, Proof, new_pool
+from rootline import errors, exits, forks, tokens
+from rootline.connections import FAILURES, CannotConnect, Pool, Proof
 from rootline.hints import Hints
+from rootline.host import http, os, ssl, time
 
 T = TypeVar("T")
 
@@ -41,12 +37,12 @@ class Request:
     body: bytes | None = None
     #: How long a node may stay silent before another is tried. It doubles each time that this happens.
     silence_s: float = 10.0
-    #: The reply is handed over once its headers have come, for its chunks to be read to their end.
-    streams: bool = False
+    #: A POST that only reads.
+    only_reads: bool = False
 
     @property
     def is_question(self) -> bool:
-        return self.method == "GET" or self.streams
+        return self.method == "GET" or self.only_reads
 
     def target(self) -> str:
         given = {name: _parameter(name, value) for name, value in self.query.items() if value is not None}
@@ -68,32 +64,33 @@ def _parameter(name: str, value: Any) -> bytes | int:
 @dataclass(frozen=True)
 class Reply:
     url: str
-    response: urllib3.BaseHTTPResponse
+    #: Their names are in title case.
+    headers: Mapping[str, str]
+    response: http.HTTPResponse
 
-    @property
-    def headers(self) -> Mapping[str, str]:
-        return self.response.headers
-
-    def chunks(self) -> Iterator[bytes]:
-        return self.response.stream(READ_BUFFER_BYTES)
+    def body(self) -> bytes:
+        return self.response.read()
 
     def json(self) -> Any:
-        body = self.response.data
+        body = self.body()
         try:
             return json.loads(body)
         except ValueError:
             raise errors.UnexpectedReply(f"{self.url} is not a Rootline node: {body[:80]!r}") from None
 
 
-def _ask_health(url: str, pool: urllib3.HTTPConnectionPool) -> int:
-    health = f"{urlsplit(url).path}/healthz"
-    return pool.request("GET", health, timeout=CHALLENGE_TIMEOUT_S, retries=False).status
+def _ask_health(pool: Pool) -> int:
+    def status(response: http.HTTPResponse) -> int:
+        response.read()
+        return response.status
+
+    return pool.exchange("GET", "/healthz", {}, None, CHALLENGE_TIMEOUT_S, status)
 
 
-def _is_alive(url: str, pool: urllib3.HTTPConnectionPool) -> bool:
+def _is_alive(pool: Pool) -> bool:
     try:
-        return _ask_health(url, pool) == 200
-    except urllib3.exceptions.HTTPError:
+        return _ask_health(pool) == 200
+    except FAILURES:
         return False
 
 
@@ -101,7 +98,7 @@ def _is_alive(url: str, pool: urllib3.HTTPConnectionPool) -> bool:
 class _Connections:
     """One process's own. A forked child that shared its parent's sockets would read the parent's replies."""
 
-    given: Mapping[str, urllib3.HTTPConnectionPool]
+    given: Mapping[str, Pool]
     hints: Hints
 
 
@@ -109,19 +106,31 @@ class Transport:
     """Safe to share between threads, to inherit through a fork, and to pickle."""
 
     def __init__(
-        self, urls: Sequence[str], headers: Mapping[str, str], ca_file: str | None, retry_for: float
+        self,
+        urls: Sequence[str],
+        headers: Mapping[str, str],
+        ca_file: str | None,
+        retry_for: float,
+        token_name: str = "",
     ) -> None:
+        """A pickle gives `token_name` in place of the header `Authorization`."""
         self.retry_for = retry_for
         self._urls = urls
-        self._headers = headers
+        self._headers = dict(headers)
+        self._token = self._headers.pop("Authorization", "").removeprefix("Bearer ")
+        self._token_name = token_name or tokens.name_of(self._token)
+        self._is_unpickled = bool(token_name)
+        self._tls = cache(partial(ssl.create_default_context, cafile=ca_file))
         self._ca_file = ca_file
-        with forks.held_back():
-            self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        if ca_file:  # A bad file fails here, and not in a retry.
+            with forks.held_back():
+                self._tls()
         self._failed_at: dict[str, float] = {}
         self._by_process: dict[int, _Connections] = {}
 
     def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
-        return type(self), (self._urls, self._headers, self._ca_file, self.retry_for)
+        name = self._token_name if self._is_unpickled else tokens.name_of(self._token)
+        return type(self), (self._urls, self._headers, self._ca_file, self.retry_for, name)
 
     def json(self, method: str, path: str, **query: str | bytes | int | None) -> Any:
         return self.call(Request(method, path, query), Reply.json)
@@ -154,15 +163,15 @@ class Transport:
                     self._failed_at[url] = time.monotonic()
                 if isinstance(error, errors.Unavailable):
                     self._connections().hints.forget(url)
-                has_timed_out = isinstance(error.__cause__, urllib3.exceptions.TimeoutError | TimeoutError)
+                has_timed_out = isinstance(error.__cause__, TimeoutError)
                 may_be_slow = has_timed_out and request.silence_s < silence < LONGEST_SILENCE_S
                 if has_timed_out:
                     silence = min(2 * silence, LONGEST_SILENCE_S)
                 asked = min(error.retry_after, LONGEST_ASKED_PAUSE_S)
-                wait = max(asked, pause) * random.uniform(1, 1.5)
+                wait = max(asked, pause) * (1 + os.urandom(1)[0] / 512)
                 if not (try_again(error) if try_again else time.monotonic() + wait < deadline):
                     # Only as the last resort: behind a balancer, the node that is alive may be another one.
-                    if request.is_question and may_be_slow and _is_alive(url, pool):
+                    if request.is_question and may_be_slow and _is_alive(pool):
                         return self._send(url, pool, request, QUESTION_S, read)
                     raise
                 if setbacks is not None:
@@ -181,17 +190,17 @@ class Transport:
         return route
 
     def close(self) -> None:
-        self._by_process = {}  # urllib3 closes a pool's connections once it is collected.
+        self._by_process = {}  # A pool closes its connections once it is collected.
 
-    def _prove(self, tree: str, url: str) -> urllib3.HTTPConnectionPool:
+    def _prove(self, tree: str, url: str) -> Pool:
         # Not through `call`: a node that cannot vouch is not to be passed over for that.
         request = Request("GET", f"/v1/trees/{tree}/proof", {"member": url})
         proof = self._send(*self._choose(None), request, request.silence_s, Reply.json)
-        pool = new_pool(url, self._tls, Proof(proof["challenge"], proof["answer"]))
-        _ask_health(url, pool)
+        pool = Pool(url, self._tls, Proof(proof["challenge"], proof["answer"]))
+        _ask_health(pool)
         return pool
 
-    def _choose(self, route: str | None) -> tuple[str, urllib3.HTTPConnectionPool]:
+    def _choose(self, route: str | None) -> tuple[str, Pool]:
         """The first node that has not failed lately, or else the one that failed longest ago."""
         connections = self._connections()
         candidates = list(connections.given.items())
@@ -202,42 +211,37 @@ class Transport:
 
     def _connections(self) -> _Connections:
         if not (connections := self._by_process.get(os.getpid())):
-            connections = _Connections({url: new_pool(url, self._tls) for url in self._urls}, Hints())
+            connections = _Connections({url: Pool(url, self._tls) for url in self._urls}, Hints())
             self._by_process = {os.getpid(): connections}
         return connections
 
     def _send(
         self,
         url: str,
-        pool: urllib3.HTTPConnectionPool,
+        pool: Pool,
         request: Request,
         silence_s: float,
         read: Callable[[Reply], T],
     ) -> T:
+        def check_and_read(response: http.HTTPResponse) -> T:
+            reply = Reply(url, {name.title(): value for name, value in response.getheaders()}, response)
+            if response.status != 200:
+                raise errors.from_reply(url, response.status, reply.headers, reply.body())
+            return read(reply)
+
+        headers = {"User-Agent": "rootline-python", **self._headers, **request.headers}
+        # Not looked up earlier: a spawned worker gets its settings only after its arguments are unpickled.
+        if token := tokens.named(self._token_name) if self._is_unpickled else self._token:
+            headers["Authorization"] = f"Bearer {token}"
         try:
-            response = pool.request(
-                request.method,
-                urlsplit(url).path + request.target(),
-                body=request.body,
-                headers={**self._headers, **request.headers},
-                timeout=silence_s,
-                retries=False,
-                redirect=False,
-                preload_content=not request.streams,
+            return pool.exchange(
+                request.method, request.target(), headers, request.body, silence_s, check_and_read
             )
-            try:
-                if response.status != 200:
-                    raise errors.from_reply(url, response.status, response.headers, response.data)
-                return read(Reply(url, response))
-            finally:
-                # A connection is in the pool again once its reply is read. This closes one that is not.
-                response.close()
-                response.release_conn()
-        except urllib3.exceptions.NewConnectionError as cause:
-            raise errors.Unavailable(f"cannot connect to {url}: {cause.__cause__}") from None
-        except urllib3.exceptions.HTTPError as cause:
+        except CannotConnect as cause:
+            raise errors.Unavailable(f"cannot connect to {url}: {cause}") from None
+        except FAILURES as cause:
             # A certificate that is refused at a hinted address costs the hint, and not the call.
-            if url in self._urls and cause.args and isinstance(cause.args[0], ssl.SSLCertVerificationError):
+            if url in self._urls and isinstance(cause, ssl.SSLCertVerificationError):
                 advice = "pass its authority's certificate as ca_file"
                 raise errors.TlsError(f"{url} is not trusted ({cause}); {advice}") from cause
-            raise errors.Unavailable(f"no whole reply from {url}: {cause}") from cause
+            raise errors.Unavailable(f"no whole reply from {url}: {cause!r}") from cause

@@ -3,16 +3,15 @@
 import multiprocessing
 import multiprocessing.queues
 import multiprocessing.util
-import os
 import signal
-import socket
 import threading
-import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from rootline.bell import Bell
+from rootline.host import Thread, current_thread, os, socket, thread, time
 
 #: How long SIGTERM's handler holds the main thread up, and how long that thread has to begin the handler.
 HANDLER_WAIT_S = 1.0
@@ -23,6 +22,10 @@ FLUSH_WAIT_S = 5.0
 #: `signal.signal` looks its C function up here at each call, so a wrapper here also reaches earlier imports.
 _C_SIGNALS: Any = vars(signal)["_signal"]
 _set_handler, _set_wakeup_fd = _C_SIGNALS.signal, signal.set_wakeup_fd
+
+
+def is_main_thread() -> bool:
+    return not current_thread() and threading.current_thread() is threading.main_thread()
 
 
 def flush_queues() -> bool:
@@ -39,8 +42,8 @@ def flush_queues() -> bool:
     finalizers = map(vars, vars(multiprocessing.util)["_finalizer_registry"].copy().values())
     feeders = [each["_args"][0]() for each in map(dict, finalizers) if each["_callback"] is join]
     deadline = time.monotonic() + FLUSH_WAIT_S
-    for thread in feeders:
-        while thread in threading.enumerate() and is_busy(thread):
+    for feeder in feeders:
+        while feeder in threading.enumerate() and is_busy(feeder):
             if time.monotonic() > deadline:
                 return False
             time.sleep(0.005)
@@ -64,11 +67,8 @@ class Sigterm:
     While `is_needed`, a program that puts the default back, as a closing event loop does, gets this instead.
     """
 
-    def __init__(
-        self, is_needed: Callable[[], bool], save: Callable[[], None], exit_now: Callable[[int], object]
-    ) -> None:
-        self._is_needed, self._save, self._exit_now = is_needed, save, exit_now
-        _C_SIGNALS.signal, vars(signal)["set_wakeup_fd"] = self._set_handler, self._set_wakeup_fd
+    def __init__(self, is_needed: Callable[[], bool], save: Callable[[], None]) -> None:
+        self._is_needed, self._save = is_needed, save
         self._is_saved = self._has_gone_on = self._has_let_go = False
         self._bell = Bell()
         self._pipe: tuple[socket.socket, socket.socket] | None = None
@@ -78,25 +78,26 @@ class Sigterm:
 
     def catch(self) -> bool:
         """Says whether SIGTERM has a handler now, be it the program's own."""
+        _C_SIGNALS.signal, vars(signal)["set_wakeup_fd"] = self._set_handler, self._set_wakeup_fd
         if signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
             return True
-        if threading.current_thread() is not threading.main_thread():
+        if not is_main_thread():
             return False
         self._install()
         return True
 
     def _install(self) -> object:
         if not self._pipe:
-            self._pipe = socket.socketpair()  # Under gevent, reading a real pipe would block every thread.
+            self._pipe = socket.socketpair()
             self._pipe[0].settimeout(None)
             self._pipe[1].setblocking(False)
-            threading.Thread(target=self._stand_by, args=self._pipe[:1], daemon=True).start()
+            Thread(partial(self._stand_by, self._pipe[0]), "rootline-sigterm").start()
         _replace_wakeup_fd(-1, self._pipe[1].fileno())
         self._has_let_go = False
         return _set_handler(signal.SIGTERM, self._handle)
 
     def _set_handler(self, number: int, handler: object, /) -> object:
-        if number != signal.SIGTERM or threading.current_thread() is not threading.main_thread():
+        if number != signal.SIGTERM or not is_main_thread():
             return _set_handler(number, handler)
         if handler in (signal.SIG_DFL, self._handle) and self._is_needed():
             return self._install()
@@ -111,7 +112,7 @@ class Sigterm:
 
     def let_go(self) -> None:
         """No thread can act on the signal while C code holds Python's lock, so the default is better."""
-        if self._pipe and self._is_caught() and threading.current_thread() is threading.main_thread():
+        if self._pipe and self._is_caught() and is_main_thread():
             self._has_let_go = True
             _set_handler(signal.SIGTERM, _C_SIGNALS.SIG_DFL)
             _replace_wakeup_fd(self._pipe[1].fileno(), -1)
@@ -137,15 +138,15 @@ class Sigterm:
                 if self._has_gone_on and self._is_caught():
                     os.kill(os.getpid(), signal.SIGTERM)
                 time.sleep(HANDLER_WAIT_S)
-                self._exit_now(128 + signal.SIGTERM)
+                os._exit(128 + signal.SIGTERM)
 
     def _hold(self) -> None:
         """Until a child has let go of the pipe, its SIGTERM would read as this process's own."""
         if self._pipe:
-            self._masks[threading.get_ident()] = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            self._masks[thread.get_ident()] = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 
     def _release(self) -> None:
-        if (mask := self._masks.pop(threading.get_ident(), None)) is not None:
+        if (mask := self._masks.pop(thread.get_ident(), None)) is not None:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     def _forget(self) -> None:
