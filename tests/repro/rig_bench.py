@@ -10,6 +10,7 @@ RATE, QUERIERS, SECONDS = (50_000, 8, 30) if IS_CONTROL else (1_000_000, 133, 60
 def bench(c, *options):
     """The figures of the last phase. `rootline bench` checks every answer, and fails on a wrong one."""
     urls = ",".join(c.url(name) for name in c.names("ingest") + c.names("query"))
+    options += () if "--keys" in options else ("--keys", "false")
     command = [BIN, "bench", "--json", "--url", urls, "--store-url", c.url("store0"), *map(str, options)]
     return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)["phases"][-1][
         "figures"

@@ -20,7 +20,7 @@ const REMOTE: &str = "Running cluster";
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// What to measure once the tree is loaded, in order; a phase may be repeated
-    #[arg(long, value_delimiter = ',', default_value = "rare,all")]
+    #[arg(long, value_delimiter = ',', default_value = "mixed,burst-mixed")]
     pub(crate) phases: Vec<Phase>,
     /// Print the report as JSON
     #[arg(long)]
@@ -45,9 +45,10 @@ pub struct Args {
     /// One history node in this many crashes; best a prime [default: 100003, or what was loaded before]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), help_heading = TREE)]
     crash_every: Option<u64>,
-    /// Give every node a key of 32 hex digits [default: one node in 10,007, or what was loaded before]
-    #[arg(long, help_heading = TREE)]
-    keys: bool,
+    /// Give every node a key of 32 hex digits; with false, only one in 10,007 has a key [default: true, or what
+    /// was loaded before]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true", help_heading = TREE)]
+    keys: Option<bool>,
     /// The tree's name [default: bench-SHAPE]
     #[arg(long, help_heading = TREE)]
     tree: Option<String>,
@@ -79,6 +80,9 @@ pub struct Args {
     /// Ask for rare kinds with keys=matching, so that only the nodes with such an event carry their key
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) matching_keys: bool,
+    /// Ask for faults too wherever logs are asked for
+    #[arg(long, help_heading = TRAFFIC)]
+    pub(crate) logs_and_faults: bool,
     /// Send batches with ZSTD buffers, for a slow network
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) compress: bool,
@@ -183,7 +187,7 @@ impl Args {
             depth,
             writer_changes: writer_changes.unwrap_or(depth.div_ceil(100)),
             crash_every: self.crash_every.or(loaded.map(|spec| spec.crash_every)).unwrap_or(100_003),
-            keys: self.keys || loaded.is_some_and(|spec| spec.keys),
+            keys: self.keys.or(loaded.map(|spec| spec.keys)).unwrap_or(true),
         }
     }
 

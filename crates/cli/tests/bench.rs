@@ -48,18 +48,18 @@ fn every_irregular_shape_loads_and_gives_right_answers() {
 
 fn right_answers(shapes: &[&str]) {
     for shape in shapes {
-        let options = format!("--shape {shape} {TREE} {SMALL_CLUSTER} --seconds 2 --phases all");
+        let options = format!("--shape {shape} {TREE} {SMALL_CLUSTER} --seconds 2 --phases mixed");
         let figures = figures(bench(None, &options));
         let history = number(&figures["paths"]["history"]["nodes"]);
         assert_eq!(number(&figures["load"]["tree"]["nodes"]), history, "{shape}");
-        assert!(number(&figures["all"]["tree"]["nodes"]) > history, "{shape}");
-        assert!(number(&figures["all"]["query_mean"]["depth"]) > 1000.0, "{shape}");
+        assert!(number(&figures["mixed"]["tree"]["nodes"]) > history, "{shape}");
+        assert!(number(&figures["mixed"]["query_mean"]["depth"]) > 1000.0, "{shape}");
     }
 }
 
 #[test]
-fn keyed_writers_of_uneven_speed_restart_together_and_get_right_answers() {
-    let options = "--keys --uneven --restart-every 2 --seconds 5 --phases all,features";
+fn unkeyed_writers_of_uneven_speed_restart_together_and_get_right_answers() {
+    let options = "--keys false --uneven --restart-every 2 --seconds 5 --phases all,features";
     let figures = figures(bench(None, &format!("{TREE} {SMALL_CLUSTER} {options}")));
     assert!(number(&figures["all"]["query_fresh_ms"]["count"]) > 0.0);
     // One life has 96 batches.

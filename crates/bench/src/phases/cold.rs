@@ -1,12 +1,14 @@
 //! Queries on query nodes that have nothing of their paths cached.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use rootline_client::Client;
 use rootline_protocol::{Format, PathQuery};
 
 use super::Bench;
 use crate::report::{Costs, PhaseReport};
-use crate::traffic::{Answer, Leaf};
+use crate::traffic::{Answer, Leaf, Queriers};
 use crate::tree::Kinds;
 
 /// Enough leaves to reach each partition of a tree of the default size.
@@ -26,7 +28,7 @@ impl Coldness {
 }
 
 impl Bench<'_> {
-    pub(super) async fn burst(&self, kinds: Kinds) -> Result<PhaseReport> {
+    pub(super) async fn burst(&self, queriers: Arc<Queriers>) -> Result<PhaseReport> {
         // The appends that count are those beside the burst, whose times are not known yet.
         let live = self.live(self.pace(), f64::INFINITY..f64::INFINITY).await?;
         let ask = async {
@@ -40,7 +42,7 @@ impl Bench<'_> {
                 .map(|client| (client, Leaf::deep(&self.tree, &mut rand::rng())))
                 .collect();
             live.acks.lock().window.start = live.start.elapsed().as_secs_f64();
-            let answers = self.queriers(kinds, kinds.best_format()).burst(asks).await?;
+            let answers = queriers.burst(asks).await?;
             live.acks.lock().window.end = live.start.elapsed().as_secs_f64();
             live.stop.cancel();
             Ok(answers)
@@ -66,8 +68,8 @@ impl Bench<'_> {
             (0..self.args.samples).map(|_| Leaf::deep(&self.tree, &mut rand::rng())).collect();
         for (coldness, state) in Coldness::NAMED {
             let mut bytes = Vec::new();
-            for (kinds, events) in [(Kinds::Rare, "rare"), (Kinds::All, "all")] {
-                let (queriers, mut answers) = (self.queriers(kinds, kinds.best_format()), Vec::new());
+            for (kinds, events) in [(Kinds::Rare, "rare"), (Kinds::All, "all"), (Kinds::Common, "common")] {
+                let (queriers, mut answers) = (self.only(kinds, Format::Arrow), Vec::new());
                 for leaf in &leaves {
                     answers
                         .extend(queriers.burst([(self.cold_client(coldness).await?, leaf.clone())]).await?);
@@ -80,12 +82,12 @@ impl Bench<'_> {
         Ok(report)
     }
 
-    /// As `cold` on a running node, for rare kinds and for leaves that the writers have added meanwhile.
+    /// As `cold` on a running node, for the mix and for leaves that the writers have added meanwhile.
     pub(super) async fn cold_live(&self) -> Result<PhaseReport> {
         let live = self.live(self.pace(), self.args.warmup.into()..f64::INFINITY).await?;
         let ask = async {
             live.until(f64::from(self.args.warmup) + f64::from(self.args.seconds)).await;
-            let queriers = self.queriers(Kinds::Rare, Format::Compact);
+            let queriers = self.mix(Format::Arrow);
             let mut report = self.cold_report();
             for (name, is_fresh) in [("fresh", true), ("older", false)] {
                 let mut answers = Vec::new();

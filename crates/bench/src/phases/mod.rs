@@ -38,7 +38,13 @@ pub enum Phase {
     IngestMax,
     /// Writers alone, who offer --surge times --rate for the middle third
     Surge,
-    /// Writers, and queriers that ask for rare kinds in the compact format, as our clients do
+    /// Writers, and queriers in standard Arrow: 65% ask for rare kinds, 25% for logs and 10% for all events
+    Mixed,
+    /// The same in the compact format, which our clients use for a filter
+    MixedCompact,
+    /// The same in JSON
+    MixedJson,
+    /// Only rare kinds, in the compact format
     Rare,
     /// Rare kinds in standard Arrow
     RareArrow,
@@ -48,7 +54,9 @@ pub enum Phase {
     Json,
     /// All events in JSON
     JsonAll,
-    /// Writers, and one query from each querier at once on restarted query nodes, for rare kinds
+    /// Writers, and one query of the mix from each querier at once, on restarted query nodes
+    BurstMixed,
+    /// The same for rare kinds in the compact format
     BurstRare,
     /// The same for all events
     BurstAll,
@@ -58,19 +66,19 @@ pub enum Phase {
     ColdLive,
     /// Search, key lookup, the end of a path and common ancestor, cold
     Features,
-    /// As rare, with a query node killed for the middle third
+    /// As mixed, with a query node killed for the middle third
     KillQuery,
     /// The same with an ingest node
     KillIngest,
     /// The same with a compact node
     KillCompact,
-    /// As rare, with a query node frozen for the middle third
+    /// As mixed, with a query node frozen for the middle third
     FreezeQuery,
     /// The same with an ingest node
     FreezeIngest,
     /// The same with a compact node
     FreezeCompact,
-    /// As rare, with 1% of the store's requests stalling for the middle third
+    /// As mixed, with 1% of the store's requests stalling for the middle third
     Stalls,
 }
 
@@ -84,7 +92,7 @@ impl Phase {
             }
             Some(_) => ensure!(
                 is_local,
-                "{self} needs a local cluster; with --url, run rare and end a node yourself"
+                "{self} needs a local cluster; with --url, run mixed and end a node yourself"
             ),
             None => ensure!(
                 !matches!(self, Phase::Ingest | Phase::Surge | Phase::ColdLive) || args.rate() > 0,
@@ -100,6 +108,9 @@ impl Phase {
             self,
             Phase::Ingest
                 | Phase::IngestMax
+                | Phase::Mixed
+                | Phase::MixedCompact
+                | Phase::MixedJson
                 | Phase::Rare
                 | Phase::RareArrow
                 | Phase::All
@@ -155,22 +166,26 @@ impl Bench<'_> {
     }
 
     async fn measure(&self, phase: Phase) -> Result<PhaseReport> {
-        let mixed = |kinds, format| self.steady(self.pace(), Some((kinds, format)), phase.fault());
+        let steady = |queriers| self.steady(self.pace(), Some(queriers), phase.fault());
         match phase {
             Phase::Load | Phase::Settle => load::settle(self.args, self.target).await,
             Phase::Ingest => self.ingest(self.pace()).await,
             Phase::IngestMax => self.ingest(Some(Pace::FlatOut)).await,
             Phase::Surge => self.surge().await,
-            Phase::RareArrow => mixed(Kinds::Rare, Format::Arrow).await,
-            Phase::All => mixed(Kinds::All, Format::Arrow).await,
-            Phase::Json => mixed(Kinds::Rare, Format::Json).await,
-            Phase::JsonAll => mixed(Kinds::All, Format::Json).await,
-            Phase::BurstRare => self.burst(Kinds::Rare).await,
-            Phase::BurstAll => self.burst(Kinds::All).await,
+            Phase::MixedCompact => steady(self.mix(Format::Compact)).await,
+            Phase::MixedJson => steady(self.mix(Format::Json)).await,
+            Phase::Rare => steady(self.only(Kinds::Rare, Format::Compact)).await,
+            Phase::RareArrow => steady(self.only(Kinds::Rare, Format::Arrow)).await,
+            Phase::All => steady(self.only(Kinds::All, Format::Arrow)).await,
+            Phase::Json => steady(self.only(Kinds::Rare, Format::Json)).await,
+            Phase::JsonAll => steady(self.only(Kinds::All, Format::Json)).await,
+            Phase::BurstMixed => self.burst(self.mix(Format::Arrow)).await,
+            Phase::BurstRare => self.burst(self.only(Kinds::Rare, Format::Compact)).await,
+            Phase::BurstAll => self.burst(self.only(Kinds::All, Format::Arrow)).await,
             Phase::Cold => self.cold().await,
             Phase::ColdLive => self.cold_live().await,
             Phase::Features => self.features().await,
-            _ => mixed(Kinds::Rare, Format::Compact).await,
+            _ => steady(self.mix(Format::Arrow)).await,
         }
     }
 
@@ -179,9 +194,20 @@ impl Bench<'_> {
         (self.args.rate() > 0).then(|| Pace::Steady(self.args.rate() as f64 / self.args.writers as f64))
     }
 
-    fn queriers(&self, kinds: Kinds, format: Format) -> Arc<Queriers> {
-        let kinds =
-            if kinds == Kinds::Rare && self.args.matching_keys { Kinds::RareWithTheirKeys } else { kinds };
-        Queriers::new(&self.target.tree, &self.checker, kinds, format)
+    fn mix(&self, format: Format) -> Arc<Queriers> {
+        self.queriers(&[(Kinds::Rare, 65), (Kinds::Common, 25), (Kinds::All, 10)], format)
+    }
+
+    fn only(&self, kinds: Kinds, format: Format) -> Arc<Queriers> {
+        self.queriers(&[(kinds, 1)], format)
+    }
+
+    fn queriers(&self, mix: &[(Kinds, u32)], format: Format) -> Arc<Queriers> {
+        let as_asked = |&(kinds, share): &(Kinds, u32)| match kinds {
+            Kinds::Rare if self.args.matching_keys => (Kinds::RareWithTheirKeys, share),
+            Kinds::Common if self.args.logs_and_faults => (Kinds::Several, share),
+            _ => (kinds, share),
+        };
+        Queriers::new(&self.target.tree, &self.checker, mix.iter().map(as_asked).collect(), format)
     }
 }

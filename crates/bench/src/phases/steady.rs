@@ -4,19 +4,17 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rootline_protocol::Format;
 
 use super::Bench;
 use super::faults::Fault;
 use crate::report::{PhaseReport, QueryTally};
-use crate::traffic::Pace;
-use crate::tree::Kinds;
+use crate::traffic::{Pace, Queriers};
 
 impl Bench<'_> {
     pub(super) async fn steady(
         &self,
         pace: Option<Pace>,
-        asks: Option<(Kinds, Format)>,
+        queriers: Option<Arc<Queriers>>,
         fault: Option<Fault>,
     ) -> Result<PhaseReport> {
         let clients = self.target.queriers(self.args.shard.share(self.args.queriers))?;
@@ -27,8 +25,7 @@ impl Bench<'_> {
         let live = self.live(pace, window.clone()).await?;
         live.acks.lock().trouble_s = trouble.start;
         let ask = async {
-            let Some((kinds, format)) = asks else { return Ok(()) };
-            let queriers = self.queriers(kinds, format);
+            let Some(queriers) = &queriers else { return Ok(()) };
             queriers.run(clients, &live.leaves, &answers, live.start, &live.stop).await
         };
         let direct = async {
@@ -45,7 +42,7 @@ impl Bench<'_> {
         tokio::try_join!(live.write(), ask, direct)?;
 
         let (mut report, answers, acks) = (PhaseReport::default(), answers.lock(), live.acks.lock());
-        if asks.is_some() {
+        if queriers.is_some() {
             report.queries(&answers);
         }
         if pace.is_some() {

@@ -69,10 +69,15 @@ impl Monitor<'_> {
         let appended = self.prices_nodes.then_some(added);
         report.store_use(&before, &self.target.stores.stats().await?, end.seconds, body_bytes, appended);
         report.stages(&counted, &self.target.metrics_of(&urls).await, added);
+        let cpu_s = |role: Role| -> f64 {
+            let of_role = processes.used.iter().filter(|(name, _)| name.starts_with(role.name()));
+            of_role.map(|(_, used)| used.cpu_s).sum()
+        };
         if added > 0 && dir.is_some() {
-            let compact = processes.used.iter().filter(|(name, _)| name.starts_with(Role::Compact.name()));
-            let cpu_s: f64 = compact.map(|(_, used)| used.cpu_s).sum();
-            report.row("compaction", [("cpu_us_per_node", cpu_s * 1e6 / added as f64)]);
+            report.row("compaction", [("cpu_us_per_node", cpu_s(Role::Compact) * 1e6 / added as f64)]);
+        }
+        if let Some(queries) = report.figure("queries", "with_warmup").filter(|_| dir.is_some()) {
+            report.row("query_nodes", [("cpu_ms_per_query", cpu_s(Role::Query) * 1e3 / queries)]);
         }
         if let Some(nodes) = appended {
             let own_nodes = nodes as f64 / self.target.board.generators() as f64;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::{PhaseReport, Spread};
 use crate::traffic::{Answer, LeafClass};
+use crate::tree::Kinds;
 
 /// S3's price for one read.
 pub const GET_DOLLARS: f64 = 0.4e-6;
@@ -58,8 +59,12 @@ pub struct QueryTally {
     costs: Costs,
     /// In the order of [`LeafClass`].
     class_ms: [Spread; 3],
+    /// For rare kinds, common ones and all.
+    filter_ms: [Spread; 3],
     /// Of the queries that ended before `trouble`, overlapped it, and began after it.
     third_ms: [Spread; 3],
+    /// With those of the warm-up.
+    answered: f64,
     ended: f64,
     ended_bytes: f64,
 }
@@ -70,11 +75,18 @@ impl QueryTally {
     }
 
     pub fn add(&mut self, answer: &Answer) {
+        self.answered += 1.0;
         if answer.end_s() < self.window.start {
             return;
         }
         self.costs.add(answer);
         self.class_ms[answer.class as usize].add(answer.latency_ms);
+        let filter = match answer.kinds {
+            Kinds::Rare | Kinds::RareWithTheirKeys | Kinds::Crashes => 0,
+            Kinds::Common | Kinds::Several => 1,
+            Kinds::All => 2,
+        };
+        self.filter_ms[filter].add(answer.latency_ms);
         let third = match answer.start_s {
             _ if answer.end_s() < self.trouble.start => 0,
             start if start < self.trouble.end => 1,
@@ -94,11 +106,17 @@ impl PhaseReport {
         for (class, name) in LeafClass::NAMED {
             self.percentiles(format!("query_{name}_ms"), &tally.class_ms[class as usize]);
         }
+        for (name, spread) in ["rare", "common", "all"].into_iter().zip(&tally.filter_ms) {
+            if spread.count() > 0.0 && spread.count() < tally.costs.latency_ms.count() {
+                self.percentiles(format!("query_{name}_ms"), spread);
+            }
+        }
         let (seconds, sums) = (tally.window.end - tally.window.start, &tally.costs.sums);
         let waiting = sums.held_s / (sums.held_s + sums.latency_s) * 100.0;
         self.row(
             "queries",
             [
+                ("with_warmup", tally.answered),
                 ("per_s", tally.ended / seconds),
                 ("reply_bytes_per_s", tally.ended_bytes / seconds),
                 ("waiting_for_checks_percent", (waiting * 100.0).round() / 100.0),

@@ -6,10 +6,12 @@ const QUARTERS: &[&str] = &["first", "second", "third", "fourth"];
 const TYPICAL_AND_WORST: &[&str] = &["p50", "p99"];
 
 /// A label, and the row and the figures that follow it.
-const ITEMS: [(&str, &str, &[&str]); 16] = [
+const ITEMS: [(&str, &str, &[&str]); 18] = [
     ("nodes/s", "appends", &["nodes_per_s"]),
     ("ack99", "ack_ms", &["p99"]),
     ("query99", "query_ms", &["p99"]),
+    ("queries/s", "queries", &["per_s"]),
+    ("cpu ms", "query_nodes", &["cpu_ms_per_query"]),
     ("merge", "merge_lag_max_by_quarter_s", QUARTERS),
     ("pack", "pack_lag_max_by_quarter_s", QUARTERS),
     ("drained", "backlog", &["drained_s"]),
@@ -45,7 +47,7 @@ impl PhaseReport {
         (!items.is_empty()).then(|| format!("  {}: {}\n", self.phase, items.join(", ")))
     }
 
-    fn figure(&self, row: &str, name: &str) -> Option<f64> {
+    pub(super) fn figure(&self, row: &str, name: &str) -> Option<f64> {
         self.figures.get(row)?.get(name).copied()
     }
 }

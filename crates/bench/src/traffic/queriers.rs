@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use rootline_client::Client;
 use rootline_protocol::{Format, StoreCost};
 use tokio::time::Instant;
@@ -18,6 +19,7 @@ use crate::tree::Kinds;
 #[derive(Clone, Copy)]
 pub struct Answer {
     pub class: LeafClass,
+    pub kinds: Kinds,
     /// From the start of the phase.
     pub start_s: f64,
     pub latency_ms: f64,
@@ -37,14 +39,15 @@ impl Answer {
 
 pub struct Queriers {
     name: String,
-    kinds: Kinds,
+    /// Each with its share of the queries.
+    mix: Vec<(Kinds, u32)>,
     format: Format,
     checker: Arc<Checker>,
 }
 
 impl Queriers {
-    pub fn new(name: &str, checker: &Arc<Checker>, kinds: Kinds, format: Format) -> Arc<Self> {
-        Arc::new(Queriers { name: name.into(), kinds, format, checker: checker.clone() })
+    pub fn new(name: &str, checker: &Arc<Checker>, mix: Vec<(Kinds, u32)>, format: Format) -> Arc<Self> {
+        Arc::new(Queriers { name: name.into(), mix, format, checker: checker.clone() })
     }
 
     /// Each client asks again as soon as it has an answer, until `stop`.
@@ -90,14 +93,16 @@ impl Queriers {
     }
 
     async fn ask(&self, client: &Client, Leaf { tree, node }: Leaf, start: Instant) -> Result<Answer> {
-        let (id, query) = (tree.id(node), self.kinds.path_query());
-        let intake = || self.checker.pieces.intake(self.kinds, self.format);
+        let &(kinds, _) = self.mix.choose_weighted(&mut rand::rng(), |&(_, share)| share)?;
+        let (id, query) = (tree.id(node), kinds.path_query());
+        let intake = || self.checker.pieces.intake(kinds, self.format);
         let asked = Instant::now();
         let reply = client.path_raw_into(&self.name, id, &query, self.format, intake).await;
         let latency = asked.elapsed();
         let reply = reply.with_context(|| format!("no path to node {id}, which is acknowledged"))?;
         let answer = Answer {
             class: LeafClass::Unseen,
+            kinds,
             start_s: (asked - start).as_secs_f64(),
             latency_ms: latency.as_secs_f64() * 1e3,
             held_s: 0.0,

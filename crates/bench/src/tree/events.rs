@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use rootline_protocol::{Event, EventFilter, Format, Keys, PathQuery, Payloads};
+use rootline_protocol::{Event, EventFilter, Keys, PathQuery, Payloads};
 
 use super::{Node, Shape, Stage, Tree, below, mix};
 
 const CRASH: &str = "crash";
 const FAULT: &str = "fault";
+const LOG: &str = "log";
 /// Primes, so that these nodes fall on every lane and offset.
 const KEY_EVERY: u64 = 10_007;
 const DUMP_EVERY: u64 = 5003;
@@ -25,9 +26,9 @@ const FORMS: [(&str, u64, &str); 8] = [
     (CRASH, 0, "assertion failed: replica ## lost committed entry ######### after view change ####"),
     (FAULT, 5, "drop link between hosts ## and ## lasting ##### ms, dice ##########"),
     (FAULT, 5, "torn write on host ##, sector ###########, dice ##########"),
-    ("log", 134, "info  quorum: replica ## accepted op ######### in view #### from primary ## within #### us, span ################"),
-    ("log", 133, "warn  journal: syncing extent ######### of replica ## stalled #### ms with ### waiting, span ################"),
-    ("log", 133, "debug gateway: call ############ of session ##### finished with code ### in #### us, span ################"),
+    (LOG, 134, "info  quorum: replica ## accepted op ######### in view #### from primary ## within #### us, span ################"),
+    (LOG, 133, "warn  journal: syncing extent ######### of replica ## stalled #### ms with ### waiting, span ################"),
+    (LOG, 133, "debug gateway: call ############ of session ##### finished with code ### in #### us, span ################"),
     ("coverage", 295, "branch ############ unit #### count ####"),
     ("coverage", 295, "block ############ file #### visits #####"),
 ];
@@ -41,6 +42,10 @@ pub enum Kinds {
     Rare,
     /// The same, and no other node's key.
     RareWithTheirKeys,
+    /// Logs, which are over half of the events' bytes.
+    Common,
+    /// Logs and faults, which a node must pick out of the others and merge.
+    Several,
     Crashes,
 }
 
@@ -56,15 +61,12 @@ impl Kinds {
         PathQuery { filter: self.filter(), keys, ..PathQuery::default() }
     }
 
-    /// What our clients ask for.
-    pub fn best_format(self) -> Format {
-        self.path_query().best_format()
-    }
-
     fn keeps(self, kind: &str) -> bool {
         match self {
             Kinds::All => true,
             Kinds::Rare | Kinds::RareWithTheirKeys => kind == FAULT || kind == CRASH,
+            Kinds::Common => kind == LOG,
+            Kinds::Several => kind == LOG || kind == FAULT,
             Kinds::Crashes => kind == CRASH,
         }
     }
@@ -146,7 +148,7 @@ impl Tree {
         self.every(self.spec.crash_every)
     }
 
-    /// Nodes of the history that have a key, with or without `--keys`.
+    /// Nodes of the history that have a key, whatever `--keys` says.
     pub fn keyed(&self) -> impl Iterator<Item = Node> {
         self.every(KEY_EVERY)
     }
