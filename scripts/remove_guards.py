@@ -28,7 +28,7 @@ SUITES = {
     "simulation": ["cargo", "test", "--package", "rootline-sim", "--test", "stories", "--test", "seeds"],
     "races": ["cargo", "test", "--package", "rootline-engine", "--lib", "races::"],
     "units": ["cargo", "test", "--package", "rootline-engine", "--lib"],
-    "formats": ["cargo", "test", "--package", "rootline-engine", "--test", "format_v3"],
+    "formats": ["cargo", "test", "--package", "rootline-engine", "--test", "formats", "v3::"],
 }
 # Tests that take this long are stuck.
 TIMEOUT_SECONDS = 1800

@@ -1,0 +1,12 @@
+//! Each folder of `buckets/` was written by the release of that stored format, and every later version must give
+//! the same answers from it. If a test here fails, the change broke stored data. Never write a bucket again.
+
+mod answers;
+mod cluster;
+mod model;
+mod v1;
+mod v2;
+mod v3;
+mod v4_to_v7;
+mod v7_accidents;
+mod write;
