@@ -14,6 +14,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor  # noqa: F401 (the scripts import it from here)
 
+from rig_keys import *
+
 BIN = os.environ["ROOTLINE"]
 ARROW = "application/vnd.apache.arrow.stream"
 SMALL, INSTANT = ("--ingest", "1", "--query", "1", "--compact", "1"), ("--store-profile", "instant")

@@ -102,3 +102,7 @@ def objects(store, prefix=""):
         if not token:
             return found
         more = "&continuation-token=" + urllib.parse.quote(token[1])
+
+
+def stored_slots(store, prefix="trees/"):
+    return slots_among(objects(store, prefix))

@@ -1,4 +1,4 @@
-//! What an object is, from its key. docs/formats.md has the layout.
+//! What an object is, from its key. docs/formats.md has the layout, and no story spells out a log's keys.
 
 use rootline_protocol::NodeId;
 
@@ -59,6 +59,59 @@ impl Object {
     }
 }
 
+/// The key that a copy in a backup has in a tree's store.
+pub fn original_of(key: &str) -> Option<&str> {
+    Some(key.strip_prefix("backups/")?.split_once('/')?.1)
+}
+
+pub fn is_copy_of_slot(key: &str) -> bool {
+    original_of(key).and_then(Object::at) == Some(Object::Slot)
+}
+
+/// The number of the partition that an object belongs to, if it belongs to one.
+pub fn partition_at(key: &str) -> Option<u64> {
+    match key.split('/').collect::<Vec<_>>()[..] {
+        ["trees", _, "ends", number] | ["trees", _, number, _, ..] => number.parse().ok(),
+        _ => None,
+    }
+}
+
+/// Whether this is the folder that is listed to find a log's slots.
+pub fn is_log(folder: &str) -> bool {
+    folder.ends_with("/log")
+}
+
+/// The parts of a slot's key.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SlotKey {
+    tree: String,
+    partition: u64,
+    pub number: u64,
+}
+
+impl SlotKey {
+    pub fn parse(key: &str) -> Option<SlotKey> {
+        let ["trees", tree, partition, "log", number] = Vec::from_iter(key.split('/'))[..] else {
+            return None;
+        };
+        let (partition, number) = (partition.parse().ok()?, u64::from_str_radix(number, 16).ok()?);
+        Some(SlotKey { tree: tree.to_owned(), partition, number })
+    }
+
+    /// The key of any slot of the same log.
+    pub fn at(&self, number: u64) -> String {
+        format!("{}/log/{number:016x}", self.partition_folder())
+    }
+
+    pub fn partition_folder(&self) -> String {
+        format!("trees/{}/{}", self.tree, self.partition)
+    }
+
+    pub fn log_end(&self) -> String {
+        format!("trees/{}/ends/{}", self.tree, self.partition)
+    }
+}
+
 impl Request {
     pub fn concerns(&self, object: Object) -> bool {
         Object::at(self.key.as_ref()) == Some(object)
@@ -72,6 +125,10 @@ impl Request {
         matches!(self.verb, Verb::Put | Verb::Create | Verb::Swap) && self.concerns(object)
     }
 
+    pub fn concerns_log_of(&self, partition: u64) -> bool {
+        self.concerns(Object::Slot) && partition_at(self.key.as_ref()) == Some(partition)
+    }
+
     pub fn is_from(&self, process: &str) -> bool {
         *self.caller == *process
     }
@@ -82,6 +139,10 @@ impl World {
     pub fn stored(&self, object: Object) -> Vec<String> {
         let bucket = self.store.bucket.lock();
         bucket.keys().filter(|key| Object::at(key) == Some(object)).map(String::from).collect()
+    }
+
+    pub fn copies_of_slots(&self) -> Vec<String> {
+        self.store.bucket.lock().keys().filter(|key| is_copy_of_slot(key)).map(String::from).collect()
     }
 
     /// What `rootline inspect` prints.

@@ -27,7 +27,7 @@ def trial(age):
         id += send(id) == 200
 
     # The next slot's write is slow, and the store is replaced under it. The node tries it again on the restored store.
-    c.faults(hold={"method": "PUT", "key_contains": "/log/", "count": 9})
+    c.faults(hold={"method": "PUT", "key_contains": IN_SLOT_KEYS, "count": 9})
     slow = ThreadPoolExecutor(1).submit(send, id)
     time.sleep(0.2)
     c.stop("store0")

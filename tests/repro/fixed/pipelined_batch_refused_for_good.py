@@ -20,7 +20,7 @@ reads_go_on.set()
 
 
 def answer(method, path, _):
-    if method == "PUT" and "/log/" in path and writes_fail.is_set():
+    if is_slot_write(method, path) and writes_fail.is_set():
         return s3_error(500, "InternalError", "try again")
     if method == "GET" and "/data/" in path:
         reads_go_on.wait(20)

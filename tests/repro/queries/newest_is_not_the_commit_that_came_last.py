@@ -22,9 +22,9 @@ must(url, "PUT", T + "?partitions=2")
 slow, quick = stream(url, "t"), stream(url, "t")
 append(url, "t", [node(slow, None)])
 (number,) = (p["partition"] for p in must(url, "GET", T + "/status")["partitions"] if p["nodes"])
-log = sorted({key.rsplit("/", 1)[0] for key in objects(store, "trees/") if "/log/" in key})[number]
+log = sorted(set(map(log_of, stored_slots(store))))[number]
 
-c.faults(hold={"method": "PUT", "key_contains": log + "/", "count": 100, "at": "request"})
+c.faults(hold={"method": "PUT", "key_contains": log, "count": 100, "at": "request"})
 saved = ThreadPoolExecutor().submit(append, url, "t", [node(slow + 1, slow, ("crash", "oom"))])
 assert wait_for(lambda: must(store, "GET", "/_stats")["held"], 20, pause=0.02)
 if "--control" in sys.argv:

@@ -33,7 +33,7 @@ c.faults()
 time.sleep(15)
 append(url, "t", batch(2, 10))
 
-c.faults(hold={"method": "PUT", "key_contains": "/log/", "count": 1, "at": "request"})
+c.faults(hold={"method": "PUT", "key_contains": IN_SLOT_KEYS, "count": 1, "at": "request"})
 nodes, began, status = batch(3, 2_000_000), time.time(), 0
 while status != 200 and time.time() < began + float(os.environ.get("PATIENCE", 70)):
     status, body, _ = call(url, "POST", "/v1/trees/t/nodes", {"nodes": nodes})

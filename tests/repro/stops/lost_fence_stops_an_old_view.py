@@ -17,7 +17,7 @@ for n in (1, 2):
     c.stop("ingest0")
     c.start("ingest0")
     append(ingest, "t", [node(a + n, a + n - 1, ("log", "after a takeover"))])
-slots = lambda: sorted(key for key in objects(store, "trees/") if "/log/" in key)
+slots = lambda: stored_slots(store)
 assert wait_for(lambda: len(slots()) == 3, 60), "the log was not collected down to its three fences"
 if "--control" not in sys.argv:
     call(store, "DELETE", "/rootline/" + slots()[1])

@@ -18,7 +18,7 @@ ingest, store = c.url("ingest0"), c.url("store0")
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
 a = stream(ingest, "t")
 append(ingest, "t", [node(a, None, ("log", "root"))])
-slot = max(key for key in objects(store) if "/log/" in key)
+slot = max(key for key in objects(store) if is_slot(key))
 
 
 def write():

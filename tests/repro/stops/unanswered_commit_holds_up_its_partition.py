@@ -19,7 +19,7 @@ a = stream(url, "t")
 event = ("log", os.urandom(100 if "--control" in sys.argv else 1_500_000).hex())
 append(url, "t", [node(a, None, event)])
 
-c.faults(hold={"method": "PUT", "key_contains": "/log/", "count": int(os.environ.get("HELD", "5"))})
+c.faults(hold={"method": "PUT", "key_contains": IN_SLOT_KEYS, "count": int(os.environ.get("HELD", "5"))})
 began, status = time.time(), 0
 while status != 200 and time.time() < began + float(os.environ.get("PATIENCE", "40")):
     status, body, _ = call(url, "POST", "/v1/trees/t/nodes", {"nodes": [node(a + 1, a, event)]}, timeout=5)

@@ -20,7 +20,7 @@ append(ingest, "t", [node(a, None, ("log", "root"))])
 gateway.replicate()
 append(ingest, "t", [node(a + 1, a, ("log", "lost"))])
 time.sleep(6)
-gateway.holds = lambda method, path: method == "PUT" and "/log/" in path
+gateway.holds = lambda method, path: is_slot_write(method, path)
 child = ThreadPoolExecutor().submit(
     call, ingest, "POST", "/v1/trees/t/nodes", {"nodes": [node(b, a + 1, ("crash", "child"))]}
 )

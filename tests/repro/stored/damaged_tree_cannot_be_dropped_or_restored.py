@@ -31,7 +31,7 @@ key = folder + "/manifest"
 c.stop("compact0")
 if "--slot" in sys.argv:
     append(ingest, "t", [node(f + 2000, f, ("log", "after the backup"))])
-    key = max(objects(store, folder + "/log/"))
+    key = stored_slots(store, folder + "/")[-1]
 for name in ("ingest0", "query0"):
     c.stop(name)
 if "--control" in sys.argv:

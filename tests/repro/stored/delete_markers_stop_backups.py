@@ -23,7 +23,7 @@ a = stream(ingest, "t")
 append(ingest, "t", [node(a, None, ("log", "root"))])
 since = must(c.url("query0"), "GET", "/v1/trees/t/events")["since"]
 append(ingest, "t", [node(a + 1, a, ("log", "a day of appends"))])
-slots = lambda: sorted(key for key in objects(store, "trees/") if "/log/" in key)
+slots = lambda: stored_slots(store)
 markers_at = slots()[-1] + "0"
 c.stop("ingest0")
 c.start("ingest0")
@@ -82,7 +82,7 @@ for _ in range(3):
 failed += ["tokens"] * (status != 200)
 
 must(ingest, "DELETE", "/v1/trees/t")
-data = lambda: [key for key in objects(store, markers_at.split("/log/")[0] + "/data/")]
+data = lambda: [key for key in objects(store, partition_folder(markers_at) + "data/")]
 is_emptied = wait_for(lambda: not data(), 75)
 print(
     "the dropped tree's data files:",

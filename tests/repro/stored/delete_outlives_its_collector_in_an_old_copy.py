@@ -20,7 +20,7 @@ a = stream(ingest, "t")
 for n in range(5):
     append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the replica"))])
 gateway.replicate()
-gateway.holds = lambda method, path: method == "DELETE" and "/log/" in path
+gateway.holds = lambda method, path: method == "DELETE" and is_slot(path)
 c.start("compact0")
 gateway.fail_over(lands_before="--control" in sys.argv, kills="compact0")
 gateway.restart_nodes()

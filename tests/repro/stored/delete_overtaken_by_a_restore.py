@@ -20,7 +20,7 @@ gateway.replicate()
 c.start("compact0")
 time.sleep(3)
 gateway.holds = lambda method, path: (
-    method == "DELETE" and "/log/" in path or method == "POST" and "delete" in path
+    method == "DELETE" and is_slot(path) or method == "POST" and "delete" in path
 )
 gateway.fail_over(lands_before="--control" in sys.argv)
 gateway.restart_nodes()

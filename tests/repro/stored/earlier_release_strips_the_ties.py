@@ -32,7 +32,7 @@ def fork(parent, child):
     for one in node(parent, None, ("log", "parent")), node(child, parent, ("crash", "child")):
         before = objects(store, "trees/")
         append(url, "t", [one])
-        slot = max(key for key in objects(store, "trees/") if "/log/" in key and key not in before)
+        slot = max(key for key in objects(store, "trees/") if is_slot(key) and key not in before)
         slots.append(slot)
     return slots
 
@@ -61,9 +61,8 @@ else:
 for name in NODES:
     c.stop(name)
 # The parent's partition goes back to before its first write.
-number = parents_slot.split("/")[2]
 for key in objects(store, "trees/"):
-    if key.split("/")[2] in (number, "levels") or key.endswith(f"/ends/{number}"):
+    if partition_of(key) == partition_of(parents_slot) or "/levels/" in key:
         call(store, "DELETE", f"/rootline/{key}")
 c.start("query0")
 status, counts, _ = call(url, "GET", "/v1/trees/t/counts?kinds=crash")

@@ -19,7 +19,7 @@ while time.time() < end:
     append(ingest, "t", [node(a + acked, a + acked - 1 if acked else None, ("log", "step"))])
     acked += 1
 c.stop("ingest0"), c.stop("query0")
-lost = "/rootline/" + sorted(key for key in objects(store, "trees/") if "/log/" in key)[-3]
+lost = "/rootline/" + stored_slots(store)[-3]
 saved = call(store, "GET", lost)[1]
 if "--control" not in sys.argv:
     call(store, "DELETE", lost)

@@ -23,14 +23,14 @@ assert run("backup", "t", *STORE, "--backups", "s3://backups")[0] == 0
 
 before = objects(store)
 append(url, "t", [node(a + 1, a, ("log", "lost"))])
-slot = max(key for key in objects(store) if "/log/" in key and key not in before)
+slot = max(key for key in objects(store) if is_slot(key) and key not in before)
 parent = a if "--control" in sys.argv else a + 1
 append(url, "t", [node(b + n, parent, ("crash", "a child")) for n in range(5)])
 for name in NODES:
     c.stop(name, signal.SIGTERM)
 
 # Later slots of that log hold no nodes.
-for key in objects(store, slot.rsplit("/", 1)[0]):
+for key in objects(store, log_of(slot)):
     if key >= slot:
         assert call(store, "DELETE", f"/rootline/{key}")[0] == 204
 code, said = run("verify", "t", *STORE)

@@ -40,7 +40,7 @@ ingest.process.terminate()
 ingest.process.wait()
 ingest = start("ingest")
 append(ingest.url, "t", [node(a + 2, a + 1, ("log", "after it"))])
-assert wait_for(lambda: sum("/log/" in key for key in objects(store, "own/trees/")) == 2, 60), (
+assert wait_for(lambda: sum(is_slot(key) for key in objects(store, "own/trees/")) == 2, 60), (
     "the log was not collected down to its two fences"
 )
 

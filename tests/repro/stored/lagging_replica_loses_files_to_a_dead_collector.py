@@ -18,7 +18,7 @@ a = stream(ingest, "t")
 for n in range(5):
     append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the replica"))])
 gateway.replicate()
-gateway.holds = lambda method, path: method == "DELETE" and "/log/" in path
+gateway.holds = lambda method, path: method == "DELETE" and is_slot(path)
 c.start("compact0")
 gateway.has_held.wait(40)
 assert any("/0/data/" in key for key in objects(gateway.store, "trees/")), "the log was not merged"

@@ -12,7 +12,7 @@ c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
 c.stop("compact0")
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
-a, slots = stream(ingest, "t"), lambda: {key for key in objects(store, "trees/") if "/log/" in key}
+a, slots = stream(ingest, "t"), lambda: set(stored_slots(store))
 for n in range(6):
     if n == 3:
         time.sleep(5)

@@ -23,8 +23,8 @@ for n in range(3):
 c.stop("compact0")
 c.stop("ingest0")
 keys = sorted(objects(store, "trees/"))
-*_, lost, _, last = [key for key in keys if "/log/" in key]
-for key in lost, next(key for key in keys if "/ends/" in key):
+*_, lost, _, last = slots_among(keys)
+for key in lost, log_end_among(keys):
     call(store, "DELETE", f"/rootline/{key}")
 
 late, may_go = [], threading.Event()

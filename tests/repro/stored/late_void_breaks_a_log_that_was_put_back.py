@@ -22,16 +22,16 @@ for n in range(3):
     append(url, "t", [node(first + n, None, ("log", "before"))])
 c.stop("ingest0")
 keys = sorted(objects(store, "trees/"))
-*_, lost, _, _ = [key for key in keys if "/log/" in key]
+*_, lost, _, _ = slots_among(keys)
 kept = call(store, "GET", f"/rootline/{lost}")[1]
-for key in lost, next(key for key in keys if "/ends/" in key):
+for key in lost, log_end_among(keys):
     call(store, "DELETE", f"/rootline/{key}")
 
 late = []
 
 
 def answer(method, path, headers):
-    if method == "PUT" and "/log/" in path:
+    if is_slot_write(method, path):
         late.append((method, path, headers.body, dict(headers)))
         return s3_error(503, "ServiceUnavailable", "The request has timed out.")
 

@@ -52,8 +52,8 @@ for n in range(3):
     add(n)
 ingest.process.kill()
 ingest.process.wait()
-*_, lost, _, last = [key for key in keys() if "/log/" in key]
-for key in lost, next(key for key in keys() if "/ends/" in key):
+*_, lost, _, last = slots_among(keys())
+for key in lost, log_end_among(keys()):
     minio.s3.delete_object(Bucket="rootline", Key=key)
 
 late = []

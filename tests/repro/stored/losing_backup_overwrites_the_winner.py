@@ -41,7 +41,7 @@ uploading, first_has_ended = threading.Event(), threading.Event()
 
 
 def slow(method, path, _):
-    if method == "PUT" and "/log/" in path:
+    if is_slot_write(method, path):
         uploading.set()
         first_has_ended.wait(5)
 

@@ -15,12 +15,12 @@ from rig_gateway import *
 def attempt():
     c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
     old, query, store, gateway = c.url("ingest0"), c.url("query0"), c.url("store0"), Gateway(c)
-    slots = lambda: {key for key in objects(store, "trees/") if "/log/" in key}
+    slots = lambda: set(stored_slots(store))
     must(old, "PUT", "/v1/trees/t?partitions=8")
     firsts = [stream(old, "t") for _ in range(8)]
     for a in firsts:
         append(old, "t", [node(a, None, ("log", "root"))])
-    gateway.holds = lambda method, path: method == "PUT" and "/log/" in path
+    gateway.holds = lambda method, path: is_slot_write(method, path)
     sent = [
         ThreadPoolExecutor().submit(
             call,

@@ -10,7 +10,9 @@ from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
-log = lambda: sorted((key, size) for key, size in objects(store, "trees/").items() if "/0/log/" in key)
+log = lambda: sorted(
+    (key, size) for key, size in objects(store, "trees/").items() if is_slot(key) and partition_of(key) == 0
+)
 backup = lambda: run(
     "backup",
     "t",

@@ -22,7 +22,7 @@ append(ingest, "t", [node(a + 1, a, ("log", "before the takeover"))])
 c.stop("ingest0")
 c.start("ingest0")
 append(ingest, "t", [node(a + 2, a + 1, ("log", "after it"))])
-slots = lambda: sorted(key for key in objects(store, "trees/") if "/log/" in key)
+slots = lambda: stored_slots(store)
 assert wait_for(lambda: len(slots()) == 2, 60), "the log was not collected down to its two fences"
 print("the fences:", {key: objects(store, "trees/")[key] for key in slots()})
 if "--control" not in sys.argv:

@@ -40,8 +40,8 @@ compact.send_signal(signal.SIGSTOP if "--paused" in sys.argv else signal.SIGKILL
 time.sleep(4)
 c.stop("ingest0")
 keys = sorted(objects(store, "trees/"))
-lost = [key for key in keys if "/log/" in key][-3 : None if "--last" in sys.argv else -2]
-for key in *lost, next(key for key in keys if "/ends/" in key):
+lost = slots_among(keys)[-3 : None if "--last" in sys.argv else -2]
+for key in *lost, log_end_among(keys):
     call(store, "DELETE", f"/rootline/{key}")
 if "--last" not in sys.argv:
     code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)

@@ -23,7 +23,7 @@ append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the repli
 time.sleep(4)
 primary, is_control = gateway.store, "--control" in sys.argv
 lock, uploaded, failed = threading.Lock(), threading.Event(), threading.Event()
-slots = lambda store: sum("/log/" in key and size > 100 for key, size in objects(store, "trees/").items())
+slots = lambda store: sum(is_slot(key) and size > 100 for key, size in objects(store, "trees/").items())
 has_run = lambda: any("/0/data/" in key for key in objects(primary, "trees/"))
 
 

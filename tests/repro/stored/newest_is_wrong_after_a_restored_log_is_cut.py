@@ -38,7 +38,8 @@ if "--control" not in sys.argv:
 folder = f"trees/{must(url, 'GET', '/v1/trees/t/incarnation')['incarnation']}/"
 c.stop("ingest0", signal.SIGTERM)
 
-for key in *sorted(objects(store, folder + "0/log/"))[-14:-2], folder + "ends/0":
+of_first = [key for key in objects(store, folder) if partition_of(key) == 0]
+for key in *slots_among(of_first)[-14:-2], log_end_among(of_first):
     call(store, "DELETE", f"/rootline/{key}")
 do("verify", *WHERE, "--repair")
 c.start("ingest0")

@@ -14,7 +14,7 @@ from rig_store import *
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
 nodes = ("ingest0", "query0", "compact0")
-is_collected = lambda: wait_for(lambda: sum("/log/" in key for key in objects(store, "trees/")) == 1, 60)
+is_collected = lambda: wait_for(lambda: len(stored_slots(store)) == 1, 60)
 
 
 def put_back(version):

@@ -17,7 +17,7 @@ must(ingest, "PUT", "/v1/trees/t?partitions=1")
 a = stream(ingest, "t")
 append(ingest, "t", [node(a, None, ("log", "root"))])
 append(ingest, "t", [node(a + 1, a, ("log", "a day of appends"))])
-slots = lambda: sorted(key for key in objects(store, "trees/") if "/log/" in key)
+slots = lambda: stored_slots(store)
 markers_at = slots()[-1] + "0"
 c.stop("ingest0")
 c.start("ingest0")

@@ -39,7 +39,7 @@ def loses_appends():
     while len(set(places)) < 2 or places[-1] != places[-2]:
         append(ingest.url, "t", [node(id, None)])
         id += 1
-        last = [max((key for key in objects(url, "trees/") if "/log/" in key), default="") for url in urls]
+        last = [max((key for key in objects(url, "trees/") if is_slot(key)), default="") for url in urls]
         places.append(last.index(max(last)))
     time.sleep(0.1)
     for index in range(2) if "--control" in sys.argv else [1 - places[-1]]:
@@ -67,7 +67,7 @@ def loses_appends():
     print(f"{len(failed)} cannot be read: {failed[:1]}")
     for url in urls if failed else []:
         for key in objects(url, "trees/"):
-            if "/ends/" in key:
+            if is_log_end(key):
                 call(url, "DELETE", f"/rootline/{key}")
     code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", ",".join(urls))
     print(f"as the error advises, verify --repair exits {code}: {said[-200:]}")

@@ -21,7 +21,7 @@ def attempt():
     append(ingest, "t", [node(a, None, ("log", "root"))])
     gateway.replicate()
     append(ingest, "t", [node(a + 1, a, ("log", "lost"))])
-    gateway.holds = lambda method, path: method == "PUT" and "/log/" in path
+    gateway.holds = lambda method, path: is_slot_write(method, path)
     late = ThreadPoolExecutor().submit(
         call, ingest, "POST", "/v1/trees/t/nodes", {"nodes": [node(a + 2, a + 1, ("log", "late"))]}
     )

@@ -19,14 +19,14 @@ def needs_repair():
     a = stream(ingest, "t")
     append(ingest, "t", [node(a, None, ("log", "root"))])
     gateway.replicate()
-    gateway.holds = lambda method, path: method == "PUT" and "/ends/" in path
+    gateway.holds = lambda method, path: is_log_end_write(method, path)
     late = {"nodes": [node(a + 1, a, ("log", "late"))]}
     ThreadPoolExecutor().submit(call, ingest, "POST", "/v1/trees/t/nodes", late)
     gateway.fail_over(lands_before="--control" in sys.argv, kills="ingest0")
     gateway.restart_nodes()
     status = call(query, "GET", "/v1/trees/t/counts")[0]
     for key in objects(gateway.store, "trees/"):
-        if "/ends/" in key and status != 200:
+        if is_log_end(key) and status != 200:
             call(gateway.store, "DELETE", f"/rootline/{key}")
     code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store)
     print(f"counts: {status}; verify --repair exits {code}: {said[-400:]}")

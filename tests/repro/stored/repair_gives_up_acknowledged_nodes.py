@@ -21,7 +21,7 @@ def loses_nodes():
     append(ingest, "t", [node(a, None, ("log", "root"))])
     before = objects(store)
     append(ingest, "t", [node(a + 1, a, ("log", "acknowledged"))])
-    (slot,) = [key for key in objects(store) if "/log/" in key and key not in before]
+    (slot,) = [key for key in objects(store) if is_slot(key) and key not in before]
     b = next(b for b in others if b >> 42 != a >> 42)
     append(ingest, "t", [node(b, a + 1, ("log", "its child"))])
     time.sleep(6 * ("--control" in sys.argv))

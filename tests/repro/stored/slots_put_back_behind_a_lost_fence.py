@@ -29,7 +29,7 @@ def is_beyond_repair():
 
     def holds(method, path):
         """Copies that race the slow write are slower still."""
-        is_record = method == "PUT" and "/ends/" in path and not gateway.released.is_set()
+        is_record = is_log_end_write(method, path) and not gateway.released.is_set()
         if is_record and not first_write.acquire(False):
             time.sleep(2)
         return is_record

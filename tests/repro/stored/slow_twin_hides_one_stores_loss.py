@@ -31,7 +31,7 @@ def loses_appends():
             """Holds the first write of a slot that follows a lost one, with a slot of the other store between."""
             with lock:
                 is_slow = False
-                if method == "PUT" and "/log/" in path and (index, path) not in slots:
+                if is_slot_write(method, path) and (index, path) not in slots:
                     places = [place for place, _ in slots[copied:]]
                     is_slow = index == lost and lost in places and places[-1] != lost and not slow
                     slow.extend([path] * is_slow)
@@ -47,10 +47,10 @@ def loses_appends():
     # Where each object lands is a matter of its key's hash. A roster or a record that goes back would show the loss.
     lost = next(index for index, url in enumerate(urls) if not objects(url, "members/roster"))
     for tree in map("t{}".format, range(99)):
-        ends = {key for key in objects(urls[lost], "trees/") if "/ends/" in key}
+        ends = {key for key in objects(urls[lost], "trees/") if is_log_end(key)}
         must(ingest.url, "PUT", f"/v1/trees/{tree}?partitions=1")
         id = stream(ingest.url, tree)
-        if ends == {key for key in objects(urls[lost], "trees/") if "/ends/" in key}:
+        if ends == {key for key in objects(urls[lost], "trees/") if is_log_end(key)}:
             break
     stores[lost].send_signal(signal.SIGSTOP)
     assert wait_for(lambda: is_stopped(stores[lost].pid), 10, pause=0.002)

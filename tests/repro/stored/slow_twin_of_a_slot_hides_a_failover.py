@@ -42,7 +42,7 @@ def loses_appends():
 
     def holds(method, path):
         """The first write of one slot, and every write of the next."""
-        if method != "PUT" or "/log/" not in path or gateway.released.is_set():
+        if not is_slot_write(method, path) or gateway.released.is_set():
             return False
         with lock:
             is_first = path not in slots

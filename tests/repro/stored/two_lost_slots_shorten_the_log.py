@@ -20,7 +20,7 @@ time.sleep(2.5)
 must(query, "GET", "/v1/trees/t/counts")
 for n in range(1, 9):
     append(ingest, "t", [node(a + n, a + n - 1, ("crash", "step"))])
-slots = sorted(key for key in objects(store, "trees/") if "/log/" in key)
+slots = stored_slots(store)
 for key in slots[-8 : -7 if "--control" in sys.argv else -6]:
     call(store, "DELETE", "/rootline/" + key)
 

@@ -16,7 +16,7 @@ c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memo
 query, store = c.url("query0"), c.url("store0")
 c.stop("compact0")  # so that the slots are still the only copy
 must(query, "PUT", "/v1/trees/t?partitions=1")
-a, slots = stream(query, "t"), lambda: {key for key in objects(store, "trees/") if "/log/" in key}
+a, slots = stream(query, "t"), lambda: set(stored_slots(store))
 count = 0
 
 
@@ -40,7 +40,7 @@ kept = slots()
 write(c.url(other), 2)
 time.sleep(10)
 
-[record] = [key for key in objects(store, "trees/") if "/ends/" in key] or [None]
+[record] = [key for key in objects(store, "trees/") if is_log_end(key)] or [None]
 versions = set()
 for _ in range(40):
     versions.add(call(store, "GET", f"/rootline/{record}")[1])

@@ -16,7 +16,7 @@ c.stop("compact0")
 must(url, "PUT", "/v1/trees/t?partitions=1")
 append(url, "t", [node(stream(url, "t"), None, ("log", "saved"))])
 c.stop("ingest0")
-slot = "/rootline/" + max(key for key in objects(store, "trees/") if "/log/" in key)
+slot = "/rootline/" + max(key for key in objects(store, "trees/") if is_slot(key))
 if "--control" not in sys.argv:
     call(store, "PUT", slot, call(store, "GET", slot)[1] + b"\n")
 backup, verify = run("backup", *WHERE, "--backups", "s3://backups"), run("verify", *WHERE, "--repair")

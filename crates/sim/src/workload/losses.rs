@@ -7,7 +7,7 @@ use rootline_protocol::{NodeId, Result};
 
 use super::Stage;
 use crate::Cluster;
-use crate::layout::Object;
+use crate::layout::{Object, SlotKey};
 use crate::world::{Request, World};
 
 /// The files of the levels have an incident of their own.
@@ -72,12 +72,12 @@ async fn open_named(cluster: &Cluster) -> Result<NodeId> {
 
 /// Nothing shows the loss of a slot that the record of the log's end does not cover yet.
 fn is_unacknowledged_slot(world: &World, key: &str) -> bool {
-    let ["trees", tree, partition, "log", slot] = Vec::from_iter(key.split('/'))[..] else { return false };
-    let record = format!("trees/{tree}/ends/{partition}");
+    let Some(slot) = SlotKey::parse(key) else { return false };
+    let record = slot.log_end();
     if world.store.bucket.lock().get(&record).is_err() {
         return true;
     }
     let record = world.inspect(&record);
     let end = record.split_once("end: ").and_then(|(_, rest)| rest.split_once(',')?.0.parse().ok());
-    u64::from_str_radix(slot, 16).ok() >= Some(end.expect("the record has an end"))
+    slot.number >= end.expect("the record has an end")
 }

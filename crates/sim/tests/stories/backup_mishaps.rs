@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rootline_protocol::{Code, NodeId};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, is_copy_of_slot, original_of, partition_at};
 use rootline_sim::model::Moment;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, Mishap, Request, Verb, World};
@@ -75,7 +75,8 @@ fn a_backup_that_loses_to_another_history_leaves_the_winner_whole() {
         tree.model.lock().go_back_to(acknowledged);
         cluster.restart_all().await;
         Pen::start(&tree, 5).await;
-        let writes = hold(&world, "loser", |request| request.is_write() && is_copy_in(request, "/log/"));
+        let writes =
+            hold(&world, "loser", |request| request.is_write() && is_copy_of_slot(request.key.as_ref()));
         let win = async {
             writes.sprung().await;
             go_over_to(&tree, &original).await;
@@ -179,7 +180,7 @@ fn a_backup_mends_whichever_slot_fence_or_name_is_cut_short() {
         zigzag(&mut pens, 3).await;
         let (backup, acknowledged) = back_up(&tree).await.unwrap();
         let whole = world.store.bucket.lock().clone();
-        for key in [copies_in(&world, "/log/"), copies_in(&world, "/streams/")].concat() {
+        for key in [world.copies_of_slots(), copies_in(&world, "/streams/")].concat() {
             let parts = world.dice.pick(&[0, 1]);
             world.store.bucket.lock().damage(&key, |bytes| bytes.truncate(bytes.len() * parts / 2));
             back_up(&tree).await.unwrap();
@@ -259,7 +260,10 @@ fn a_restore_goes_on_with_the_backup_that_overtakes_it() {
     stories(0..2, |world| async move {
         let (tree, mut follower, older, newer) = two_backups(&world).await;
         set_backups(&world, &older);
-        let reads = hold(&world, "restore", |request| is_copy_in(request, "/2/log/"));
+        let reads = hold(&world, "restore", |request| {
+            let key = request.key.as_ref();
+            is_copy_of_slot(key) && original_of(key).and_then(partition_at) == Some(2)
+        });
         let overtake = async {
             reads.sprung().await;
             set_backups(&world, &newer);
@@ -370,7 +374,7 @@ fn a_backup_mends_damage_anywhere_in_a_file_that_it_still_needs() {
         let (backup, acknowledged) = back_up(&tree).await.unwrap();
         let whole = world.store.bucket.lock().clone();
         let largest_slot =
-            copies_in(&world, "/log/").into_iter().max_by_key(|key| whole.get(key).unwrap().1.len());
+            world.copies_of_slots().into_iter().max_by_key(|key| whole.get(key).unwrap().1.len());
         for key in copies_in(&world, "/data/").into_iter().step_by(20).chain(largest_slot) {
             world.store.bucket.lock().damage(&key, |bytes| *bytes.last_mut().unwrap() ^= 1);
             back_up(&tree).await.unwrap();
@@ -414,7 +418,7 @@ fn late_deletes_take_nothing_from_the_backup_of_a_copy_that_has_merged_less() {
         back_up(&tree).await.unwrap();
         assert_eq!(back_up(&tree).await.unwrap().0.files, 0);
         assert_eq!(copies_in(&world, "/data/").len(), world.stored(Object::Data).len());
-        assert_eq!(copies_in(&world, "/log/").len(), world.stored(Object::Slot).len());
+        assert_eq!(world.copies_of_slots().len(), world.stored(Object::Slot).len());
     });
 }
 

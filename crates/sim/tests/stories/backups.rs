@@ -113,7 +113,7 @@ fn a_child_is_left_out_if_its_parents_log_was_read_before_the_parent_came() {
         let slow = async {
             loop {
                 let read = hold(&world, "backup", |request| {
-                    request.reads(Object::Slot) && request.key.as_ref().contains("/1/")
+                    request.reads(Object::Slot) && request.concerns_log_of(1)
                 });
                 zigzag(&mut pens, 3).await;
                 read.release();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::PutMode;
 use rootline_engine::Settings;
 use rootline_protocol::{Code, Role};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey, is_log};
 use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, StoreFaults, Verb};
 
@@ -17,11 +17,11 @@ fn a_folder_that_takes_long_to_list_is_collected_from_a_store_that_fails_now_and
     stories(0..2, |world| async move {
         let (_cluster, tree) = scene(&world, [1, 1, 1]).await;
         Pen::start(&tree, 5).await;
-        let folder = world.stored(Object::Slot)[0].rsplit_once('/').unwrap().0.to_owned();
+        let log = SlotKey::parse(&world.stored(Object::Slot)[0]).unwrap();
         tree.cluster.pause("compact-0");
         tree.drop_tree().await;
         for slot in 1000..9000 {
-            let (key, bytes) = (format!("{folder}/{slot:016x}").into(), vec![0; 100].into());
+            let (key, bytes) = (log.at(slot).into(), vec![0; 100].into());
             world.store.bucket.lock().put(&key, bytes, &PutMode::Create, 0).unwrap();
         }
 
@@ -178,7 +178,7 @@ fn short_listings_with_writes_between_their_pages_lose_nothing() {
         // No answer rests on a listing. One past a log's end can only show a hole.
         let requests = world.store.requests_during(read_back(&tree)).await;
         for listing in requests.iter().filter(|request| request.verb == Verb::List) {
-            assert!(listing.concerns(Object::Roster) || listing.key.filename() == Some("log"), "{listing}");
+            assert!(listing.concerns(Object::Roster) || is_log(listing.key.as_ref()), "{listing}");
         }
     });
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, NodeId, Result, Role};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, partition_at};
 use rootline_sim::workload::{assert_no_garbage, assert_verified, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
 use rootline_sim::{Tree, persist};
@@ -447,8 +447,9 @@ fn an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_pa
             cluster.restart_all().await;
 
             if is_parent_lost {
-                assert!(cluster.repair("main").await.unwrap().problems[0].contains("/ends/0"));
                 let record = world.stored(Object::LogEnd).remove(0);
+                assert_eq!(partition_at(&record), Some(0));
+                assert!(cluster.repair("main").await.unwrap().problems[0].contains(&record));
                 world.store.bucket.lock().delete(&record);
                 cluster.repair("main").await.unwrap();
             }
@@ -643,7 +644,9 @@ fn an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted() {
         *tree.cluster.excuses_corrupt.lock() = true;
         assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
         let found = tree.cluster.repair("main").await.unwrap();
-        assert!(found.problems[0].contains("/ends/") && found.repairs.is_empty(), "{found:?}");
+        let names_a_record =
+            world.stored(Object::LogEnd).iter().any(|record| found.problems[0].contains(record));
+        assert!(names_a_record && found.repairs.is_empty(), "{found:?}");
         world.stored(Object::LogEnd).iter().for_each(|record| world.store.bucket.lock().delete(record));
         *tree.cluster.excuses_corrupt.lock() = false;
         Pen::start(&tree, 5).await;

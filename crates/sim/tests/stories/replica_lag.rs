@@ -30,7 +30,7 @@ fn a_repair_gives_up_no_slot_behind_a_hole_that_an_overtaken_record_hides() {
         cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
         wait(1.0).await;
 
-        let record = copy.keys().find(|key| key.ends_with("/ends/0")).unwrap().to_owned();
+        let record = copy.keys().find(|key| Object::at(key) == Some(Object::LogEnd)).unwrap().to_owned();
         let (_, later) = world.store.bucket.lock().get(&record).unwrap();
         copy.damage(&record, |bytes| *bytes = later.to_vec());
         copy.delete(&slots[slots.len() - 2]);

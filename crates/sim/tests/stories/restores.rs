@@ -8,7 +8,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{
     ChildrenQuery, Code, ExportQuery, Format, NodeId, PathQuery, Result, Role, SearchQuery,
 };
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::model::Model;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, Mishap, Verb, World};
@@ -742,7 +742,7 @@ fn a_search_for_orphans_spares_the_fence_that_has_replaced_a_stray() {
         pen.tip = tip;
         pen.write(5).await;
 
-        let folder = stray.split("/log/").next().unwrap().to_owned();
+        let folder = SlotKey::parse(&stray).unwrap().partition_folder();
         let listing = world.store.trap_all(Mishap::SlowReply, move |request| {
             request.verb == Verb::List && request.key.as_ref() == folder
         });

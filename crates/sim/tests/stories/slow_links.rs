@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Event, EventFilter, NodeId, Payloads, SearchQuery};
+use rootline_sim::layout::is_copy_of_slot;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::{Tree, persist};
 use tokio::time::sleep;
@@ -196,7 +197,7 @@ fn a_backup_whose_uploads_are_all_lost_does_not_wait_for_each_in_turn() {
         let (_, tree) = scene(&world, [1, 1, 0]).await;
         Pen::start(&tree, 5).await.write_slowly(20).await;
         let _uploads =
-            hold(&world, "backup", |request| request.is_write() && request.key.as_ref().contains("/log/"));
+            hold(&world, "backup", |request| request.is_write() && is_copy_of_slot(request.key.as_ref()));
         let outcome = tokio::time::timeout(Duration::from_secs(50), back_up(&tree)).await;
         assert!(outcome.expect("it is still waiting").unwrap_err().is_retryable());
     });

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use rootline_engine::{Environment, Node, Settings, VerifyOptions, stripe_of};
 use rootline_protocol::Role;
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, Process, World};
 use rootline_sim::{Cluster, Tree};
@@ -184,9 +184,8 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
             pen.write(1).await;
         }
         *cluster.excuses_corrupt.lock() = true;
-        let last = world.stored(Object::Slot).pop().unwrap();
-        let (folder, number) = last.rsplit_once('/').unwrap();
-        let next = format!("{folder}/{:016x}", u64::from_str_radix(number, 16).unwrap() + 1);
+        let last = SlotKey::parse(&world.stored(Object::Slot).pop().unwrap()).unwrap();
+        let next = last.at(last.number + 1);
         empty_stripe(&world, stripe_of(&next.into(), STRIPES));
         assert!(tree.append("ingest-0", pen.number(1)).await.is_err());
     });

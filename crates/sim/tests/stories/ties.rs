@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, CountsQuery, ExportQuery, Format, NodeId, Result, Role, SearchQuery};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, partition_at};
 use rootline_sim::workload::{fall_silent, read_back};
 use rootline_sim::world::{Bucket, Mishap, World};
 use rootline_sim::{Tree, persist};
@@ -26,7 +26,7 @@ fn copy_of(world: &World) -> Bucket {
 }
 
 fn is_of_the_parents(key: &str) -> bool {
-    matches!(key.split('/').collect::<Vec<_>>()[..], ["trees", _, "1", ..] | ["trees", _, "ends", "1"])
+    partition_at(key) == Some(1)
 }
 
 /// Gives the parents' partition the objects that it has in the `copy`, while no node runs.
