@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
+use rootline_macros::boxed;
 use rootline_protocol::{
     Batch, ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
 };
@@ -37,7 +38,7 @@ use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
 
 /// A cheap handle. Every call is safe to cancel, and ends by itself.
 ///
-/// Calls return boxed futures and are not generic, since an `async fn` is compiled again in each crate that awaits it.
+/// Calls are boxed and not generic, so that no other crate compiles the engine again.
 #[derive(Clone)]
 pub struct Node(Arc<Parts>);
 
@@ -54,47 +55,46 @@ struct Parts {
 
 impl Node {
     /// Checks that the store has conditional writes, and joins the cluster as the node at `url`.
-    pub fn start(
+    #[boxed]
+    pub async fn start(
         role: Role,
         url: String,
         environment: Environment,
         settings: Settings,
-    ) -> BoxFuture<'static, Result<Node>> {
-        Box::pin(async move {
-            let shares = settings.shares(role);
-            let storage = Storage::new(&environment, settings, role);
-            // guard store-probe: drop
-            storage.store.probe_conditional_writes().await?;
-            storage.witness.start().await?;
-            storage.runtime.spawn(storage.store.clone().keep_time());
-            let membership = Membership::join(storage.witness.clone(), environment.peers, role, url).await?;
-            storage.membership.get_or_init(|| Arc::downgrade(&membership));
-            let (catalog, outbox) =
-                (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
-            let node = Node(Arc::new(Parts {
-                ingest: Ingest::new(
-                    storage.clone(),
-                    membership.clone(),
-                    outbox.clone(),
-                    Budget::new(shares.appends),
-                ),
-                queries: Queries::new(&storage, &shares),
-                role,
-                compactor: Compactor::new(
-                    storage.clone(),
-                    catalog.clone(),
-                    membership.clone(),
-                    outbox.clone(),
-                    &shares,
-                ),
-                storage,
-                catalog,
-                membership,
-                outbox,
-            }));
-            node.0.storage.runtime.spawn(node.clone().keep_house());
-            Ok(node)
-        })
+    ) -> Result<Node> {
+        let shares = settings.shares(role);
+        let storage = Storage::new(&environment, settings, role);
+        // guard store-probe: drop
+        storage.store.probe_conditional_writes().await?;
+        storage.witness.start().await?;
+        storage.runtime.spawn(storage.store.clone().keep_time());
+        let membership = Membership::join(storage.witness.clone(), environment.peers, role, url).await?;
+        storage.membership.get_or_init(|| Arc::downgrade(&membership));
+        let (catalog, outbox) =
+            (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
+        let node = Node(Arc::new(Parts {
+            ingest: Ingest::new(
+                storage.clone(),
+                membership.clone(),
+                outbox.clone(),
+                Budget::new(shares.appends),
+            ),
+            queries: Queries::new(&storage, &shares),
+            role,
+            compactor: Compactor::new(
+                storage.clone(),
+                catalog.clone(),
+                membership.clone(),
+                outbox.clone(),
+                &shares,
+            ),
+            storage,
+            catalog,
+            membership,
+            outbox,
+        }));
+        node.0.storage.runtime.spawn(node.clone().keep_house());
+        Ok(node)
     }
 
     /// Begins to leave the cluster. The last ingest node keeps its partitions until [`Self::drain`].
@@ -103,22 +103,19 @@ impl Node {
     }
 
     /// Leaves the cluster. Returns once the others have had time to take this node's partitions.
-    pub fn drain(&self) -> BoxFuture<'_, ()> {
-        Box::pin(async move {
-            self.0.membership.leave().await;
-        })
+    #[boxed]
+    pub async fn drain(&self) {
+        self.0.membership.leave().await;
     }
 
     /// Ends when the node has found that it must not go on, and gives the cause. It first puts back what its
     /// last requests have taken from a restored store.
-    pub fn stopped(&self) -> BoxFuture<'_, Error> {
-        Box::pin(async move {
-            let Storage { runtime, settings, spares, .. } = &*self.0.storage;
-            let cause = runtime.stopped().await;
-            let _all_are_settled =
-                tokio::time::timeout(settings.store_deadline, spares.reserve(u64::MAX)).await;
-            cause
-        })
+    #[boxed]
+    pub async fn stopped(&self) -> Error {
+        let Storage { runtime, settings, spares, .. } = &*self.0.storage;
+        let cause = runtime.stopped().await;
+        let _all_are_settled = tokio::time::timeout(settings.store_deadline, spares.reserve(u64::MAX)).await;
+        cause
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
@@ -138,77 +135,71 @@ impl Node {
     }
 
     /// Creates a tree unless it exists. With `partitions`, it then has at least that many.
-    pub fn create_tree<'a>(&'a self, tree: &'a str, partitions: Option<u16>) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            validate_tree_name(tree)?;
-            // The same number for each ingest node, and at least two.
-            let ingest_nodes = self.0.membership.roster().count(Role::Ingest);
-            let least = usize::from(self.0.storage.settings.partitions).max(2 * ingest_nodes);
-            let default = least.next_multiple_of(ingest_nodes.max(1)).min(limits::PARTITIONS.into()) as u16;
-            lifecycle::create(&self.0.storage, tree, partitions, default).await?;
-            let (descriptor, created) = self.0.catalog.read(tree, &Trace::default()).await?;
-            // This call may have finished a drop of which no compact node has heard.
-            if let Some(created) = created.filter(|_| !descriptor.retired.is_empty()) {
-                self.0.outbox.nudge(&created, None);
-            }
-            Ok(())
-        })
+    #[boxed]
+    pub async fn create_tree(&self, tree: &str, partitions: Option<u16>) -> Result<()> {
+        validate_tree_name(tree)?;
+        // The same number for each ingest node, and at least two.
+        let ingest_nodes = self.0.membership.roster().count(Role::Ingest);
+        let least = usize::from(self.0.storage.settings.partitions).max(2 * ingest_nodes);
+        let default = least.next_multiple_of(ingest_nodes.max(1)).min(limits::PARTITIONS.into()) as u16;
+        lifecycle::create(&self.0.storage, tree, partitions, default).await?;
+        let (descriptor, created) = self.0.catalog.read(tree, &Trace::default()).await?;
+        // This call may have finished a drop of which no compact node has heard.
+        if let Some(created) = created.filter(|_| !descriptor.retired.is_empty()) {
+            self.0.outbox.nudge(&created, None);
+        }
+        Ok(())
     }
 
-    pub fn list_trees(&self) -> BoxFuture<'_, Result<Vec<String>>> {
-        Box::pin(async move { self.0.catalog.live_names().await })
+    #[boxed]
+    pub async fn list_trees(&self) -> Result<Vec<String>> {
+        self.0.catalog.live_names().await
     }
 
     /// The number that tells this tree from all others that have had its name, or have it elsewhere.
-    pub fn incarnation<'a>(&'a self, tree: &'a str) -> BoxFuture<'a, Result<u64>> {
-        Box::pin(async move { Ok(self.incarnation_and_origin(tree).await?.0) })
+    #[boxed]
+    pub async fn incarnation(&self, tree: &str) -> Result<u64> {
+        Ok(self.incarnation_and_origin(tree).await?.0)
     }
 
     /// The present incarnation, and the one that the tree was created with, which every restore keeps.
-    pub fn incarnation_and_origin<'a>(&'a self, tree: &'a str) -> BoxFuture<'a, Result<(u64, u64)>> {
-        Box::pin(async move {
-            validate_tree_name(tree)?;
-            self.0.catalog.reopen(tree, &Trace::default()).await.map(|tree| (tree.id, tree.salt))
-        })
+    #[boxed]
+    pub async fn incarnation_and_origin(&self, tree: &str) -> Result<(u64, u64)> {
+        validate_tree_name(tree)?;
+        self.0.catalog.reopen(tree, &Trace::default()).await.map(|tree| (tree.id, tree.salt))
     }
 
     /// The one that a drop has to name, if the tree's descriptor is damaged.
-    pub fn incarnation_if_damaged<'a>(&'a self, tree: &'a str) -> BoxFuture<'a, Result<Option<u64>>> {
-        Box::pin(async move {
-            validate_tree_name(tree)?;
-            incarnation_if_damaged(&self.0.storage.store, tree).await
-        })
+    #[boxed]
+    pub async fn incarnation_if_damaged(&self, tree: &str) -> Result<Option<u64>> {
+        validate_tree_name(tree)?;
+        incarnation_if_damaged(&self.0.storage.store, tree).await
     }
 
     /// Drops its records of copies too. With `only`, a tree of another incarnation is left alone, and counts as unknown.
-    pub fn drop_tree<'a>(&'a self, tree: &'a str, only: Option<u64>) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            validate_tree_name(tree)?;
-            let Parts { storage, outbox, .. } = &*self.0;
-            // A write that has failed may have landed, and no client can name that tree any more.
-            let leave_to_the_compact_node = |error: &Error| {
-                if error.is_retryable() {
-                    outbox.nudge(&Tree::new(storage.clone(), tree, &Descriptor::default()), None);
-                }
-            };
-            let dropping =
-                lifecycle::begin_drop(storage, tree, only).await.inspect_err(leave_to_the_compact_node)?;
-            self.finish_drop(tree, &dropping).await?;
-            let Some(name) = copies_tree(tree) else { return Ok(()) };
-            let finish_records = async {
-                let records: Descriptor =
-                    storage.store.load(&names::descriptor(&name), &Trace::default()).await?;
-                if records.state == State::Dropping {
-                    self.finish_drop(&name, &records).await
-                } else {
-                    Ok(())
-                }
-            };
-            if let Err(error) = finish_records.await {
-                tracing::warn!(%error, "{name} was not dropped with its tree");
+    #[boxed]
+    pub async fn drop_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
+        validate_tree_name(tree)?;
+        let Parts { storage, outbox, .. } = &*self.0;
+        // A write that has failed may have landed, and no client can name that tree any more.
+        let leave_to_the_compact_node = |error: &Error| {
+            if error.is_retryable() {
+                outbox.nudge(&Tree::new(storage.clone(), tree, &Descriptor::default()), None);
             }
-            Ok(())
-        })
+        };
+        let dropping =
+            lifecycle::begin_drop(storage, tree, only).await.inspect_err(leave_to_the_compact_node)?;
+        self.finish_drop(tree, &dropping).await?;
+        let Some(name) = copies_tree(tree) else { return Ok(()) };
+        let finish_records = async {
+            let records: Descriptor =
+                storage.store.load(&names::descriptor(&name), &Trace::default()).await?;
+            if records.state == State::Dropping { self.finish_drop(&name, &records).await } else { Ok(()) }
+        };
+        if let Err(error) = finish_records.await {
+            tracing::warn!(%error, "{name} was not dropped with its tree");
+        }
+        Ok(())
     }
 
     async fn finish_drop(&self, tree: &str, dropping: &Descriptor) -> Result<()> {
@@ -219,36 +210,29 @@ impl Node {
         catalog.read(tree, &Trace::default()).await.map(drop)
     }
 
-    pub fn open_stream<'a>(&'a self, tree: &'a str) -> BoxFuture<'a, Result<Routed<NodeId>>> {
-        Box::pin(async move {
-            let open = |tree| self.0.ingest.open_stream(tree);
-            self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), open).await
-        })
+    #[boxed]
+    pub async fn open_stream(&self, tree: &str) -> Result<Routed<NodeId>> {
+        let open = |tree| self.0.ingest.open_stream(tree);
+        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), open).await
     }
 
     /// Every call with this `name`, which is spelled like a tree's, gets the same stream.
-    pub fn open_named_stream<'a>(
-        &'a self,
-        tree: &'a str,
-        name: &'a str,
-    ) -> BoxFuture<'a, Result<Routed<NodeId>>> {
-        Box::pin(async move {
-            validate_tree_name(name).map_err(|error| error.at("name"))?;
-            let open = |tree| self.0.ingest.open_named(tree, name);
-            // guard fresh-stream-names: `Freshness::All` -> `Freshness::Refusals`
-            self.0.catalog.with_tree(tree, Freshness::All, &Trace::default(), open).await
-        })
+    #[boxed]
+    pub async fn open_named_stream(&self, tree: &str, name: &str) -> Result<Routed<NodeId>> {
+        validate_tree_name(name).map_err(|error| error.at("name"))?;
+        let open = |tree| self.0.ingest.open_named(tree, name);
+        // guard fresh-stream-names: `Freshness::All` -> `Freshness::Refusals`
+        self.0.catalog.with_tree(tree, Freshness::All, &Trace::default(), open).await
     }
 
     /// Success means that the batch is durable.
-    pub fn append<'a>(&'a self, tree: &'a str, batch: Batch) -> BoxFuture<'a, Result<Routed<()>>> {
-        Box::pin(async move {
-            debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");
-            self.command(tree, Command::Append(Arc::new(batch))).await.map(|routed| Routed {
-                value: (),
-                owner: routed.owner,
-                tree: routed.tree,
-            })
+    #[boxed]
+    pub async fn append(&self, tree: &str, batch: Batch) -> Result<Routed<()>> {
+        debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");
+        self.command(tree, Command::Append(Arc::new(batch))).await.map(|routed| Routed {
+            value: (),
+            owner: routed.owner,
+            tree: routed.tree,
         })
     }
 
@@ -260,172 +244,127 @@ impl Node {
     }
 
     /// Ends a stream for good, and returns the id after its last saved node.
-    pub fn seal<'a>(&'a self, tree: &'a str, first_id: NodeId) -> BoxFuture<'a, Result<NodeId>> {
-        Box::pin(async move { Ok(self.command(tree, Command::Seal { first_id }).await?.value) })
+    #[boxed]
+    pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
+        Ok(self.command(tree, Command::Seal { first_id }).await?.value)
     }
 
-    pub fn path<'a>(
-        &'a self,
-        tree: &'a str,
+    #[boxed]
+    pub async fn path(
+        &self,
+        tree: &str,
         leaf: NodeId,
         query: PathQuery,
         format: Format,
-    ) -> BoxFuture<'a, Result<PathReply>> {
-        Box::pin(async move {
-            let trace = Trace::default();
-            self.query(tree, Freshness::Refusals, &trace, |tree| {
-                path::path(&self.0.queries, tree, leaf, &query, format, &trace)
-            })
-            .await
+    ) -> Result<PathReply> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::Refusals, &trace, |tree| {
+            path::path(&self.0.queries, tree, leaf, &query, format, &trace)
         })
+        .await
     }
 
     /// Folds a path's rows in order, without holding them all.
-    pub fn fold_path<'a>(
-        &'a self,
-        tree: &'a str,
+    #[boxed]
+    pub async fn fold_path(
+        &self,
+        tree: &str,
         leaf: NodeId,
         query: PathQuery,
-        start: path::StartFold<'a>,
-    ) -> BoxFuture<'a, Result<Box<dyn Fold>>> {
-        Box::pin(async move {
-            let trace = Trace::default();
-            self.query(tree, Freshness::Refusals, &trace, |tree| {
-                path::fold(&self.0.queries, tree, leaf, &query, start, &trace)
-            })
+        start: path::StartFold<'_>,
+    ) -> Result<Box<dyn Fold>> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::Refusals, &trace, |tree| {
+            path::fold(&self.0.queries, tree, leaf, &query, start, &trace)
+        })
+        .await
+    }
+
+    #[boxed]
+    pub async fn common_ancestor(&self, tree: &str, ids: &[NodeId]) -> Result<Option<CommonAncestor>> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::Refusals, &trace, |tree| {
+            ancestor::common_ancestor(&self.0.queries, tree, ids, &trace)
+        })
+        .await
+    }
+
+    #[boxed]
+    pub async fn find_key(&self, tree: &str, key: &str) -> Result<Vec<NodeId>> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::All, &trace, |tree| keys::find_key(&self.0.queries, tree, key, &trace))
             .await
-        })
     }
 
-    pub fn common_ancestor<'a>(
-        &'a self,
-        tree: &'a str,
-        ids: &'a [NodeId],
-    ) -> BoxFuture<'a, Result<Option<CommonAncestor>>> {
-        Box::pin(async move {
-            let trace = Trace::default();
-            self.query(tree, Freshness::Refusals, &trace, |tree| {
-                ancestor::common_ancestor(&self.0.queries, tree, ids, &trace)
-            })
+    #[boxed]
+    pub async fn search(&self, tree: &str, query: SearchQuery) -> Result<SearchPage> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::All, &trace, |tree| across::search(&self.0.queries, tree, &query, &trace))
             .await
-        })
     }
 
-    pub fn find_key<'a>(&'a self, tree: &'a str, key: &'a str) -> BoxFuture<'a, Result<Vec<NodeId>>> {
-        Box::pin(async move {
-            let trace = Trace::default();
-            self.query(tree, Freshness::All, &trace, |tree| {
-                keys::find_key(&self.0.queries, tree, key, &trace)
-            })
-            .await
-        })
+    #[boxed]
+    pub async fn children(&self, tree: &str, parent: NodeId, query: ChildrenQuery) -> Result<SearchPage> {
+        let ask = |tree| across::children(&self.0.queries, tree, parent, &query);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
-    pub fn search<'a>(&'a self, tree: &'a str, query: SearchQuery) -> BoxFuture<'a, Result<SearchPage>> {
-        Box::pin(async move {
-            let trace = Trace::default();
-            self.query(tree, Freshness::All, &trace, |tree| {
-                across::search(&self.0.queries, tree, &query, &trace)
-            })
-            .await
-        })
+    #[boxed]
+    pub async fn counts(&self, tree: &str, query: CountsQuery) -> Result<Counts> {
+        let ask = |tree| across::counts(&self.0.queries, tree, &query);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
-    pub fn children<'a>(
-        &'a self,
-        tree: &'a str,
-        parent: NodeId,
-        query: ChildrenQuery,
-    ) -> BoxFuture<'a, Result<SearchPage>> {
-        Box::pin(async move {
-            let ask = |tree| across::children(&self.0.queries, tree, parent, &query);
-            self.query(tree, Freshness::All, &Trace::default(), ask).await
-        })
-    }
-
-    pub fn counts<'a>(&'a self, tree: &'a str, query: CountsQuery) -> BoxFuture<'a, Result<Counts>> {
-        Box::pin(async move {
-            let ask = |tree| across::counts(&self.0.queries, tree, &query);
-            self.query(tree, Freshness::All, &Trace::default(), ask).await
-        })
-    }
-
-    pub fn outcomes<'a>(
-        &'a self,
-        tree: &'a str,
-        leaf: NodeId,
-        query: OutcomesQuery,
-    ) -> BoxFuture<'a, Result<Outcomes>> {
-        Box::pin(async move {
-            let ask = |tree| across::outcomes(&self.0.queries, tree, leaf, &query);
-            self.query(tree, Freshness::All, &Trace::default(), ask).await
-        })
+    #[boxed]
+    pub async fn outcomes(&self, tree: &str, leaf: NodeId, query: OutcomesQuery) -> Result<Outcomes> {
+        let ask = |tree| across::outcomes(&self.0.queries, tree, leaf, &query);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
     /// The union of paths, as the chunks of a reply in JSON or Arrow.
-    pub fn paths<'a>(
-        &'a self,
-        tree: &'a str,
-        query: PathsQuery,
-        format: Format,
-    ) -> BoxFuture<'a, Result<Chunks>> {
-        Box::pin(async move {
-            let ask = |tree| across::union(&self.0.queries, tree, &query, format);
-            self.query(tree, Freshness::All, &Trace::default(), ask).await
-        })
+    #[boxed]
+    pub async fn paths(&self, tree: &str, query: PathsQuery, format: Format) -> Result<Chunks> {
+        let ask = |tree| across::union(&self.0.queries, tree, &query, format);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
-    pub fn export_plan<'a>(
-        &'a self,
-        tree: &'a str,
-        under: Option<NodeId>,
-    ) -> BoxFuture<'a, Result<ExportPlan>> {
-        Box::pin(async move {
-            let ask = |tree| across::export_plan(&self.0.queries, tree, under);
-            self.query(tree, Freshness::All, &Trace::default(), ask).await
-        })
+    #[boxed]
+    pub async fn export_plan(&self, tree: &str, under: Option<NodeId>) -> Result<ExportPlan> {
+        let ask = |tree| across::export_plan(&self.0.queries, tree, under);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
-    pub fn export<'a>(
-        &'a self,
-        tree: &'a str,
-        query: ExportQuery,
-        format: Format,
-    ) -> BoxFuture<'a, Result<Chunks>> {
-        Box::pin(async move {
-            let ask = |tree| across::export(&self.0.queries, tree, &query, format);
-            self.query(tree, Freshness::All, &Trace::default(), ask).await
-        })
+    #[boxed]
+    pub async fn export(&self, tree: &str, query: ExportQuery, format: Format) -> Result<Chunks> {
+        let ask = |tree| across::export(&self.0.queries, tree, &query, format);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
     /// Each of `kinds` that the tree has never seen, with the nearest ones that it has.
-    pub fn unknown_kinds<'a>(
-        &'a self,
-        tree: &'a str,
-        kinds: &'a BTreeSet<String>,
-    ) -> BoxFuture<'a, Result<BTreeMap<String, Vec<String>>>> {
-        Box::pin(async move {
-            let trace = Trace::default();
-            self.query(tree, Freshness::All, &trace, |tree| {
-                kinds::unknown_kinds(&self.0.queries, tree, kinds, &trace)
-            })
+    #[boxed]
+    pub async fn unknown_kinds(
+        &self,
+        tree: &str,
+        kinds: &BTreeSet<String>,
+    ) -> Result<BTreeMap<String, Vec<String>>> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::All, &trace, |tree| {
+            kinds::unknown_kinds(&self.0.queries, tree, kinds, &trace)
+        })
+        .await
+    }
+
+    #[boxed]
+    pub async fn describe_tree(&self, tree: &str) -> Result<TreeDescription> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::All, &trace, |tree| describe::describe(&self.0.queries, tree, &trace))
             .await
-        })
     }
 
-    pub fn describe_tree<'a>(&'a self, tree: &'a str) -> BoxFuture<'a, Result<TreeDescription>> {
-        Box::pin(async move {
-            let trace = Trace::default();
-            self.query(tree, Freshness::All, &trace, |tree| describe::describe(&self.0.queries, tree, &trace))
-                .await
-        })
-    }
-
-    pub fn tree_status<'a>(&'a self, tree: &'a str) -> BoxFuture<'a, Result<TreeStatus>> {
-        Box::pin(async move {
-            let (trace, roster) = (Trace::default(), self.0.membership.roster());
-            self.query(tree, Freshness::All, &trace, |tree| describe::status(tree, &roster, &trace)).await
-        })
+    #[boxed]
+    pub async fn tree_status(&self, tree: &str) -> Result<TreeStatus> {
+        let (trace, roster) = (Trace::default(), self.0.membership.roster());
+        self.query(tree, Freshness::All, &trace, |tree| describe::status(tree, &roster, &trace)).await
     }
 
     /// What a call must carry to the member that serves at `url`, if it does not go through [`crate::Peers`].
@@ -434,31 +373,28 @@ impl Node {
     }
 
     /// Refuses a call that is meant for another node, or comes from another cluster.
-    pub fn admit(&self, address: Address) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async move { self.0.membership.admit(address).await })
+    #[boxed]
+    pub async fn admit(&self, address: Address) -> Result<()> {
+        self.0.membership.admit(address).await
     }
 
     /// Answers what another node sent through [`crate::Peers::call`].
-    pub fn answer_peer(&self, request: Bytes) -> BoxFuture<'_, Bytes> {
-        Box::pin(async move { self.answer_peer_in_turn(request, Box::pin(async { Ok(()) })).await })
+    #[boxed]
+    pub async fn answer_peer(&self, request: Bytes) -> Bytes {
+        self.answer_peer_in_turn(request, Box::pin(async { Ok(()) })).await
     }
 
     /// The same, where a forwarded command must wait for its `turn` as a client's does.
-    pub fn answer_peer_in_turn<'a>(
-        &'a self,
-        request: Bytes,
-        turn: BoxFuture<'a, Result<()>>,
-    ) -> BoxFuture<'a, Bytes> {
-        Box::pin(async move {
-            let reply = match Call::decode(&request) {
-                Some(call) => {
-                    drop(request);
-                    self.answer(call, turn).await
-                }
-                None => Err(Error::unavailable("a node sent a request that this version cannot read")),
-            };
-            reply.unwrap_or_else(Reply::Failed).encode()
-        })
+    #[boxed]
+    pub async fn answer_peer_in_turn(&self, request: Bytes, turn: BoxFuture<'_, Result<()>>) -> Bytes {
+        let reply = match Call::decode(&request) {
+            Some(call) => {
+                drop(request);
+                self.answer(call, turn).await
+            }
+            None => Err(Error::unavailable("a node sent a request that this version cannot read")),
+        };
+        reply.unwrap_or_else(Reply::Failed).encode()
     }
 
     async fn answer(

@@ -4,9 +4,9 @@ use std::io::Write;
 
 use std::time::{Duration, SystemTime};
 
-use futures::future::BoxFuture;
 use reqwest::Url;
 use rootline_engine::{Copied, Records, back_up_with_records, restore_with_records};
+use rootline_macros::boxed;
 use rootline_protocol::copies_tree;
 
 use crate::StoreArgs;
@@ -47,25 +47,23 @@ impl BackupArgs {
     }
 }
 
-pub fn run_backup(args: BackupArgs) -> BoxFuture<'static, anyhow::Result<()>> {
-    Box::pin(async move {
-        let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
-        match back_up_with_records(environment, backups, &args.tree).await {
-            Ok((copied, records)) => report_both("backed up", &args.tree, Some(copied), records),
-            Err(failure) => Err(args.backups().explain(failure).await),
-        }
-    })
+#[boxed]
+pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
+    let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
+    match back_up_with_records(environment, backups, &args.tree).await {
+        Ok((copied, records)) => report_both("backed up", &args.tree, Some(copied), records),
+        Err(failure) => Err(args.backups().explain(failure).await),
+    }
 }
 
-pub fn run_restore(args: BackupArgs) -> BoxFuture<'static, anyhow::Result<()>> {
-    Box::pin(async move {
-        let backups = args.backups().open().await?;
-        args.store.claim().await?;
-        match restore_with_records(args.store.environment().await?, backups, &args.tree).await {
-            Ok((copied, records)) => report_both("restored", &args.tree, copied, records),
-            Err(failure) => Err(args.store.explain(failure).await),
-        }
-    })
+#[boxed]
+pub async fn run_restore(args: BackupArgs) -> anyhow::Result<()> {
+    let backups = args.backups().open().await?;
+    args.store.claim().await?;
+    match restore_with_records(args.store.environment().await?, backups, &args.tree).await {
+        Ok((copied, records)) => report_both("restored", &args.tree, copied, records),
+        Err(failure) => Err(args.store.explain(failure).await),
+    }
 }
 
 fn report_both(done: &str, tree: &str, copied: Option<Copied>, records: Records) -> anyhow::Result<()> {

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use futures::future::BoxFuture;
 use reqwest::Url;
 use rootline_engine::Settings;
+use rootline_macros::boxed;
 use rootline_protocol::Role;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
@@ -79,54 +79,52 @@ pub struct Args {
     logs: LogArgs,
 }
 
-pub fn run(args: Args) -> BoxFuture<'static, anyhow::Result<()>> {
-    Box::pin(async move {
-        args.logs.install()?;
-        panics::install_hook();
-        // A log file that reaches `ulimit -f` then fails its writes, where the signal would end the process.
-        let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let mut stop_signal = async || {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-            }
-        };
+#[boxed]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    args.logs.install()?;
+    panics::install_hook();
+    // A log file that reaches `ulimit -f` then fails its writes, where the signal would end the process.
+    let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut stop_signal = async || {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    };
 
-        let config = args.config()?;
-        let stores = args.store.connect(config.limits.store_reads)?;
-        let overhead = if args.role == Role::Ingest { INGEST_OVERHEAD.min(config.memory / 4) } else { 0 };
-        let for_the_engine = config.memory - overhead;
-        let settings = Settings {
-            one_write_a_second: args.store.limits_rewrites(),
-            commit_interval: Duration::from_millis(args.commit_interval),
-            replica_lag: Duration::from_secs(args.replica_lag),
-            ..Settings::for_memory(for_the_engine)
-        };
-        let server = Server::listen(config)?;
-        server.follow_tokens(args.tokens);
-        // For scripts that asked for port 0.
-        output::print(format!("listening on {}", server.url()));
-        tokio::select! {
-            started = server.start(stores, settings) => started?,
-            () = stop_signal() => return Ok(()),
-        }
+    let config = args.config()?;
+    let stores = args.store.connect(config.limits.store_reads)?;
+    let overhead = if args.role == Role::Ingest { INGEST_OVERHEAD.min(config.memory / 4) } else { 0 };
+    let for_the_engine = config.memory - overhead;
+    let settings = Settings {
+        one_write_a_second: args.store.limits_rewrites(),
+        commit_interval: Duration::from_millis(args.commit_interval),
+        replica_lag: Duration::from_secs(args.replica_lag),
+        ..Settings::for_memory(for_the_engine)
+    };
+    let server = Server::listen(config)?;
+    server.follow_tokens(args.tokens);
+    // For scripts that asked for port 0.
+    output::print(format!("listening on {}", server.url()));
+    tokio::select! {
+        started = server.start(stores, settings) => started?,
+        () = stop_signal() => return Ok(()),
+    }
 
-        tokio::select! {
-            // No drain: whatever the node still answered could be wrong.
-            cause = server.stopped() => return Err(cause).context("this node must not go on"),
-            () = stop_signal() => {}
+    tokio::select! {
+        // No drain: whatever the node still answered could be wrong.
+        cause = server.stopped() => return Err(cause).context("this node must not go on"),
+        () = stop_signal() => {}
+    }
+    tokio::select! {
+        drained = server.shut_down() => {
+            drained.context("this node must not go on")?;
+            tracing::info!("stopped");
         }
-        tokio::select! {
-            drained = server.shut_down() => {
-                drained.context("this node must not go on")?;
-                tracing::info!("stopped");
-            }
-            () = stop_signal() => {}
-        }
-        Ok(())
-    })
+        () = stop_signal() => {}
+    }
+    Ok(())
 }
 
 impl Args {

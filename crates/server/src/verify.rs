@@ -3,8 +3,8 @@
 use std::io::Write;
 
 use anyhow::ensure;
-use futures::future::BoxFuture;
 use rootline_engine::{Verification, VerifyOptions};
+use rootline_macros::boxed;
 use rootline_protocol::validate_tree_name;
 
 use crate::StoreArgs;
@@ -26,29 +26,26 @@ pub struct VerifyArgs {
     pub store: StoreArgs,
 }
 
-pub fn run_verify(
-    VerifyArgs { tree, repair, levels_only, store }: VerifyArgs,
-) -> BoxFuture<'static, anyhow::Result<()>> {
-    Box::pin(async move {
-        validate_tree_name(&tree)?;
-        let options = VerifyOptions { repair, levels_only, ..VerifyOptions::default() };
-        let found = rootline_engine::verify(store.environment().await?, &tree, options).await?;
-        // A closed pipe must not hide the exit code.
-        let printed = std::io::stdout().write_all(report(&tree, &found, levels_only).as_bytes());
-        let advice =
-            if repair { "the repair did not succeed; run it again" } else { "run this again with --repair" };
-        let remedy = match found.mendable.len() {
-            0 => "restore the objects named above from a backup".to_owned(),
-            all if all == found.problems.len() => advice.to_owned(),
-            _ => format!("{advice}, and restore the objects that are still named then from a backup"),
-        };
-        ensure!(found.problems.is_empty(), "{tree} is damaged; {remedy}");
-        ensure!(
-            found.level_problems.is_empty(),
-            "the levels of {tree} are damaged, which slows queries but changes no answer; {advice}"
-        );
-        Ok(printed?)
-    })
+#[boxed]
+pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyArgs) -> anyhow::Result<()> {
+    validate_tree_name(&tree)?;
+    let options = VerifyOptions { repair, levels_only, ..VerifyOptions::default() };
+    let found = rootline_engine::verify(store.environment().await?, &tree, options).await?;
+    // A closed pipe must not hide the exit code.
+    let printed = std::io::stdout().write_all(report(&tree, &found, levels_only).as_bytes());
+    let advice =
+        if repair { "the repair did not succeed; run it again" } else { "run this again with --repair" };
+    let remedy = match found.mendable.len() {
+        0 => "restore the objects named above from a backup".to_owned(),
+        all if all == found.problems.len() => advice.to_owned(),
+        _ => format!("{advice}, and restore the objects that are still named then from a backup"),
+    };
+    ensure!(found.problems.is_empty(), "{tree} is damaged; {remedy}");
+    ensure!(
+        found.level_problems.is_empty(),
+        "the levels of {tree} are damaged, which slows queries but changes no answer; {advice}"
+    );
+    Ok(printed?)
 }
 
 fn report(tree: &str, found: &Verification, levels_only: bool) -> String {

@@ -8,9 +8,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, copies_target, copies_tree};
 use tokio::time::sleep;
 
@@ -38,30 +38,29 @@ pub enum Records {
     Kept,
 }
 
-pub fn back_up_with_records(
+#[boxed]
+pub async fn back_up_with_records(
     environment: Environment,
     backups: Arc<dyn ObjectStore>,
     tree: &str,
-) -> BoxFuture<'_, Result<(Copied, Records)>> {
-    Box::pin(async move {
-        let ([_, backup], mut pauses) = (storages(&environment, backups.clone(), tree)?, PAUSES);
-        let last_snapshot =
-            async || Image::load(&backup).await.map(|(_, image)| image.map(|image| image.record(0)));
-        let at_first = last_snapshot().await?;
-        for tries in 1..=MOST_TRIES {
-            match back_up_both(&environment, backups.clone(), tree).await {
-                Err(error) if error.message.ends_with(&overtaken().message) => {}
-                // The other run has committed the records of its own history.
-                Err(error) if error.code == Code::Conflict && tries > 1 => break,
-                done => return done,
-            }
-            sleep(pauses.pause(&backup.runtime)).await;
-            if last_snapshot().await? != at_first {
-                break;
-            }
+) -> Result<(Copied, Records)> {
+    let ([_, backup], mut pauses) = (storages(&environment, backups.clone(), tree)?, PAUSES);
+    let last_snapshot =
+        async || Image::load(&backup).await.map(|(_, image)| image.map(|image| image.record(0)));
+    let at_first = last_snapshot().await?;
+    for tries in 1..=MOST_TRIES {
+        match back_up_both(&environment, backups.clone(), tree).await {
+            Err(error) if error.message.ends_with(&overtaken().message) => {}
+            // The other run has committed the records of its own history.
+            Err(error) if error.code == Code::Conflict && tries > 1 => break,
+            done => return done,
         }
-        Err(overtaken())
-    })
+        sleep(pauses.pause(&backup.runtime)).await;
+        if last_snapshot().await? != at_first {
+            break;
+        }
+    }
+    Err(overtaken())
 }
 
 async fn back_up_both(
@@ -90,25 +89,24 @@ async fn back_up_both(
 }
 
 /// Given the records' own name, it restores no tree.
-pub fn restore_with_records(
+#[boxed]
+pub async fn restore_with_records(
     environment: Environment,
     backups: Arc<dyn ObjectStore>,
     tree: &str,
-) -> BoxFuture<'_, Result<(Option<Copied>, Records)>> {
-    Box::pin(async move {
-        if let Some(target) = copies_target(tree) {
-            let records = restore_records(&environment, &backups, target).await?;
-            return if records == Records::None { Err(no_backup(tree)) } else { Ok((None, records)) };
-        }
-        let records = Mutex::new(Records::None);
-        let put_back = || async {
-            let done = restore_records(&environment, &backups, tree).await?;
-            *records.lock() = done;
-            Ok(())
-        };
-        let copied = restore_after(&environment, backups.clone(), tree, put_back).await?;
-        Ok((Some(copied), records.into_inner()))
-    })
+) -> Result<(Option<Copied>, Records)> {
+    if let Some(target) = copies_target(tree) {
+        let records = restore_records(&environment, &backups, target).await?;
+        return if records == Records::None { Err(no_backup(tree)) } else { Ok((None, records)) };
+    }
+    let records = Mutex::new(Records::None);
+    let put_back = || async {
+        let done = restore_records(&environment, &backups, tree).await?;
+        *records.lock() = done;
+        Ok(())
+    };
+    let copied = restore_after(&environment, backups.clone(), tree, put_back).await?;
+    Ok((Some(copied), records.into_inner()))
 }
 
 async fn restore_records(

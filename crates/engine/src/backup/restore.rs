@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectStore;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep_until};
 
@@ -30,12 +30,9 @@ use crate::format::watermark::Watermark;
 use crate::jobs::nudge_from_outside;
 use crate::lsm::{Storage, View};
 
-pub fn restore(
-    environment: Environment,
-    backups: Arc<dyn ObjectStore>,
-    name: &str,
-) -> BoxFuture<'_, Result<Copied>> {
-    Box::pin(async move { restore_after(&environment, backups, name, || ready(Ok(()))).await })
+#[boxed]
+pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, name: &str) -> Result<Copied> {
+    restore_after(&environment, backups, name, || ready(Ok(()))).await
 }
 
 /// Awaits `prepare` once a snapshot's files are in place, and before the tree appears.

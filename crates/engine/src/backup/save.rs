@@ -3,10 +3,10 @@
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use futures::future::ready;
 use itertools::Itertools;
 use object_store::ObjectStore;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
 use super::copier::{Copier, Destination, Origin};
@@ -27,12 +27,9 @@ use crate::format::soundness::if_sound;
 use crate::lsm::Storage;
 
 /// The backup then holds every append that was acknowledged before the call.
-pub fn back_up(
-    environment: Environment,
-    backups: Arc<dyn ObjectStore>,
-    tree: &str,
-) -> BoxFuture<'_, Result<Copied>> {
-    Box::pin(async move { stage(&environment, backups, tree).await?.commit().await })
+#[boxed]
+pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Copied> {
+    stage(&environment, backups, tree).await?.commit().await
 }
 
 pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Staged> {

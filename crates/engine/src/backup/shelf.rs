@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -104,6 +105,7 @@ impl Shelf {
         }
     }
 
+    #[boxed]
     async fn place(&self, path: &Path, bytes: &Bytes, damage: Damage) -> Result<Placed> {
         let store = &self.storage.store;
         for clashes in 0..MOST_CLASHES {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{BoxFuture, Shared};
 use rootline_protocol::{Error, Result};
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;
@@ -43,6 +43,23 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
     {
         // guard merged-reads: add `if std::any::type_name::<K>().contains("FileKey") ||
         //   std::any::type_name::<K>().contains("Stored") { return work(trace.clone()).await; }`
+        let mut work = Some(work);
+        let mut start = |trace| work.take().expect("a flight starts once")(trace).boxed();
+        let landing = self.join(runtime, key, trace, &mut start);
+        let (result, rounds) =
+            landing.await.map_err(|_| Error::unavailable("a shared read was abandoned"))?;
+        trace.add_rounds(rounds);
+        result
+    }
+
+    /// Not generic in the work, so that it is compiled once for each kind of flight.
+    fn join(
+        &self,
+        runtime: &Runtime,
+        key: K,
+        trace: &Trace,
+        work: &mut dyn FnMut(Trace) -> BoxFuture<'static, Outcome<V>>,
+    ) -> Landing<V> {
         let (sender, receiver) = oneshot::channel();
         let mut first = false;
         let landing = (self.running.lock().entry(key.clone()))
@@ -53,7 +70,7 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
             .clone();
         if first {
             let (running, strand) = (self.running.clone(), trace.shared());
-            let work = containment::inherited(work(strand.clone())).boxed();
+            let work = containment::inherited(work(strand.clone()));
             runtime.spawn(async move {
                 let result = std::panic::AssertUnwindSafe(work).catch_unwind().await;
                 // guard race-in-flights (races): `running.lock().remove(&key); result.map(|result|
@@ -64,10 +81,7 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
                 result.map(|result| sender.send((result, strand.rounds())).is_ok())
             });
         }
-        let (result, rounds) =
-            landing.await.map_err(|_| Error::unavailable("a shared read was abandoned"))?;
-        trace.add_rounds(rounds);
-        result
+        landing
     }
 }
 

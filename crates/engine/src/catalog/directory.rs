@@ -10,6 +10,7 @@ use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
@@ -103,6 +104,7 @@ impl Catalog {
     }
 
     /// The tree as of a few seconds ago at most.
+    #[boxed]
     pub async fn open(self: &Arc<Self>, name: &str, trace: &Trace) -> Result<Arc<Tree>> {
         self.storage.runtime.unless_stopped()?;
         if let Some(tree) = self.cached(name) {
@@ -127,6 +129,7 @@ impl Catalog {
     }
 
     /// Reads the descriptor, and gives the tree if it is live.
+    #[boxed]
     pub async fn read(&self, name: &str, trace: &Trace) -> Result<(Descriptor, Option<Arc<Tree>>)> {
         let (Storage { store, witness, .. }, path) = (&*self.storage, names::descriptor(name));
         let (began, seen) = (Instant::now(), self.open.lock().get(name).map_or(0, |opened| opened.version));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::Result;
 use tokio::time::Instant;
 
@@ -38,6 +39,7 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
     }
 
     /// Waits for a read only if the version at hand is stale.
+    #[boxed]
     pub async fn recent(self: &Arc<Self>, trace: &Trace) -> Result<Arc<T>> {
         if self.is_stale() {
             self.load(trace).await?;

@@ -22,6 +22,7 @@ use std::time::Duration;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +89,7 @@ struct Commit {
 }
 
 impl Tree {
+    #[boxed]
     pub async fn snapshot(&self, trace: &Trace) -> Result<Snapshot> {
         let (known, views) = loop {
             let partitions = (0..self.partition_count()).map(|number| self.partition(number)).collect_vec();
@@ -137,6 +139,7 @@ impl Tree {
     }
 
     /// Whether the logs have this `history` up to these `ends`. A lost fence that leaves it in doubt is an error.
+    #[boxed]
     pub async fn has_history(&self, ends: Vec<(u16, u64)>, history: History, trace: &Trace) -> Result<bool> {
         if self.history(ends.clone(), trace).await? == Some(history) {
             return Ok(true);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use rustc_hash::FxHashMap;
 
@@ -21,6 +22,7 @@ const LOOKUPS_IN_FLIGHT: usize = 128;
 
 impl Tree {
     /// Succeeds unless a node of these `views` that is in the `cut` lacks its parent.
+    #[boxed]
     pub async fn check_ties(&self, views: &[Arc<View>], cut: &Cut, trace: &Trace) -> Result<()> {
         let ends: FxHashMap<_, _> = views.iter().map(|view| (view.epoch().id, view.end())).collect();
         let holds = |tie: &Tie| tie.epoch != 0 && ends.get(&tie.epoch).is_some_and(|&end| tie.slot < end);

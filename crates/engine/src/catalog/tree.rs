@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
+use rootline_macros::boxed;
 use rootline_protocol::{Error, NodeId, Result, Role};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
@@ -178,6 +179,7 @@ impl Tree {
         if doubt.is_dropped { Err(unknown_tree(&self.name)) } else { Ok(()) }
     }
 
+    #[boxed]
     async fn reread(&self, trace: &Trace) -> Result<bool> {
         let (store, name) = (self.storage.store.clone(), self.name.clone());
         let read = |trace| async move { Ok(Arc::new(load_descriptor(&store, &name, &trace).await?)) };
@@ -220,6 +222,7 @@ impl Tree {
     }
 
     /// The partition that would hold `id`. `None` proves that the tree had no such node when the call began.
+    #[boxed]
     pub async fn find_partition(&self, id: NodeId, trace: &Trace) -> Result<Option<Arc<Partition>>> {
         // guard freshness-of-banks: `self.known_partition_of(id).is_none()` -> `false`
         if self.known_partition_of(id).is_none() && !self.reread(trace).await? {

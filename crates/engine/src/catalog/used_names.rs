@@ -6,6 +6,7 @@
 
 use futures::TryFutureExt;
 use futures::future::try_join;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
 use crate::base::Trace;
@@ -65,6 +66,7 @@ pub async fn noted_incarnation(store: &Store, name: &str) -> Result<Option<u64>>
     Ok(Some(store.hold::<Count>(&names::used_name(name)).await?.record.count).filter(|&id| id > 1))
 }
 
+#[boxed]
 pub async fn load_descriptor(store: &Store, name: &str, trace: &Trace) -> Result<Descriptor> {
     let (path, used) = (names::descriptor(name), names::used_name(name));
     let descriptor: Descriptor = store.load(&path, trace).await?;

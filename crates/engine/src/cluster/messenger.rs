@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::select_ok;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -86,6 +87,7 @@ impl Messenger {
     }
 
     /// One attempt. It ends early if it turns out to have gone the wrong way.
+    #[boxed]
     pub async fn ask(&self, member: &Member, request: Request, patience: Duration) -> Result<Reply> {
         let urgency =
             if matches!(request, Request::Command { .. }) { Urgency::Forwarded } else { Urgency::Usual };
@@ -159,6 +161,7 @@ impl Messenger {
         Call { address: Address { from: self.0.me.id, to }, request }.encode()
     }
 
+    #[boxed]
     async fn send(
         &self,
         way: &Way,

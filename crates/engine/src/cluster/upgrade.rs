@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use futures::future::join_all;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -72,48 +72,42 @@ pub(super) async fn ask_old_owner(
 }
 
 /// For a node that is about to start in `role`.
-pub fn wait_for_old_query_nodes<'a>(
-    environment: &'a Environment,
-    settings: &'a Settings,
+#[boxed]
+pub async fn wait_for_old_query_nodes(
+    environment: &Environment,
+    settings: &Settings,
     role: Role,
-) -> BoxFuture<'a, Result<()>> {
-    Box::pin(async move {
-        if role == Role::Query {
+) -> Result<()> {
+    if role == Role::Query {
+        return Ok(());
+    }
+    let store =
+        Store::new(environment.store.clone(), environment.stripes, Runtime::new(environment), settings, role);
+    let (peers, first, began) = (&*environment.peers, store.load_roster().await?, Instant::now());
+    let members = first.seats.iter().map(|seat| seat.member.clone());
+    let (mut old, mut use_this_store) =
+        (Vec::from_iter(members.filter(|member| member.role == Role::Query)), false);
+    loop {
+        old = those_that_agree(peers, &old, PROBE).await;
+        let Some(node) = old.first().filter(|_| use_this_store || began.elapsed() < SIGN_OF_LIFE) else {
             return Ok(());
-        }
-        let store = Store::new(
-            environment.store.clone(),
-            environment.stripes,
-            Runtime::new(environment),
-            settings,
-            role,
+        };
+        tracing::warn!(
+            url = node.url,
+            "waiting for a query node of an older release to be replaced or stopped"
         );
-        let (peers, first, began) = (&*environment.peers, store.load_roster().await?, Instant::now());
-        let members = first.seats.iter().map(|seat| seat.member.clone());
-        let (mut old, mut use_this_store) =
-            (Vec::from_iter(members.filter(|member| member.role == Role::Query)), false);
-        loop {
-            old = those_that_agree(peers, &old, PROBE).await;
-            let Some(node) = old.first().filter(|_| use_this_store || began.elapsed() < SIGN_OF_LIFE) else {
-                return Ok(());
-            };
-            tracing::warn!(
-                url = node.url,
-                "waiting for a query node of an older release to be replaced or stopped"
-            );
-            sleep(RENEWAL).await;
-            // The roster of a copy names the original's nodes too, but none of them writes it or follows it.
-            if !use_this_store
-                && let Ok(roster) = store.load_roster().await
-                && let Some(coordinator) = roster.coordinator().filter(|_| roster.version > first.version)
-            {
-                let writing = those_that_agree(peers, std::slice::from_ref(coordinator), PROBE).await;
-                let following =
-                    those_that_agree(peers, &old, OldCall { coordinator: coordinator.id, ..POLL }).await;
-                use_this_store = !writing.is_empty() || !following.is_empty();
-            }
+        sleep(RENEWAL).await;
+        // The roster of a copy names the original's nodes too, but none of them writes it or follows it.
+        if !use_this_store
+            && let Ok(roster) = store.load_roster().await
+            && let Some(coordinator) = roster.coordinator().filter(|_| roster.version > first.version)
+        {
+            let writing = those_that_agree(peers, std::slice::from_ref(coordinator), PROBE).await;
+            let following =
+                those_that_agree(peers, &old, OldCall { coordinator: coordinator.id, ..POLL }).await;
+            use_this_store = !writing.is_empty() || !following.is_empty();
         }
-    })
+    }
 }
 
 async fn those_that_agree(peers: &dyn Peers, members: &[Member], call: OldCall) -> Vec<Member> {

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
@@ -52,6 +53,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     }
 
     /// The root as of now, in a store that has not gone back.
+    #[boxed]
     pub async fn look(&self) -> Result<Arc<T>> {
         let (storage, folder, version) = (self.storage.clone(), self.folder, self.version);
         let read = |trace: Trace| async move {
@@ -180,6 +182,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
 
     /// A write may be on its way when the store goes back, and must not make the copy's manifest look too old. So
     /// `least` rises only by a swap of a watermark that is itself younger than that version of the manifest.
+    #[boxed]
     async fn raise_watermark(&self, key: PartitionKey) -> Result<()> {
         let (store, path) = (&self.storage.store, key.watermark());
         let found: Watermark = store.load(&path, &Trace::default()).await?;

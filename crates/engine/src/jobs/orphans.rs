@@ -16,6 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep};
 
@@ -78,6 +79,7 @@ impl Search {
 }
 
 /// Goes on from page to page while it finds any, since lost levels leave every file an orphan.
+#[boxed]
 async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
     let Files { storage, folder, .. } = &files;
     loop {
@@ -138,6 +140,7 @@ pub(super) async fn unneeded<T: Root>(
 }
 
 /// The next objects after the key `after`, and where to go on. Both are empty at the folder's ends.
+#[boxed]
 async fn list_page<T: Root>(
     storage: &Storage,
     folder: Folder,

@@ -25,6 +25,7 @@ use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -316,6 +317,7 @@ impl<T: Root> Worker<T> {
     }
 
     /// Seals the claims of all jobs that wait for it. They go by their new ids from then on.
+    #[boxed]
     async fn seal(&mut self, known: &T) -> Result<()> {
         let unsealed = self.jobs.iter().filter(|(_, job)| matches!(job, Job::Unsealed(_)));
         let (unsealed, seals) = (unsealed.map(|(&id, _)| id).collect_vec(), &self.seals);

@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use parking_lot::RwLock;
+use rootline_macros::boxed;
 use rootline_protocol::{Keys, NodeId, Result};
 use rustc_hash::FxHashMap;
 
@@ -146,6 +147,7 @@ impl Spans {
 
     /// The spans in `copies`. One that is damaged is `None`. With each head that is read, these `keys` of its span
     /// are read into the cache.
+    #[boxed]
     pub async fn open(
         &self,
         tree: &Tree,

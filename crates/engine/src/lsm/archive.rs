@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
 
 use super::table::Files;
@@ -36,6 +37,7 @@ impl Partition {
         self.despite_compaction(trace, read).await
     }
 
+    #[boxed]
     pub async fn archived_runs(
         &self,
         view: &View,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
+use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Payloads, Result};
 use tokio::time::Instant;
 
@@ -83,6 +84,7 @@ impl Partition {
     ///
     /// A stream's ids rise from older files to newer ones, so each index at hand rules out the files on
     /// one side of it. The indexes that remain are read in one batch, and the archive is asked beside them.
+    #[boxed]
     pub async fn entry_up_to(&self, view: &View, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
         let mut best = in_tail(view, id);
         let mut unread = Vec::new();
@@ -124,6 +126,7 @@ impl Partition {
     }
 
     /// Looks in the view at hand, then in the newest slots from the owner and from the store, then in a proven view.
+    #[boxed]
     pub async fn locate(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
         let holds = |location: &Location| location.entry.ids().contains(&id);
         let view = self.view(trace).await?;

@@ -15,6 +15,7 @@ use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep};
 
@@ -71,6 +72,7 @@ impl Partition {
     }
 
     /// Succeeds if the store still has these slots of the view, in the log or merged.
+    #[boxed]
     pub async fn confirm_slots(self: &Arc<Self>, slots: Range<u64>, trace: &Trace) -> Result<()> {
         let nonce = |number| self.known().slot(number).map(|slot| slot.nonce);
         let confirm = async |number, trace: Trace| match nonce(number) {
@@ -190,12 +192,14 @@ impl Partition {
     }
 
     /// For a slot at the view's end that does not follow it. Afterwards the view's epoch is the log's.
+    #[boxed]
     pub(super) async fn confirm_end(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         self.confirm_view(trace).await?;
         self.reload_manifest(trace).await
     }
 
     /// For a reader that is about to take the slot after the view's last for the log's end.
+    #[boxed]
     pub(super) async fn check_last_slot(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         let (began, checked, view) = (Instant::now(), &self.continuity.last_slot_checked, self.known());
         if checked.lock().is_some_and(|checked| checked.elapsed() < TRUSTED_FOR) {
@@ -235,6 +239,7 @@ impl Partition {
 
     /// Whether a `manifest`, read after the `view` was taken, is of the same history. A lost fence that leaves it in
     /// doubt is an error.
+    #[boxed]
     pub(super) async fn continues(&self, manifest: &Manifest, view: &View, trace: &Trace) -> Result<bool> {
         if manifest.version < view.manifest.version {
             // guard manifests-go-forward: `false` -> `true`
@@ -264,6 +269,7 @@ impl Partition {
     }
 
     /// Fences stay for good, so no epoch begins between `end` and the next slot that is stored.
+    #[boxed]
     async fn merged_epoch_before(&self, last: Epoch, end: u64, trace: &Trace) -> Result<Option<u64>> {
         if end == 0 {
             return Ok(Some(0));
@@ -287,6 +293,7 @@ impl Partition {
 
     /// Fails if the fences around an `end` that the `manifest` has merged do not follow one another, so that its
     /// epoch is in doubt.
+    #[boxed]
     pub async fn check_fences_around(&self, manifest: &Manifest, end: u64, trace: &Trace) -> Result<()> {
         if end >= manifest.epoch.start {
             return Ok(());
@@ -310,6 +317,7 @@ impl Partition {
         Err(Code::Corrupt.error(format!("the fence after {last} is missing; put it back")))
     }
 
+    #[boxed]
     pub(super) async fn list_slots_from(&self, first: u64, most: usize, trace: &Trace) -> Result<Vec<u64>> {
         trace.count_read();
         let after = first.checked_sub(1).map_or(self.key.log(), |slot| self.key.slot(slot).path());

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use object_store::path::Path;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
 use super::partition::unless_closed;
@@ -46,6 +47,7 @@ impl Partition {
         unless_closed(self.prove_even_if_closed(trace).await?)
     }
 
+    #[boxed]
     pub async fn prove_even_if_closed(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
         let (mut view, mut end, (reached, record)) =
             self.find_end(|beside| self.reached(beside), trace).await?;
@@ -72,11 +74,13 @@ impl Partition {
     }
 
     /// The same by the stored one, which it returns. One that is damaged says nothing.
+    #[boxed]
     pub async fn confirm_by_stored_record(self: &Arc<Self>) -> Result<Held<LogEnd>> {
         let held = self.storage.store.hold(&self.key.log_end()).await?;
         self.confirm_by_record(&held.record, &Trace::default()).await.map(|()| held)
     }
 
+    #[boxed]
     async fn check_departure(self: &Arc<Self>, view: &View, record: &LogEnd, trace: &Trace) -> Result<()> {
         // guard departure-from-the-record: `view.departure_from(record).is_none()` -> `true`
         if view.is_closed()
@@ -230,6 +234,7 @@ impl Partition {
     }
 
     /// That the log has left its epoch does not show this: what it has left that for may lie in a hole.
+    #[boxed]
     pub async fn is_stray_record(&self, record: &LogEnd, trace: &Trace) -> Result<bool> {
         if record.epoch == self.known().epoch() && record.voucher.witness == self.storage.witness.id {
             return Ok(false);
@@ -238,6 +243,7 @@ impl Partition {
     }
 
     /// For a slot that does not follow the view.
+    #[boxed]
     pub(super) async fn is_stray(&self, slot: &SlotHeader, trace: &Trace) -> Result<bool> {
         match slot.voucher {
             _ if slot.kind == SlotKind::Void || self.known().has_left(slot.epoch) => Ok(true),

@@ -11,6 +11,7 @@
 use futures::future::try_join;
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
 
@@ -57,6 +58,7 @@ pub(super) struct Unwritten {
 
 impl Unwritten {
     /// For a manifest that was just found absent. Gives the empty one, or one that has been written since.
+    #[boxed]
     pub async fn confirm(&self, partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
         let (storage, key, began) = (&partition.storage, partition.key, Instant::now());
         if self.listed.lock().is_some_and(|listed| listed.elapsed() < storage.settings.collection_grace) {
@@ -91,6 +93,7 @@ async fn has_first_commit(partition: &Partition, trace: &Trace) -> Outcome<bool>
 /// Jobs that are numbered by the clock came with the watermark. So if there are only theirs, with no watermark, nothing
 /// was collected. A listing says so, since a store that denies an object may still list it. A watermark that was on its way
 /// too allows no delete yet.
+#[boxed]
 async fn has_only_late_files(partition: &Partition, trace: &Trace) -> Result<bool> {
     let key = partition.key;
     let paths = listed(&partition.storage, key.folder().path(), PAGE_OBJECTS, trace).await?;

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join;
 use futures::stream::FuturesOrdered;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -100,6 +101,7 @@ impl Partition {
     }
 
     /// The view at hand. Even an old one is worth trying: most of its files are still there.
+    #[boxed]
     pub async fn view(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
         if self.manifest_age() == Duration::MAX {
             self.load_manifest(trace).await?;
@@ -149,12 +151,14 @@ impl Partition {
     }
 
     /// Reads slots until one is missing, and returns its number. Proves nothing, but finds a recent node a round sooner.
+    #[boxed]
     pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<u64> {
         self.replace_stale_manifest(trace).await?;
         self.log_reads.fresh(&self.storage.runtime, trace, |trace| self.clone().read_to_end(trace)).await
     }
 
     /// The floor of an old manifest would have slots read that are merged by now.
+    #[boxed]
     pub(super) async fn replace_stale_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         if self.manifest_age() > 3 * self.storage.settings.manifest_refresh {
             self.load_manifest(trace).await?;
@@ -174,6 +178,7 @@ impl Partition {
     }
 
     /// Reads the manifest, or waits for a read that has already begun.
+    #[boxed]
     async fn load_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         self.manifest_reads.any(&self.storage.runtime, trace, |trace| self.clone().read_manifest(trace)).await
     }
@@ -252,6 +257,7 @@ impl Partition {
     }
 
     /// Takes a manifest that was read or written after the view was `seen`, unless it is of another history.
+    #[boxed]
     pub async fn adopt_manifest(
         self: &Arc<Self>,
         mut manifest: Manifest,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join;
 use object_store::{PutMode, UpdateVersion};
+use rootline_macros::boxed;
 use rootline_protocol::Result;
 
 use super::holes::MOST_STRAYS;
@@ -50,6 +51,7 @@ impl StoredSlot {
 
 impl Partition {
     /// Reads a slot's index.
+    #[boxed]
     pub async fn read_slot(&self, number: u64, trace: &Trace) -> Outcome<Option<StoredSlot>> {
         let path = self.key.slot(number).path();
         let follows_heads = self.follows_heads();
@@ -87,6 +89,7 @@ impl Partition {
 
     /// A closing fence is written after its descriptor. So one in a tree that is *then* live has reached a copy from
     /// before the drop, and closes nothing.
+    #[boxed]
     async fn is_live(&self, trace: &Trace) -> Result<bool> {
         let Some(name) = self.tree_name.get() else { return Ok(false) };
         let descriptor: Descriptor = self.storage.store.load(&names::descriptor(name), trace).await?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use rootline_macros::boxed;
 use rootline_protocol::Result;
 use tokio::time::{Instant, sleep_until};
 
@@ -69,6 +70,7 @@ impl Pipeline {
     }
 
     /// The first step's part. It must be followed by [`Self::pop`] or [`Self::drop_parts`]. Safe to cancel.
+    #[boxed]
     pub async fn first_part(&mut self) -> Result<Option<Part>> {
         while !self.steps.is_empty() {
             if self.parts.is_none() {
@@ -119,6 +121,7 @@ impl Pipeline {
     }
 
     /// Replaces a step that is forgotten, or whose span cannot be used. Its ids were proven, and never change.
+    #[boxed]
     async fn resolve_again(&mut self, position: usize) -> Result<()> {
         let (Step { depths, source }, allowance) = (self.steps[position].clone(), Allowance::ADMITTED);
         let (path, trace) = (self.question.path(&allowance), &self.question.trace);
@@ -138,6 +141,7 @@ impl Pipeline {
     }
 
     /// A query that is not admitted yet may be refused while it waits here for memory.
+    #[boxed]
     async fn loads(&mut self) -> BoxStream<'static, Result<Loaded>> {
         let is_known = |step: &&Step| !matches!(step.source, Source::Forgotten { .. });
         let steps: Vec<Step> = self.steps.iter().take_while(is_known).cloned().collect();

@@ -10,6 +10,7 @@ use futures::stream::BoxStream;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
 use super::Store;
@@ -81,6 +82,7 @@ impl Store {
     /// Not a snapshot: it may miss what is written meanwhile.
     ///
     /// A retry starts after the last full page, so any length ends.
+    #[boxed]
     pub async fn list(&self, prefix: &Path) -> Result<Vec<ObjectMeta>> {
         let (objects, mut open, mut listed) = (&self.0.objects, None, Vec::<ObjectMeta>::new());
         loop {

@@ -8,6 +8,7 @@ use futures::stream::{FuturesUnordered, pending};
 use futures::{StreamExt, TryFutureExt};
 use object_store::PutMode;
 use object_store::path::Path;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -32,6 +33,7 @@ impl Store {
     }
 
     /// One that is damaged counts as lost, so the members write it again. But not while another object reads badly too.
+    #[boxed]
     async fn load_roster_with_mode(&self) -> Result<(StoredRoster, PutMode)> {
         let path = Path::from(ROSTER);
         let load = async || self.load_with_mode(Class::Liveness, &path, &Trace::default()).await;
@@ -56,6 +58,7 @@ impl Store {
     }
 
     /// Writes `next` as it is, if the store has this `version`. Returns the newest either way.
+    #[boxed]
     pub async fn supersede_roster(&self, version: u64, next: StoredRoster) -> Result<StoredRoster> {
         let path = Path::from(ROSTER);
         let (found, mode) = self.load_roster_with_mode().await?;

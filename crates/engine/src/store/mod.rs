@@ -33,6 +33,7 @@ use parking_lot::Mutex;
 pub use replace::Examined;
 pub use replies::Throttling;
 use replies::found;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 pub use slots::{Attempts, Held};
 use suspects::Suspects;
@@ -152,6 +153,7 @@ impl Store {
     }
 
     /// Reads a swapped record. One that was never written is the default.
+    #[boxed]
     pub async fn load<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<T> {
         Ok(self.load_with_mode(Class::Record, path, trace).await?.0)
     }
@@ -258,6 +260,7 @@ impl Store {
     }
 
     /// Creates an object that never changes. The same bytes may be there already, but no others are replaced.
+    #[boxed]
     pub async fn upload(&self, path: &Path, bytes: Bytes) -> Result<()> {
         let request = Request { class: Class::Bulk.outside_jobs(), bytes: bytes.len(), written: Some(path) };
         let attempt = move |store: Store, path: Path| {
@@ -320,6 +323,7 @@ impl Store {
             .await
     }
 
+    #[boxed]
     async fn load_with_mode<T: Versioned>(
         &self,
         class: Class,
@@ -348,9 +352,9 @@ impl Store {
     ) -> Outcome<T> {
         for reads in 1..=READS_BEFORE_DAMAGED {
             if reads == READS_BEFORE_DAMAGED {
-                self.rule_out_a_gateway(class, path).boxed().await?;
+                self.rule_out_a_gateway(class, path).await?;
             }
-            match decode(self.fetch(class, path, extent, trace).boxed().await?) {
+            match decode(self.fetch(class, path, extent, trace).await?) {
                 Some(value) => return Ok(value),
                 None => self.metrics().store_damaged_reads.inc(),
             };
@@ -358,6 +362,7 @@ impl Store {
         Err(self.judge_unreadable(path))
     }
 
+    #[boxed]
     async fn fetch(
         &self,
         class: Class,
@@ -389,6 +394,7 @@ impl Store {
     }
 
     /// One request. `None` if there is no such object.
+    #[boxed]
     async fn get(self, path: Path, extent: Option<Extent>, trace: Trace) -> Attempt<Option<Fetched>> {
         self.metrics().count_request(Verb::Get);
         trace.count_read();
@@ -408,6 +414,7 @@ impl Store {
     }
 
     /// An extent past the end of a truncated object is damage, which no retry will cure.
+    #[boxed]
     async fn explain_failed_get(
         &self,
         path: &Path,
@@ -425,11 +432,13 @@ impl Store {
     }
 
     /// One request. False if its condition failed, or if it clashed with another write.
+    #[boxed]
     async fn put(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<bool> {
         Ok(self.put_version(path, bytes, mode).await?.is_some())
     }
 
     /// The same, with the version that it has written.
+    #[boxed]
     async fn put_version(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<Option<UpdateVersion>> {
         self.metrics().count_request(Verb::Put);
         self.metrics().count_written_bytes(bytes.len());

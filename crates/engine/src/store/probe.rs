@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{PutMode, UpdateVersion};
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +19,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
 impl Store {
     /// Races creates, then swaps, on a scratch object. At most one of each may win. Its stamp sets the clock.
+    #[boxed]
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         let path = Path::from(format!("{PROBES}/{:016x}", self.runtime().random()));
         let began = Instant::now();
@@ -38,6 +40,7 @@ impl Store {
         }
     }
 
+    #[boxed]
     async fn race_writers(
         &self,
         path: &Path,

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,6 +69,7 @@ impl Store {
     }
 
     /// False if the object has changed since it was `found`, perhaps by an attempt of this very call.
+    #[boxed]
     pub async fn replace<T>(&self, path: &Path, found: Examined<T>, bytes: Bytes) -> Result<bool> {
         let Examined { unchanged, .. } = found;
         let request = Request { class: Class::Bulk.outside_jobs(), bytes: bytes.len(), written: Some(path) };

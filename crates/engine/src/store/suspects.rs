@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
@@ -32,6 +33,7 @@ impl Store {
     }
 
     /// A gateway that is down may answer with a page of its own, and does so also for a key that nothing writes.
+    #[boxed]
     pub(super) async fn rule_out_a_gateway(&self, class: Class, path: &Path) -> Result<()> {
         let (absent, request) =
             (names::absent_beside(path, self.0.stripes), Request { class, bytes: 0, written: None });

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -94,6 +95,7 @@ impl Witness {
     }
 
     /// Succeeds if the store had lost nothing at a moment since this long `before` the call.
+    #[boxed]
     pub async fn confirm(self: &Arc<Self>, before: Duration, trace: &Trace) -> Result<()> {
         self.store.runtime().unless_stopped()?;
         *self.used.lock() = Instant::now();
@@ -160,6 +162,7 @@ impl Witness {
     }
 
     /// Whether all the stores have gone back to before another node gave this. A witness that is gone shows nothing.
+    #[boxed]
     pub async fn refutes(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
         // guard strays-need-a-witness: `1..count` -> `0..count`
         // guard witnesses-refute-strays: `1..count` -> `count..count`

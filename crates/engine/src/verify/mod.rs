@@ -11,8 +11,8 @@ mod tables;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 
 use crate::base::Trace;
@@ -71,44 +71,39 @@ impl Default for VerifyOptions {
     }
 }
 
-pub fn verify(
-    environment: Environment,
-    tree: &str,
-    options: VerifyOptions,
-) -> BoxFuture<'_, Result<Verification>> {
-    Box::pin(async move {
-        let storage = Storage::new(&environment, options.settings, Role::Ingest);
-        storage.store.repeat_slow_transfers_solo();
-        let tree = match Catalog::new(storage).open(tree, &Trace::default()).await {
-            Ok(tree) => tree,
-            Err(error) => {
-                return Ok(Verification { problems: vec![as_problem(error)?], ..Default::default() });
-            }
-        };
-        let mut found = Verification::default();
-        if !options.levels_only {
-            let mut repairs = Vec::new();
-            if options.repair {
-                repairs = [records::repair(&tree).await?, repair_logs(&tree).await?].concat();
-            }
-            found = Verification { repairs, ..verify_primary(&tree).await? };
+#[boxed]
+pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
+    let storage = Storage::new(&environment, options.settings, Role::Ingest);
+    storage.store.repeat_slow_transfers_solo();
+    let tree = match Catalog::new(storage).open(tree, &Trace::default()).await {
+        Ok(tree) => tree,
+        Err(error) => {
+            return Ok(Verification { problems: vec![as_problem(error)?], ..Default::default() });
         }
-        if found.problems.is_empty() {
-            // guard repair-only-when-asked: `options.repair` -> `true`
-            let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
-            if let Err(error) = levels::verify(&tree, repairer, &mut found).await {
-                let problem = as_problem(error)?;
-                let is_derived = problem.contains(&Folder::Levels(tree.id).to_string());
-                if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
-            }
+    };
+    let mut found = Verification::default();
+    if !options.levels_only {
+        let mut repairs = Vec::new();
+        if options.repair {
+            repairs = [records::repair(&tree).await?, repair_logs(&tree).await?].concat();
         }
-        if !options.levels_only {
-            verify_records(&tree, &mut found).await?;
-            found.problems.sort();
-            found.problems.dedup();
+        found = Verification { repairs, ..verify_primary(&tree).await? };
+    }
+    if found.problems.is_empty() {
+        // guard repair-only-when-asked: `options.repair` -> `true`
+        let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
+        if let Err(error) = levels::verify(&tree, repairer, &mut found).await {
+            let problem = as_problem(error)?;
+            let is_derived = problem.contains(&Folder::Levels(tree.id).to_string());
+            if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
         }
-        Ok(found)
-    })
+    }
+    if !options.levels_only {
+        verify_records(&tree, &mut found).await?;
+        found.problems.sort();
+        found.problems.dedup();
+    }
+    Ok(found)
 }
 
 async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {

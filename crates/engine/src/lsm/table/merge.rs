@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 
 use super::plan::rows_ahead;
 use super::{Merge, Row, Run, Segment, Table, Writer, in_order, rows_of};
@@ -27,6 +28,7 @@ pub struct Merged<R: Row> {
 
 impl<R: Row> Table<R> {
     /// Does a merge that was claimed in this state of the table.
+    #[boxed]
     pub async fn merge(&self, merge: &Merge, writer: &Writer) -> Outcome<Merged<R>> {
         let settings = R::settings(&writer.files.storage.settings.table);
         let job = Job { writer, settings, replaced: Mutex::default() };
@@ -95,6 +97,7 @@ impl<R: Row> Input<R> {
 }
 
 impl Job<'_> {
+    #[boxed]
     async fn go_on<R: Row>(&self, merging: Merging<R::Key>) -> Outcome<Merging<R::Key>> {
         let TableSettings { file_rows, merge_bytes, filtered_rows, .. } = self.settings;
         let has_filters = rows_of(merging.runs().flatten()) <= filtered_rows;
@@ -134,6 +137,7 @@ impl Job<'_> {
     }
 
     /// Reads files side by side, until the input has so many rows at hand or has ended.
+    #[boxed]
     async fn read_on<R: Row>(&self, input: &mut Input<R>, least: u64) -> Outcome<()> {
         let files = &self.writer.files;
         loop {
@@ -163,6 +167,7 @@ impl Job<'_> {
     }
 
     /// What is left of an input, as a run that is no deeper than it was.
+    #[boxed]
     async fn close<R: Row>(&self, mut input: Input<R>, has_filters: bool) -> Outcome<Run<R::Key>> {
         // guard rows-read-ahead (units): `take(&mut input.rows)`
         //   -> `$.into_iter().skip(1).collect::<Vec<_>>()`

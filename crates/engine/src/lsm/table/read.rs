@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
+use rootline_macros::boxed;
 use serde::de::DeserializeOwned;
 
 use super::{Files, Row, Run, Segment, Table, in_order, owner};
@@ -35,6 +36,7 @@ type Sought<'a, K> = (usize, &'a (K, Option<u64>));
 
 impl<R: Row> Table<R> {
     /// The row with each key. A hash must be one that the row would have.
+    #[boxed]
     pub async fn get(
         &self,
         files: &Files,
@@ -64,6 +66,7 @@ impl<R: Row> Table<R> {
     }
 
     /// The rows in `range`, from up to `most_pages` pages of each run. Runs whose filters lack `hash` are skipped.
+    #[boxed]
     pub async fn scan(
         &self,
         files: &Files,
@@ -92,6 +95,7 @@ impl<R: Row> Table<R> {
     }
 
     /// The first `limit` rows in `range`.
+    #[boxed]
     pub async fn first(
         &self,
         files: &Files,
@@ -112,12 +116,14 @@ impl<R: Row> Table<R> {
     }
 
     /// Whether the file or list with this name and [`Files::label`] is part of the table.
+    #[boxed]
     pub async fn holds(&self, files: &Files, name: u64, label: &[u8]) -> Outcome<bool> {
         let Ok(key) = postcard::from_bytes::<R::Key>(label) else { return Ok(false) };
         Ok(self.top_of(files, name, &key).await?.is_some())
     }
 
     /// The segment in the root that is or lists the object with this name and first key.
+    #[boxed]
     pub async fn top_of(&self, files: &Files, name: u64, key: &R::Key) -> Outcome<Option<u64>> {
         let around = |run: &Run<R::Key>| run.get(owner(run, key)).cloned();
         let mut segments = self.all_runs().filter_map(around).map(|top| (top.name, top)).collect_vec();
@@ -133,6 +139,7 @@ impl<R: Row> Table<R> {
     }
 
     /// Every file and list. It reads all the lists, so it is for checks and rare sweeps.
+    #[boxed]
     pub async fn all_segments(&self, files: &Files) -> Outcome<Vec<Segment<R::Key>>> {
         let (mut all, mut opened) = (self.segments().cloned().collect_vec(), 0);
         while let Some(segment) = all.get(opened) {
@@ -208,6 +215,7 @@ impl Files {
     }
 
     /// All the rows of a file, checked and not cached.
+    #[boxed]
     pub async fn all_rows<R: Row>(&self, file: &Segment<R::Key>) -> Outcome<Vec<R>> {
         let (key, rows) = (self.folder.data(file.name), file.rows);
         let Body::Rows { index_end } = file.body else { return Ok(Vec::new()) };
@@ -243,6 +251,7 @@ impl Files {
             .await
     }
 
+    #[boxed]
     async fn page<R: Row>(
         &self,
         file: Arc<Opened<R::Key>>,

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use rootline_macros::boxed;
 use rootline_protocol::Result;
 use tokio::sync::Semaphore;
 
@@ -77,6 +78,7 @@ impl Writer {
         self.long_run::<R>(self.files_of(rows, true).await?).await
     }
 
+    #[boxed]
     pub(super) async fn files_of<R: Row>(&self, rows: Vec<R>, has_filters: bool) -> Result<Run<R::Key>> {
         debug_assert!(rows.is_sorted_by(|a, b| a.key() < b.key()));
         let TableSettings { page_rows, file_rows, .. } = self.settings::<R>();
@@ -89,6 +91,7 @@ impl Writer {
     }
 
     /// Segments with rising keys, as one run that a root has room for.
+    #[boxed]
     pub async fn long_run<R: Row>(&self, mut run: Run<R::Key>) -> Result<Run<R::Key>> {
         while run.len() > self.settings::<R>().root_segments {
             run = self.lists::<R>(run).await?;
@@ -97,6 +100,7 @@ impl Writer {
     }
 
     /// The fewest segments that stand for these.
+    #[boxed]
     pub(super) async fn lists<R: Row>(&self, entries: Run<R::Key>) -> Result<Run<R::Key>> {
         if entries.len() <= 1 {
             return Ok(entries);

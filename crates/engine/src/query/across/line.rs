@@ -10,6 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
 use rustc_hash::FxHashMap;
 
@@ -44,6 +45,7 @@ enum Answer {
 }
 
 impl Line {
+    #[boxed]
     pub async fn to(survey: &Arc<Survey>, leaf: &Found, is_for_subtree: bool) -> Result<Arc<Line>> {
         let (mut depths, mut runs) = (0..leaf.link.depth + 1, Vec::new());
         while !depths.is_empty() {

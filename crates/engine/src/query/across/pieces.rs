@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Payloads, Result, Rows};
 
 use super::survey::Survey;
@@ -33,6 +34,7 @@ pub fn ids_of(piece: &Piece) -> Result<IdRuns> {
 impl Survey {
     /// The pieces at the deepest of these depths, which are all of them unless that takes too much memory. They are
     /// taken off `depths`. `selector` is that of [`Path`].
+    #[boxed]
     pub async fn last_pieces(
         &self,
         leaf: &Found,

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, EventFilter, NodeId, Result, Selection};
 use tokio::sync::Semaphore;
 use tokio::task::unconstrained;
@@ -216,6 +217,7 @@ impl Survey {
     }
 
     /// Of a node that is known to exist.
+    #[boxed]
     pub async fn head(&self, id: NodeId) -> Result<Arc<Head>> {
         let cached = match self.recall() {
             Some(recall) => recall.cached_head(&self.tree, id),

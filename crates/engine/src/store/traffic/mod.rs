@@ -42,6 +42,7 @@ use object_store::path::Path;
 use pace::Pacer;
 pub use pace::REWRITE_INTERVAL;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
 use stalls::Stalls;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -222,11 +223,12 @@ impl Traffic {
         F: Future<Output = Attempt<T>> + Send + 'static,
     {
         let erased = || attempt().map_ok(|value| Box::new(value) as Answer).boxed();
-        let answer = self.drive(request, &erased).boxed().await?;
+        let answer = self.drive(request, &erased).await?;
         Ok(*answer.downcast().expect("every attempt has the same type"))
     }
 
     /// The request loop. It is not generic, so that it is compiled only once.
+    #[boxed]
     async fn drive(
         &self,
         request: Request<'_>,

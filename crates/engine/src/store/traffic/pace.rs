@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use object_store::path::Path;
 use parking_lot::{Mutex, MutexGuard};
+use rootline_macros::boxed;
 use tokio::time::{Instant, sleep_until};
 
 /// A tenth more than the limit, since requests do not arrive as evenly as they leave.
@@ -55,6 +56,7 @@ impl Pacer {
     }
 
     /// True at once if the caller may write now. Otherwise waits until it is worth asking again.
+    #[boxed]
     pub async fn take_turn(&self, path: &Path) -> bool {
         let next_turn = {
             let Some(mut recent) = self.while_pacing() else { return true };
