@@ -118,29 +118,23 @@ pub(crate) fn at_most(found: usize, limit: usize, whole: &str, unit: &str) -> Re
     if found <= limit { Ok(()) } else { Err(too_large(limit, whole, unit)) }
 }
 
-/// Unknown fields are ignored, so a misspelt or misplaced one would lose its data unseen. This refuses
-/// `unknown` if it looks like `absent`, or belongs inside it.
-pub(crate) fn check_spelling(unknown: &str, absent: &str) -> Result<()> {
-    if absent == "events" && is_kind(unknown) {
-        return Err(misplaced(unknown));
-    }
-    if unknown.len() <= 32 && strsim::jaro_winkler(&unknown.to_lowercase(), absent) > 0.85 {
-        return Err(bad_request(format!("unknown field {}; did you mean \"{absent}\"?", quoted(unknown))));
-    }
-    Ok(())
+/// The objects that an append is made of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Object {
+    Batch,
+    Node,
+    Event,
 }
 
-/// Refuses an event's body among a node's unknown fields, whatever its events are.
-pub(crate) fn check_is_no_body(unknown: &str) -> Result<()> {
-    let is_body = ["body", "body_base64"].iter().any(|body| unknown.eq_ignore_ascii_case(body));
-    if is_body { Err(misplaced(unknown)) } else { Ok(()) }
-}
-
-/// Among a node's unknown fields, this one is refused if its `events` is absent or null.
-pub(crate) fn is_kind(unknown: &str) -> bool {
-    unknown.eq_ignore_ascii_case("kind")
-}
-
-pub(crate) fn misplaced(field: &str) -> Error {
-    bad_request(format!("\"{field}\" belongs to an event, and would be lost; put it in the list \"events\""))
+/// Refuses a field of an append that would not be saved. Those that our replies add are passed over, so that
+/// a reply can be appended.
+pub(crate) fn check_unsaved_field(object: Object, name: &str) -> Result<()> {
+    let advice = match (object, name) {
+        (Object::Batch, "cursor" | "since" | "unknown_kinds") | (Object::Node, "depth") => return Ok(()),
+        (Object::Batch, _) => "a batch has only \"nodes\"",
+        (Object::Node, "kind" | "time" | "body" | "body_base64") => "put it in the list \"events\"",
+        (Object::Node, _) => "a node has \"id\", \"parent\", \"key\" and \"events\"",
+        (Object::Event, _) => "an event has \"kind\", \"time\" and \"body\"",
+    };
+    Err(bad_request(format!("unknown field {}, which would be lost; {advice}", quoted(name))))
 }

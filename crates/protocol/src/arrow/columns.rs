@@ -10,7 +10,7 @@ use arrow_schema::DataType;
 use crate::collector::{Collector, Side};
 use crate::error::{bad_request, quoted};
 use crate::payloads::is_text;
-use crate::rules::{check_key_length, check_kind_length, is_kind, misplaced};
+use crate::rules::{check_key_length, check_kind_length};
 use crate::{Error, Result};
 
 /// Gives a row's value, or `None` for a null.
@@ -56,27 +56,7 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
     let event = |item| {
         items?.is_valid(item).then(|| Event { kind: kinds(item), time: times(item), body: bodies(item) })
     };
-    collect_with(batch.num_rows(), node, event, nodes)?;
-    // Only now is the number of rows known to be within the limit.
-    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        if nodes.side == Side::Append
-            && is_kind(field.name())
-            && !holds_only_nulls(field.data_type())
-            && let Some(row) =
-                (0..batch.num_rows()).find(|&row| column.is_valid(row) && event_ranges(row).is_none())
-        {
-            return Err(misplaced(field.name()).at(format_args!("node {}", ids(row).unwrap_or_default())));
-        }
-    }
-    Ok(())
-}
-
-/// `logical_nulls` would make a bitmap of all a dictionary's values, however many it claims.
-fn holds_only_nulls(data_type: &DataType) -> bool {
-    match data_type {
-        DataType::Dictionary(_, values) => holds_only_nulls(values),
-        other => other.is_null(),
-    }
+    collect_with(batch.num_rows(), node, event, nodes)
 }
 
 pub(super) fn collect_with<'a>(

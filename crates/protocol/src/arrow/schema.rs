@@ -7,7 +7,7 @@ use arrow_schema::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use crate::Result;
 use crate::collector::Side;
 use crate::error::{bad_request, quoted};
-use crate::rules::{check_is_no_body, check_spelling};
+use crate::rules::{Object, check_unsaved_field};
 
 pub(super) static EVENT_FIELDS: LazyLock<Fields> = LazyLock::new(|| {
     Fields::from(vec![
@@ -67,13 +67,12 @@ pub(super) fn with_payload(mut fields: Vec<Field>) -> SchemaRef {
 /// UTF-8 are then found where their place is known, and after lengths are checked: a million views of
 /// one long string would take Arrow's own validation hours.
 pub(super) fn for_decoding(schema: &Schema, side: Side) -> Result<SchemaRef> {
-    schema.fields().iter().try_for_each(|field| check_is_no_body(field.name()))?;
-    check_names(schema.fields(), &["id", side.link_name()], &["key", "events"])?;
+    check_names(schema.fields(), (side, Object::Node), &["id", side.link_name()], &["key", "events"])?;
     let fields = loosen_all(schema.fields())?;
     if let Some((_, events)) = fields.find("events")
         && let Some(DataType::Struct(event)) = list_item(events.data_type()).map(|item| item.data_type())
     {
-        check_names(event, &["kind", "body"], &["time"]).map_err(|error| error.at("events"))?;
+        check_names(event, (side, Object::Event), &["kind", "body"], &["time"]).map_err(|error| error.at("events"))?;
     }
     Ok(if fields == *LOOSE_APPEND.fields() { LOOSE_APPEND.clone() } else { Arc::new(Schema::new(fields)) })
 }
@@ -89,12 +88,16 @@ pub(super) fn may_repeat(fields: &[FieldRef]) -> bool {
     })
 }
 
-fn check_names(fields: &Fields, required: &[&str], optional: &[&str]) -> Result<()> {
+fn check_names(fields: &Fields, (side, object): (Side, Object), required: &[&str], optional: &[&str]) -> Result<()> {
+    for name in fields.iter().map(|field| field.name().as_str()) {
+        if side == Side::Append && !required.contains(&name) && !optional.contains(&name) {
+            check_unsaved_field(object, name)?;
+        }
+    }
     for name in required.iter().chain(optional) {
         match fields.iter().filter(|field| field.name() == name).count() {
-            1 => {}
             0 if required.contains(name) => return Err(bad_request(format!("no column \"{name}\""))),
-            0 => fields.iter().try_for_each(|field| check_spelling(field.name(), name))?,
+            0 | 1 => {}
             _ => return Err(bad_request(format!("more than one column \"{name}\""))),
         }
     }

@@ -176,7 +176,7 @@ impl SearchPage {
 
 // The types below only describe, for OpenAPI, what `read` and `write` do without them.
 
-/// Consecutive ids of one stream, saved whole or not at all.
+/// Consecutive ids of one stream, saved whole or not at all. An unknown field is refused, at any level.
 #[derive(ToSchema)]
 pub struct AppendBody {
     pub nodes: Vec<AppendedNode>,

@@ -11,7 +11,8 @@ use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqA
 use super::utf8::{Utf8Reader, not_utf8};
 use crate::collector::{Collector, Side};
 use crate::error::bad_request;
-use crate::{Error, NodeId, Result, rules};
+use crate::rules::{self, Object};
+use crate::{Error, NodeId, Result};
 
 pub(crate) fn read_nodes(json: &[u8], nodes: &mut Collector) -> Result<()> {
     let json =
@@ -107,14 +108,12 @@ impl Slot {
         })
     }
 
-    /// This object's required fields, and those that may be left out.
-    fn fields(self, side: Side) -> (&'static [Slot], &'static [Slot]) {
+    fn required_fields(self, side: Side) -> &'static [Slot] {
         match (self, side) {
-            (Slot::Node, Side::Append) => (&[Slot::Id, Slot::Parent], &[Slot::Key, Slot::Events]),
-            (Slot::Node, Side::Reply) => (&[Slot::Id, Slot::Depth], &[]),
-            (Slot::Event, Side::Append) => (&[Slot::Kind], &[Slot::Time]),
-            (Slot::Event, Side::Reply) => (&[Slot::Kind], &[]),
-            _ => (&[Slot::Nodes], &[]),
+            (Slot::Node, Side::Append) => &[Slot::Id, Slot::Parent],
+            (Slot::Node, Side::Reply) => &[Slot::Id, Slot::Depth],
+            (Slot::Event, _) => &[Slot::Kind],
+            _ => &[Slot::Nodes],
         }
     }
 
@@ -131,7 +130,6 @@ struct Found {
     depth: Option<u64>,
     has_key: bool,
     key: String,
-    has_null_events: bool,
     kind: String,
     time: Option<i64>,
     has_body: bool,
@@ -220,7 +218,7 @@ impl State<'_> {
 
     /// Ends the object at `self.slot`, which had the fields in `seen`. The error has its place.
     fn end_object(&mut self, seen: u16) -> Result<()> {
-        let (required, _) = self.slot.fields(self.nodes.side);
+        let required = self.slot.required_fields(self.nodes.side);
         if let Some(missing) = required.iter().find(|field| seen & field.bit() == 0) {
             let message = format!("needs \"{}\": {}", missing.name(), missing.expected());
             return Err(self.place(bad_request(message)));
@@ -294,11 +292,7 @@ impl<'de> Visitor<'de> for Value<'_, '_> {
 
     fn visit_unit<E: de::Error>(self) -> Result<(), E> {
         match self.1 {
-            Slot::Events => {
-                self.0.found.has_null_events = true;
-                Ok(())
-            }
-            Slot::Parent | Slot::Key | Slot::Time | Slot::Body | Slot::BodyBase64 => Ok(()),
+            Slot::Parent | Slot::Key | Slot::Events | Slot::Time | Slot::Body | Slot::BodyBase64 => Ok(()),
             _ => self.wrong_type(),
         }
     }
@@ -318,13 +312,9 @@ impl<'de> Visitor<'de> for Value<'_, '_> {
             return self.wrong_type();
         }
         let Value(state, slot) = self;
-        let (mut seen, mut misspelt) = (0, Vec::new());
-        let (mut is_kind, mut has_kind) = (false, false);
-        while let Some(field) =
-            object.next_key_seed(Name(slot, state.nodes.side, &mut misspelt, &mut is_kind))?
-        {
+        let mut seen = 0;
+        while let Some(field) = object.next_key_seed(Name(state, slot))? {
             match field {
-                None if is_kind => has_kind |= object.next_value::<Option<IgnoredAny>>()?.is_some(),
                 None => drop(object.next_value::<IgnoredAny>()?),
                 Some(field) if seen & field.bit() != 0 => {
                     return Err(state.refuse(bad_request(format!("has \"{}\" twice", field.name()))));
@@ -336,21 +326,14 @@ impl<'de> Visitor<'de> for Value<'_, '_> {
                 }
             }
         }
-        if let Some((_, error)) = misspelt.into_iter().find(|(meant, _)| seen & meant.bit() == 0) {
-            return Err(state.refuse(error));
-        }
-        if slot == Slot::Node && std::mem::take(&mut state.found.has_null_events) && has_kind {
-            return Err(state.refuse(rules::misplaced("kind")));
-        }
         state.end_object(seen).map_err(|placed| state.stop(placed))
     }
 }
 
-/// Reads a field's name in an object. An unknown one is noted if it looks like an optional field, and the flag
-/// tells whether it is an appended `kind`.
-struct Name<'m>(Slot, Side, &'m mut Vec<(Slot, Error)>, &'m mut bool);
+/// Reads a field's name in an object. Gives `None` for one that is passed over.
+struct Name<'s, 'a>(&'s mut State<'a>, Slot);
 
-impl<'de> DeserializeSeed<'de> for Name<'_> {
+impl<'de> DeserializeSeed<'de> for Name<'_, '_> {
     type Value = Option<Slot>;
 
     fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<Option<Slot>, D::Error> {
@@ -358,28 +341,23 @@ impl<'de> DeserializeSeed<'de> for Name<'_> {
     }
 }
 
-impl Visitor<'_> for Name<'_> {
+impl Visitor<'_> for Name<'_, '_> {
     type Value = Option<Slot>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("a field's name")
     }
 
-    fn visit_str<E>(self, name: &str) -> Result<Option<Slot>, E> {
-        let Name(object, side, misspelt, is_kind) = self;
-        let field = object.field(name, side);
-        if field.is_none() {
-            *is_kind = side == Side::Append && rules::is_kind(name);
-            // No node has the field `body`, so this is always refused.
-            if object == Slot::Node && misspelt.iter().all(|(meant, _)| *meant != Slot::Body) {
-                misspelt.extend(rules::check_is_no_body(name).err().map(|error| (Slot::Body, error)));
-            }
-            for &optional in object.fields(side).1 {
-                if misspelt.iter().all(|(meant, _)| *meant != optional) {
-                    misspelt
-                        .extend(rules::check_spelling(name, optional.name()).err().map(|e| (optional, e)));
-                }
-            }
+    fn visit_str<E: de::Error>(self, name: &str) -> Result<Option<Slot>, E> {
+        let Name(state, slot) = self;
+        let field = slot.field(name, state.nodes.side);
+        if field.is_none() && state.nodes.side == Side::Append {
+            let object = match slot {
+                Slot::Document => Object::Batch,
+                Slot::Node => Object::Node,
+                _ => Object::Event,
+            };
+            rules::check_unsaved_field(object, name).map_err(|error| state.refuse(error))?;
         }
         Ok(field)
     }

@@ -70,7 +70,7 @@ fn a_slice_that_carries_its_whole_view_column_is_told_so() {
 fn buffers_may_hold_exactly_the_limit_even_in_a_column_that_is_ignored() {
     let with_ballast = |bytes: usize| {
         let ballast = Arc::new(BinaryArray::from_vec(vec![&vec![0; bytes]]));
-        stream(&[roots(0, "ballast", ballast)], compressed(CompressionType::ZSTD))
+        stream(&[roots(0, "depth", ballast)], compressed(CompressionType::ZSTD))
     };
     let room = limits::BATCH_BYTES - decoded_size(Format::Arrow, &with_ballast(0)).unwrap();
     assert_eq!(decode_batch(Format::Arrow, with_ballast(room)).unwrap().len(), 1);

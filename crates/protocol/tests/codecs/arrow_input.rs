@@ -98,24 +98,34 @@ fn a_wrong_column_or_value_is_named() {
         ),
         (decode(vec![("id", ids([])), ("parent", ids([]))]), "at least one node"),
         (root_with(vec![("id", ids([7]))]), "more than one column \"id\""),
-        (root_with(vec![("Event", text(None))]), "did you mean \"events\""),
-        (root_with(vec![body.clone(), kind.clone()]), "\"body\" belongs to an event"),
-        (
-            root_with(vec![kind.clone(), ("events", Arc::new(NullArray::new(1)))]),
-            "\"kind\" belongs to an event",
-        ),
         (root_with(vec![("events", text(None))]), "column events must be a list"),
         (root_with(vec![("key", not_utf8.clone())]), "nodes[0].key: is not UTF-8"),
         (root_with(vec![("events", one_list(Arc::new(NullArray::new(1))))]), "nodes[0].events[0]: must not"),
         (root_with_event(vec![kind.clone()]), "events: no column \"body\""),
-        (root_with_event(vec![kind.clone(), ("body", text(None))]), "events[0].body: must not be null"),
+        (root_with_event(vec![kind, ("body", text(None))]), "events[0].body: must not be null"),
         (root_with_event(vec![("kind", not_utf8), body.clone()]), "events[0].kind: is not UTF-8"),
-        (root_with_event(vec![("kind", text(Some("a,b"))), body.clone()]), "has a comma"),
-        (root_with_event(vec![kind, body, ("timestamp", ids([1]))]), "did you mean \"time\""),
+        (root_with_event(vec![("kind", text(Some("a,b"))), body]), "has a comma"),
     ];
     for (result, naming) in cases {
         assert_refused(result, Code::BadRequest, naming);
     }
+}
+
+#[test]
+fn a_column_that_would_not_be_saved_is_refused_at_every_level() {
+    let event = vec![("kind", text(Some("log"))), ("body", text(Some("")))];
+    let events = || one_list(structs(event.clone()));
+    for name in ["Event", "logs", "kind", "body", "score"] {
+        for events in [events(), Arc::new(NullArray::new(1))] {
+            let sent = root_with(vec![("events", events), (name, text(Some("x")))]);
+            assert_refused(sent, Code::BadRequest, &format!("unknown field \"{name}\""));
+        }
+    }
+    for name in ["body_base64", "timestamp", "depth"] {
+        let sent = root_with_event([event.clone(), vec![(name, text(Some("x")))]].concat());
+        assert_refused(sent, Code::BadRequest, &format!("events: unknown field \"{name}\""));
+    }
+    assert_eq!(root_with(vec![("depth", ids([0])), ("events", events())]).unwrap().len(), 1);
 }
 
 #[test]

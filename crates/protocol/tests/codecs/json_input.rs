@@ -22,8 +22,8 @@ fn event(fields: &str) -> Result<Batch> {
 #[test]
 fn fields_come_in_any_order_and_optional_ones_may_be_absent_or_null() {
     let batch = decode(
-        "\u{feff}\r\n{\"note\": {\"nodes\": 1}, \"nodes\": [
-            {\"events\": [{\"body\": \"\\u00e9\\n\", \"time\": -5, \"kind\": \"log\", \"level\": 3},
+        "\u{feff}\r\n{\"unknown_kinds\": {\"nodes\": []}, \"cursor\": null, \"since\": \"s\", \"nodes\": [
+            {\"events\": [{\"body\": \"\\u00e9\\n\", \"time\": -5, \"kind\": \"log\"},
                           {\"kind\": \"raw\", \"body\": null, \"body_base64\": \"/w==\", \"time\": null},
                           {\"kind\": \"raw\", \"body_base64\": \"/w\"}],
              \"key\": \"k\", \"parent\": null, \"\\u0069d\": \"7\"},
@@ -55,14 +55,6 @@ fn a_mistake_is_named_with_its_place() {
         (node(r#""id": "2", "parent": "18446744073709551616""#), "nodes[1].parent:"),
         (node(r#""id": "2""#), "nodes[1]: needs \"parent\""),
         (node(r#""id": "2", "parent": null, "parent": "1""#), "nodes[1]: has \"parent\" twice"),
-        (
-            node(r#""id": "2", "parent": null, "evnts": []"#),
-            "nodes[1]: unknown field \"evnts\"; did you mean",
-        ),
-        (node(r#""id": "2", "parent": null, "kind": "a", "body": "b""#), "\"kind\" belongs to an event"),
-        (node(r#""id": "2", "parent": null, "kind": "a", "events": null"#), "\"kind\" belongs to an event"),
-        (node(r#""id": "2", "parent": null, "events": null, "Body": "b""#), "\"Body\" belongs to an event"),
-        (node(r#""id": "2", "parent": null, "body_base64": "AA""#), "\"body_base64\" belongs to an event"),
         (node(r#""id": "2", "parent": null, "key": "\ud800""#), "nodes[1].key: malformed JSON"),
         (event(r#""body": """#), "nodes[1].events[1]: needs \"kind\""),
         (event(r#""kind": "a""#), "nodes[1].events[1]: needs \"body\""),
@@ -78,6 +70,30 @@ fn a_mistake_is_named_with_its_place() {
 }
 
 #[test]
+fn a_field_that_would_not_be_saved_is_refused_at_every_level() {
+    let beside = |fields: &str| node(&format!(r#""id": "2", "parent": null, {fields}"#));
+    let root = r#"{"id": "1", "parent": null}"#;
+    let cases = [
+        (decode(&format!(r#"{{"nodes": [{root}], "more": []}}"#)), "the request body: unknown field \"more\""),
+        (decode(&format!(r#"{{"events": [], "nodes": [{root}]}}"#)), "unknown field \"events\""),
+        (beside(r#""evnts": []"#), "nodes[1]: unknown field \"evnts\""),
+        (beside(r#""events": [], "logs": [{"kind": "a", "body": ""}]"#), "nodes[1]: unknown field \"logs\""),
+        (beside(r#""key": "k", "Key": "other""#), "unknown field \"Key\""),
+        (beside(r#""cursor": "c""#), "unknown field \"cursor\""),
+        (beside(r#""kind": "a", "body": "b""#), "\"kind\", which would be lost; put it in the list"),
+        (beside(r#""kind": "a", "events": null"#), "unknown field \"kind\""),
+        (beside(r#""kind": "a", "events": []"#), "unknown field \"kind\""),
+        (beside(r#""events": null, "Body": "b""#), "unknown field \"Body\""),
+        (beside(r#""body_base64": "AA""#), "unknown field \"body_base64\""),
+        (event(r#""kind": "a", "body": "", "level": 3"#), "nodes[1].events[1]: unknown field \"level\""),
+        (event(r#""kind": "a", "body": "", "depth": 3"#), "nodes[1].events[1]: unknown field \"depth\""),
+    ];
+    for (result, naming) in cases {
+        assert_refused(result, Code::BadRequest, naming);
+    }
+}
+
+#[test]
 fn deep_nesting_does_not_overflow_the_stack() {
     let deep = "[".repeat(1_000_000) + &"]".repeat(1_000_000);
     assert_refused(
@@ -86,7 +102,7 @@ fn deep_nesting_does_not_overflow_the_stack() {
         "nodes[0]: must be an object",
     );
     assert_refused(event(&format!(r#""kind": "a", "body": {deep}"#)), Code::BadRequest, "must be a string");
-    assert_eq!(event(&format!(r#""kind": "a", "body": "", "other": {deep}"#)).unwrap().len(), 2);
+    assert_eq!(node(&format!(r#""id": "2", "parent": null, "depth": {deep}"#)).unwrap().len(), 2);
 }
 
 #[test]

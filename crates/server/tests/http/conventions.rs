@@ -85,3 +85,18 @@ async fn a_chunked_append_is_invited_and_then_read_in_any_pieces() {
     assert_eq!(read_reply(&mut socket).await, (200, "{}".to_owned()));
     assert_eq!(json(rig.get("/v1/trees/t")).await["nodes"], 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_no_one_would_read_is_refused() {
+    let rig = Rig::with_tree(|_| {}).await;
+    for (method, route, body) in [
+        (Method::POST, "/v1/trees/t/streams", r#"{"name": "nightly"}"#),
+        (Method::PUT, "/v1/trees/t", "partitions=16"),
+        (Method::DELETE, "/v1/trees/t", r#"{"incarnation": "0000000000000001"}"#),
+        (Method::GET, "/v1/trees/t/counts", r#"{"kinds": ["crash"]}"#),
+    ] {
+        let message = refused(rig.request(method, route).body(body), 400, "bad_request").await;
+        assert!(message.contains("takes no body"), "{route}: {message}");
+    }
+    assert!(json(rig.post("/v1/trees/t/streams").body("{}")).await["first_id"].is_string());
+}
