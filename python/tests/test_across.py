@@ -56,6 +56,13 @@ def links(nodes: pa.Table) -> list[tuple[Any, Any]]:
     return sorted(zip(ids(nodes), nodes["parent"].to_pylist(), strict=True))
 
 
+@pytest.mark.parametrize("kinds", ["fualt", "", "fault,", [], ["fault", "fualt"]])
+def test_an_unknown_kind_in_a_negative_filter_is_refused(grown: Grown, kinds: str | list[str]) -> None:
+    for ask in (grown.tree.counts, grown.tree.search):
+        with pytest.raises(rootline.BadRequest, match='its kinds are .*"crash"'):
+            ask("crash", not_preceded_by=kinds)
+
+
 def test_filters_and_selections_apply(grown: Grown) -> None:
     tree, crashes, leaf = grown.tree, grown.having("crash"), max(grown.parents)
     top = grown.path(leaf)[40]

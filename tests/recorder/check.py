@@ -257,6 +257,12 @@ def judge(q):
                 "union",
             ):  # api.md, Limits: what one answer may hold
                 return None, "too_large"
+            if code == "bad_request" and (negated := q["params"].get("not_preceded_by")):
+                model = MODELS[q["tree"]]
+                must, _ = model.window(q)
+                are_saved = [must[model.node_of[model.of_kinds((kind,))]].any() for kind in negated]
+                require(not all(are_saved), f"it has all these kinds: {text}")
+                return None, "a kind has not come yet"
             require(retryable, f"a final error: {text}")
             return None, "retryable error"
         require(q["type"] != "refusal", f"{q.get('why')} got 200: {q.get('reply')}")

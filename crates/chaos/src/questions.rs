@@ -82,6 +82,16 @@ impl Question {
         }
     }
 
+    /// The kinds that must exist for there to be an answer.
+    pub fn negated_kinds(&self) -> &[String] {
+        match self {
+            Self::Search { selection, .. } | Self::Counts { selection, .. } | Self::Outcomes { selection, .. } => {
+                selection.not_preceded_by.as_deref().unwrap_or_default()
+            }
+            _ => &[],
+        }
+    }
+
     /// Whether the reply is a stream of nodes, in the format that was asked for.
     pub fn is_streamed(&self) -> bool {
         matches!(self, Self::Paths { .. } | Self::Export { .. } | Self::Part { .. })

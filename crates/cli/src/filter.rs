@@ -60,7 +60,7 @@ pub struct SelectionArgs {
     /// After an event of one of these kinds on their path
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     preceded_by: Option<Vec<String>>,
-    /// After no event of these kinds
+    /// After no event of these kinds, which the tree must have
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     not_preceded_by: Option<Vec<String>>,
     /// For both: only earlier events whose body holds this text count
@@ -86,7 +86,7 @@ impl SelectionArgs {
             let selection = Selection {
                 under: ids.get(nodes.len()).copied(),
                 preceded_by: kind_set(&self.preceded_by),
-                not_preceded_by: kind_set(&self.not_preceded_by),
+                not_preceded_by: self.not_preceded_by.clone().map(BTreeSet::from_iter),
                 preceded_by_contains: needle(&self.preceded_by_contains),
                 within: self.within,
             };

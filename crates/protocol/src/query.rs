@@ -47,7 +47,7 @@ pub struct Selection {
     pub under: Option<NodeId>,
     /// An event of one of these kinds comes earlier on its path, which may be in the same node.
     pub preceded_by: Option<BTreeSet<String>>,
-    /// No event of these kinds does.
+    /// No event of these kinds does. The tree must have each, since a mistyped one would keep every event.
     pub not_preceded_by: Option<BTreeSet<String>>,
     /// For both: only earlier events whose body holds these bytes count...
     pub preceded_by_contains: Option<Vec<u8>>,

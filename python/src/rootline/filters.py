@@ -76,6 +76,8 @@ def _joined(kinds: Kinds) -> str | None:
 
 
 def _checked(name: str, value: Any) -> Any:
+    if name == "not_preceded_by" and isinstance(value, str):
+        return exact_text(value)  # With any empty kind, which the server refuses.
     if name in ("preceded_by", "not_preceded_by"):
         return _joined(value)
     if name.endswith("contains") and not isinstance(value, str | bytes | bytearray | memoryview | None):

@@ -22,7 +22,9 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
     let (retryable, fits) = match (refusal.status, refusal.code.as_str()) {
         (400, "bad_request") => (
             false,
-            append || matches!(line.call, Call::Seal { .. } | Call::Search(Search { cursor: Some(_), .. })),
+            append
+                || matches!(line.call, Call::Seal { .. } | Call::Search(Search { cursor: Some(_), .. }))
+                || matches!(line.call, Call::Ask { question, .. } if !question.negated_kinds().is_empty()),
         ),
         (404, "unknown_tree") => (false, !matches!(line.call, Call::Create { .. } | Call::List)),
         (404, "unknown_node") => {

@@ -62,6 +62,9 @@ impl<'a> Judge<'a> {
             (Call::Ask { question, .. }, outcome) if outcome.is_refused_as("unknown_node") => {
                 self.one_absent(line, &question.subjects());
             }
+            (Call::Ask { question, .. }, outcome) if outcome.is_refused_as("bad_request") => {
+                self.one_kind_absent(line, question.negated_kinds());
+            }
             (Call::Ask { question, .. }, Outcome::Failed(Problem::Refused(refusal)))
                 if refusal.status == 413 =>
             {

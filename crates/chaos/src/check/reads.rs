@@ -120,6 +120,12 @@ impl<'a> Judge<'a> {
         });
     }
 
+    pub fn one_kind_absent(&mut self, line: Line, kinds: &[String]) {
+        let (least, _) = self.growth.bounds(self.tree, line.start, line.end);
+        let is_one_absent = kinds.iter().any(|kind| least.events(kind) == 0);
+        self.findings.require(Promise::Errors, is_one_absent, line, || format!("it has all of {kinds:?}"));
+    }
+
     pub fn ancestor(&mut self, line: Line, ids: &[Id], found: Option<(Id, u32)>) {
         let Some(paths) = ids.iter().map(|&id| self.tree.path(id)).collect::<Option<Vec<_>>>() else {
             return;

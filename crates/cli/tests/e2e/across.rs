@@ -57,6 +57,12 @@ async fn each_command_takes_its_filters_and_selections() {
     }
     program.fails(&["search", "t", "--regex", "("], 2, &["not a regular expression"]).await;
     program.fails(&["counts", "t", "--within", "1"], 2, &["--preceded-by"]).await;
+    for question in [&["search", "t"][..], &["counts", "t"], &["outcomes", "t", "c2"]] {
+        for (kinds, named) in [("fualt", "\"fualt\""), ("", "\"\""), ("fault,", "\"\"")] {
+            let command = [question, &["-k", "crash", "--not-preceded-by", kinds]].concat();
+            program.fails(&command, 1, &[named, "its kinds are", "\"fault\"", "\"pass\""]).await;
+        }
+    }
     program.fails(&["outcomes", "t", "c2"], 2, &["--kinds"]).await;
     program.fails(&["counts", "t", "--under", "nowhere"], 1, &["nowhere"]).await;
 

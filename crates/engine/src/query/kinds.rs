@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{Result, limits};
+use rootline_protocol::{Code, Error, Result, limits};
 
 use super::Queries;
 use super::admission::Admission;
@@ -24,6 +24,7 @@ const LISTED_KIND_BYTES: u64 = limits::KIND_BYTES as u64 + 64;
 /// About what a lookup of a kind in a partition's index rows decodes.
 const LOOKUP_BYTES: usize = 128 << 10;
 const SUGGESTIONS: usize = 3;
+const KINDS_IN_A_REFUSAL: usize = 30;
 /// Comparing two kinds takes the product of their lengths in steps. One call takes this many at most, which
 /// is under a second. Unknown kinds past that are still listed, with no suggestions.
 const MOST_STEPS: usize = 64 << 20;
@@ -117,6 +118,18 @@ pub(super) async fn count(
         counted.push(view);
     }
     Ok((counted, total))
+}
+
+/// For a kind that must be among the `known` ones. Lists the `nearest` first.
+pub(super) fn refusal(kind: &str, nearest: &[String], known: &KindCounts) -> Error {
+    let mut kinds = nearest.iter().chain(known.events.keys()).unique().map(|kind| format!("{kind:?}"));
+    let listed = kinds.by_ref().take(KINDS_IN_A_REFUSAL).join(", ");
+    let has = match kinds.next() {
+        _ if listed.is_empty() => "it has no events yet".to_owned(),
+        None => format!("its kinds are {listed}"),
+        Some(_) => format!("its kinds are {listed} and more"),
+    };
+    Code::BadRequest.error(format!("the tree has no event of the kind {kind:?}; {has}"))
 }
 
 async fn suggest(

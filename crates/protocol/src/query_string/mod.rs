@@ -152,8 +152,12 @@ fn only<T>(query: &str, name: &'static str, parse: impl FnOnce(&str) -> Result<T
 }
 
 fn kind_set(kinds: &str) -> Result<BTreeSet<String>> {
-    let kinds = kinds.split(',').filter(|kind| !kind.is_empty());
-    kinds.map(|kind| rules::check_kind_length(kind.len()).map(|()| kind.to_owned())).collect()
+    Ok(listed_kinds(kinds)?.into_iter().filter(|kind| !kind.is_empty()).collect())
+}
+
+/// With any that is empty.
+fn listed_kinds(kinds: &str) -> Result<BTreeSet<String>> {
+    kinds.split(',').map(|kind| rules::check_kind_length(kind.len()).map(|()| kind.to_owned())).collect()
 }
 
 /// A number past 32 bits means the same as the largest one: no depth or count comes near either.

@@ -1,6 +1,6 @@
 //! The queries that take several parameters.
 
-use super::{Parameter, Parameters, count, kind_set, list, number, pair};
+use super::{Parameter, Parameters, count, kind_set, list, listed_kinds, number, pair};
 use crate::error::{bad_request, quoted};
 use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Keys, OutcomesQuery};
 use crate::{PathQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
@@ -170,7 +170,7 @@ impl Selection {
         let selection = Selection {
             under: given.take("under").read(rules::decimal_id)?,
             preceded_by: given.take("preceded_by").read(kind_set)?,
-            not_preceded_by: given.take("not_preceded_by").read(kind_set)?,
+            not_preceded_by: given.take("not_preceded_by").read(listed_kinds)?,
             preceded_by_contains: given.take("preceded_by_contains").bytes(),
             within: given.take("within").read(number)?,
         };

@@ -18,7 +18,7 @@ fn queries_come_back_unchanged() {
     let selection = Selection {
         under: Some(u64::MAX),
         preceded_by: filter.kinds.clone(),
-        not_preceded_by: Some([].into()),
+        not_preceded_by: Some([String::new(), "fault".into()].into()),
         preceded_by_contains: Some(vec![0, 255]),
         within: Some(0),
     };

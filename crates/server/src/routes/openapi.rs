@@ -80,7 +80,7 @@ pub struct Selection {
     under: Option<String>,
     /// Keeps an event if one of these kinds, separated by commas, comes earlier on its path.
     preceded_by: Option<String>,
-    /// Keeps an event if none of these kinds does.
+    /// Keeps an event if none of these kinds does. A kind that the tree has never seen is refused.
     not_preceded_by: Option<String>,
     /// Only earlier events whose body holds these exact bytes count.
     preceded_by_contains: Option<String>,

@@ -15,7 +15,7 @@ use rootline_protocol::{
 };
 use tokio::time::sleep;
 
-use super::reads::{assert_found_all, assert_same_rows, assert_truly_unknown};
+use super::reads::{assert_found_all, assert_same_rows, assert_truly_unknown, is_saved_kind};
 use super::{Began, Tree, persist};
 use crate::model::{Model, with_only};
 
@@ -304,16 +304,31 @@ impl Tree {
             let (began, reply) = self.request(&self.cluster.any(), what, &ask).await;
             let excuse = |error: rootline_protocol::Error| {
                 let are_saved = named.iter().all(|&id| self.model.lock().was_saved(id, began.moment));
-                let deserved = error.code == Code::UnknownNode && !are_saved;
+                let lacks_kind = |kind: String| !is_saved_kind(&self.model.lock(), began, &kind);
+                let deserved = match error.code {
+                    Code::UnknownNode => !are_saved,
+                    Code::BadRequest => refused_kind(&error.message).is_some_and(lacks_kind),
+                    _ => false,
+                };
                 self.excuse(error, deserved, what)
             };
-            Ok((began, reply.map_err(excuse)?))
+            match reply.map_err(excuse) {
+                Err(error) if refused_kind(&error.message).is_some() => Ok((began, None)),
+                reply => Ok((began, Some(reply?))),
+            }
         })
         .await?;
+        let Some(reply) = reply else { return Ok(None) };
         let is_certain = self.is_certain_to_answer(began);
         named.iter().filter(|_| is_certain).for_each(|&id| self.model.lock().learn_saved(id));
         Ok(is_certain.then_some((began, reply)))
     }
+}
+
+/// The kind that a refusal of `not_preceded_by` calls unknown.
+fn refused_kind(message: &str) -> Option<String> {
+    let quoted = message.strip_prefix("parameter not_preceded_by: ")?.split_once("kind ")?.1.split_once(';')?.0;
+    Some(quoted[1..quoted.len() - 1].replace('\\', ""))
 }
 
 /// The refusal must name a limit that any node has, and groups with names of these lengths must pass it.

@@ -178,8 +178,11 @@ pub(super) fn assert_found_all(
 
 pub(super) fn assert_truly_unknown<'a>(model: &Model, began: Began, kinds: impl Iterator<Item = &'a String>) {
     for kind in kinds {
-        let mut events =
-            model.saved()[..began.moment.0].iter().flat_map(|&id| model[id].payload.get(0).events());
-        assert!(events.all(|event| event.kind != kind), "the saved kind {kind} is called unknown");
+        assert!(!is_saved_kind(model, began, kind), "the saved kind {kind} is called unknown");
     }
+}
+
+pub(super) fn is_saved_kind(model: &Model, began: Began, kind: &str) -> bool {
+    let saved = model.saved()[..began.moment.0].iter();
+    saved.flat_map(|&id| model[id].payload.get(0).events()).any(|event| event.kind == kind)
 }

@@ -18,7 +18,7 @@ use crate::format::block::Head;
 use crate::lsm::View;
 use crate::query::Queries;
 use crate::query::admission::Admission;
-use crate::query::kinds::unknown_in;
+use crate::query::kinds::{self, unknown_in};
 use crate::query::pools::Pools;
 use crate::query::read_ahead::{ReadAhead, Room};
 use crate::query::recall::{RECALL_BYTES, Recall};
@@ -233,16 +233,25 @@ impl Survey {
         Ok(head)
     }
 
+    /// Refuses one in `not_preceded_by`, where it would keep every event.
     pub async fn unknown_kinds(
         &self,
         views: &[Arc<View>],
         filter: &EventFilter,
         selection: &Selection,
     ) -> Result<BTreeMap<String, Vec<String>>> {
+        let (Survey { queries, pools, admission, tree, .. }, trace) = (self, &Trace::default());
         let named = [&filter.kinds, &selection.preceded_by, &selection.not_preceded_by];
         let kinds: BTreeSet<_> = named.into_iter().flatten().flatten().cloned().collect();
-        unknown_in(&self.queries, &self.pools, &self.admission, &self.tree, views, &kinds, &Trace::default())
-            .await
+        let unknown = unknown_in(queries, pools, admission, tree, views, &kinds, trace).await?;
+        let Some(negated) = &selection.not_preceded_by else { return Ok(unknown) };
+        let mistyped = negated.iter().find(|kind| unknown.contains_key(*kind));
+        if mistyped.is_none() && !negated.is_empty() {
+            return Ok(unknown);
+        }
+        let (_, known) = kinds::count(pools, admission, tree, views, trace).await?;
+        let (kind, nearest) = mistyped.map_or(("", &[][..]), |kind| (kind, &unknown[kind]));
+        Err(kinds::refusal(kind, nearest, &known).at("parameter not_preceded_by"))
     }
 }
 
