@@ -14,7 +14,7 @@ from typing import Any
 import pytest
 from browsing import Visit, row
 from cluster import Cluster, append_chain, cluster_up, lone_node, program
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 
 import rootline
 
@@ -100,6 +100,43 @@ def test_a_follower_lists_the_latest_of_a_flood(visit: Visit, tree: rootline.Tre
     append(tree, ("log", "after the flood"))
     expect(page.locator(".arrivals .node").first).to_contain_text("after the flood")
     expect(page.locator(".arrivals .node")).to_have_count(300)
+
+
+def test_no_crash_counts_both_as_new_and_as_earlier(visit: Visit, page: Page, tree: rootline.Tree) -> None:
+    def crash(times: int) -> None:
+        for number in range(times):
+            w.append(None, [("crash", str(number))])
+        w.wait_durable()
+
+    def crash_before_the_first_page(route: Route) -> None:
+        crash(400)
+        route.continue_()
+
+    with tree.writer() as w:
+        crash(150)
+        page.route(lambda url: "/events?" in url and "since=" not in url, crash_before_the_first_page, times=1)
+        visit(f"{tree.name}?kinds=crash&follow=1")
+        expect(page.locator(".arrivals-head")).to_contain_text("400 new nodes")
+    page.get_by_role("button", name="Find more").click()
+    expect(page.locator(".results footer")).to_have_text("150 nodes from before")
+
+
+@pytest.mark.parametrize("view", ["", "/groups", "/path/{node}", "/diff/{node}/{node}"])
+def test_a_failed_load_leaves_the_filter_box_and_its_text(
+    visit: Visit, page: Page, tree: rootline.Tree, view: str
+) -> None:
+    node = append(tree, ("crash", "disk full"))
+    description = f"**/v1/trees/{tree.name}?"
+    page.route(description, lambda route: route.abort())
+    box = visit(tree.name + view.format(node=node)).get_by_label("Text in the body")
+    box.fill("half typ")
+    expect(page.locator(".filter-bar + .error")).to_contain_text("The server does not answer.")
+    page.keyboard.type("ed")
+    page.unroute(description)
+    expect(page.locator("#chip-crash")).to_be_visible()
+    expect(page.get_by_role("alert")).to_have_count(0)
+    expect(box).to_have_value("half typed")
+    expect(box).to_be_focused()
 
 
 def test_the_latest_of_a_large_batch_are_listed(visit: Visit, tree: rootline.Tree) -> None:

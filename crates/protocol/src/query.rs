@@ -118,6 +118,8 @@ pub struct SearchQuery {
     pub cursor: Option<String>,
     /// From an earlier search's last page, or [`Self::NOW`]. Keeps what was committed after that.
     pub since: Option<String>,
+    /// Such a token too. Keeps what a search with it as `since` leaves out.
+    pub until: Option<String>,
 }
 
 impl SearchQuery {
@@ -128,7 +130,7 @@ impl SearchQuery {
 impl Default for SearchQuery {
     fn default() -> Self {
         let (filter, selection) = Default::default();
-        SearchQuery { filter, selection, limit: PAGE_NODES, cursor: None, since: None }
+        SearchQuery { filter, selection, limit: PAGE_NODES, cursor: None, since: None, until: None }
     }
 }
 

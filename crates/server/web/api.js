@@ -55,7 +55,7 @@ function fittingLists(kinds) {
   return lists;
 }
 
-/** `paging` may have `limit`, `cursor` and `since`. Kinds that are too many to send are picked out here. */
+/** `paging` may have `limit`, `cursor`, `since` and `until`. Kinds that are too many to send are picked out here. */
 export async function searchEvents(tree, filter, paging, signal, mostBytes) {
   const picked = fittingLists(filter.kinds).length > 1 ? new Set(filter.kinds) : null;
   const query = { ...filterValues(filter), digest: null, ...(picked && { kinds: null }), ...paging };

@@ -33,9 +33,18 @@ async function show() {
     if (signal.aborted) return;
     leaving.abort();
     leaving = new AbortController();
-    main.replaceChildren(h("div", { class: "view" }, errorNotice(error, show)));
+    showError(errorNotice(error, show));
     if (isIdentified(route.tree)) watchIdentity(route.tree, showAnew, leaving.signal);
   }
+}
+
+/** The filter box stays, with what is being typed in it. */
+function showError(notice) {
+  const bar = main.querySelector(".filter-bar");
+  if (!bar) return main.replaceChildren(h("div", { class: "view" }, notice));
+  while (bar.nextSibling) bar.nextSibling.remove();
+  for (const wait of main.querySelectorAll(".waiting")) wait.remove();
+  bar.after(notice);
 }
 
 function showAnew() {

@@ -44,13 +44,14 @@ impl PathQuery {
 
 impl SearchQuery {
     pub fn parse(query: &str) -> Result<Self> {
-        let mut given = Parameters::of(query, &[FILTER, SELECTION, PAGE, &["since"]].concat())?;
+        let mut given = Parameters::of(query, &[FILTER, SELECTION, PAGE, &["since", "until"]].concat())?;
         Ok(SearchQuery {
             filter: EventFilter::take(&mut given)?,
             selection: Selection::take(&mut given)?,
             limit: given.take("limit").read(page_limit)?.unwrap_or(Self::default().limit),
             cursor: given.take("cursor").token()?,
             since: given.take("since").token()?,
+            until: given.take("until").token()?,
         })
     }
 
@@ -59,6 +60,7 @@ impl SearchQuery {
             shown("limit", Some(self.limit)),
             shown("cursor", self.cursor.as_ref()),
             shown("since", self.since.as_ref()),
+            shown("until", self.until.as_ref()),
         ]))
     }
 }

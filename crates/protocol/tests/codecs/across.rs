@@ -24,7 +24,7 @@ fn queries_come_back_unchanged() {
     };
     let (filter, selection, token) = (|| filter.clone(), || selection.clone(), || Some("a/+=".to_owned()));
     let search =
-        SearchQuery { filter: filter(), selection: selection(), limit: 3, cursor: token(), since: token() };
+        SearchQuery { filter: filter(), selection: selection(), limit: 3, cursor: token(), since: token(), until: token() };
     assert_eq!(SearchQuery::parse(&search.to_query_string()), Ok(search));
     let children = ChildrenQuery { filter: filter(), limit: 3, cursor: token() };
     assert_eq!(ChildrenQuery::parse(&children.to_query_string()), Ok(children));

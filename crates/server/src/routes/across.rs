@@ -35,7 +35,8 @@ const ENTRY_BYTES: usize = 160;
     get, path = "/v1/trees/{tree}/events", tag = "reading",
     params(
         TreeName, EventFilter, Selection, Paging,
-        ("since" = Option<String>, Query, description = "From an earlier search's last page, or `now`")
+        ("since" = Option<String>, Query, description = "From an earlier search's last page, or `now`"),
+        ("until" = Option<String>, Query, description = "Such a token too; keeps what was committed before it")
     ),
     responses((status = 200, body = SearchBody))
 )]

@@ -13,7 +13,7 @@ export class Arrivals {
   #view;
   #kept;
 
-  /** `view` has `search(paging, kinds)`, `row(node)`, `isListed(id)` and `signal`. `kept` outlasts the view. */
+  /** `view` has `search(paging, kinds)`, `row(node)` and `signal`. `kept` outlasts the view. */
   constructor(view, kept) {
     this.#view = view;
     // `began` and `since` are the first token and the latest. `nodes` has the latest first.
@@ -30,10 +30,13 @@ export class Arrivals {
     return this.#kept.nodes.some((node) => node.id === id);
   }
 
+  /** Resolves to the token after which nodes count as arrivals. */
   async begin(kinds) {
-    if (this.#kept.began !== null) return;
-    const { since } = await this.#view.search({ since: "now" }, kinds);
-    Object.assign(this.#kept, { began: since, since, kinds });
+    if (this.#kept.began === null) {
+      const { since } = await this.#view.search({ since: "now" }, kinds);
+      Object.assign(this.#kept, { began: since, since, kinds });
+    }
+    return this.#kept.began;
   }
 
   /** Takes what is new. Nothing changes until all is read, so a failure loses and repeats nothing. */
@@ -67,11 +70,11 @@ export class Arrivals {
 
   /** The `count` of all that came after the token, the `latest` of those that are wanted, and the next token. */
   async #read(since, kinds, isWanted = () => true) {
-    const { search, isListed, signal } = this.#view;
+    const { search, signal } = this.#view;
     let [page, latest, found] = [{ cursor: null }, [], 0];
     do {
       page = await search({ since, cursor: page.cursor, limit: READ_AT_ONCE }, kinds);
-      const nodes = page.nodes.filter(({ id }) => !isListed(id));
+      const { nodes } = page;
       [latest, found] = [[...latest, ...nodes.filter(isWanted)].slice(-MOST_ARRIVALS), found + nodes.length];
       await afterClick(signal);
       if (page.cursor !== null) this.#showHead(` Reading more: ${number(found)} so far…`);

@@ -36,7 +36,6 @@ class Search {
   #footer = h("footer", {});
   #warnings = h("div", { class: "notices" });
   #arrivals;
-  #ids = new Set();
   #size = new PageSize(SAVED_PER_PAGE);
   #kept;
   /** The `nodes` of one snapshot that are listed, how many were `skipped`, their `kinds` and the next `cursor`. */
@@ -52,8 +51,7 @@ class Search {
       place: new ListPlace(results, this.#rows, route, signal),
     });
     this.#kept = kept;
-    const isListed = (id) => this.#ids.has(id);
-    this.#arrivals = new Arrivals({ search: this.#search, row: this.#row, isListed, signal }, kept);
+    this.#arrivals = new Arrivals({ search: this.#search, row: this.#row, signal }, kept);
     results.append(columnHeads(), ...this.#arrivals.elements, this.#earlier, this.#rows, this.#footer);
     head.notices.append(this.#warnings);
     const description = "Every node that matches, with its matching events, however few are listed here.";
@@ -101,7 +99,6 @@ class Search {
   #showFound() {
     const { nodes, skipped } = this.#found;
     const added = nodes.slice(this.#rows.childElementCount);
-    for (const { id } of added) this.#ids.add(id);
     this.#rows.append(...added.map(this.#row));
     if (skipped === 0) return;
     const first = h(
@@ -124,16 +121,16 @@ class Search {
       return isBefore(end, last) ? Math.min(rows, MOST_ROWS - rows) : 0;
     };
     return loadInto(this.#footer, "Searching…", async () => {
-      // Only a last page has a token, so one is taken first. What both then find is shown once.
-      await this.#arrivals.begin(found.kinds);
+      // One token divides this list from the arrivals, so no node is in both.
+      const until = await this.#arrivals.begin(found.kinds);
       // A kind of crash that came before the token is not among the arrivals, so the list must know of it.
       if (this.head.isOfAllCrashes && found.cursor === undefined) {
         await this.describe();
         found.kinds = this.filter.kinds;
       }
       for (let requests = 0; requests < REQUESTS_PER_CLICK && found.cursor !== null && missing() > 0;) {
-        const page = await this.#search({ limit: missing(), cursor: found.cursor }, found.kinds);
-        found.nodes.push(...page.nodes.filter(({ id }) => !this.#arrivals.has(id)));
+        const page = await this.#search({ limit: missing(), cursor: found.cursor, until }, found.kinds);
+        found.nodes.push(...page.nodes);
         found.cursor = page.cursor;
         if (found.nodes.length > MOST_ROWS && !this.#rows.firstChild)
           found.skipped += found.nodes.splice(0, found.nodes.filter(isBeforePlace).length - PAGE_ROWS).length;

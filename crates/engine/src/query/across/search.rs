@@ -16,7 +16,7 @@ use super::scan::{Scan, Wanted};
 use super::sieve::Sieve;
 use super::sources::{BANKS_IN_FLIGHT, Candidates};
 use super::survey::Survey;
-use super::token::{CURSOR, SINCE, Token};
+use super::token::{CURSOR, SINCE, Token, UNTIL};
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::format::rows::Row;
@@ -115,5 +115,9 @@ async fn begin(
         Some(SearchQuery::NOW) => cut.clone(),
         Some(since) => SINCE.read(tree, since).await?,
     };
-    Ok((Cursor { after, up_to: cut, next_id: 0 }, views, sieve))
+    let up_to = match &query.until {
+        None => cut,
+        Some(until) => UNTIL.read(tree, until).await?,
+    };
+    Ok((Cursor { after, up_to, next_id: 0 }, views, sieve))
 }

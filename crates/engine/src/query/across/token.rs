@@ -32,6 +32,7 @@ pub struct Parameter(char, &'static str);
 pub const CURSOR: Parameter = Parameter('c', "cursor");
 pub const CHILDREN: Parameter = Parameter('k', "cursor");
 pub const SINCE: Parameter = Parameter('s', "since");
+pub const UNTIL: Parameter = Parameter('s', "until");
 pub const PART: Parameter = Parameter('p', "part");
 
 impl Parameter {
