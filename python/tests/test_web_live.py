@@ -114,7 +114,9 @@ def test_no_crash_counts_both_as_new_and_as_earlier(visit: Visit, page: Page, tr
 
     with tree.writer() as w:
         crash(150)
-        page.route(lambda url: "/events?" in url and "since=" not in url, crash_before_the_first_page, times=1)
+        page.route(
+            lambda url: "/events?" in url and "since=" not in url, crash_before_the_first_page, times=1
+        )
         visit(f"{tree.name}?kinds=crash&follow=1")
         expect(page.locator(".arrivals-head")).to_contain_text("400 new nodes")
     page.get_by_role("button", name="Find more").click()

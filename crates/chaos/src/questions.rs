@@ -85,9 +85,9 @@ impl Question {
     /// The kinds that must exist for there to be an answer.
     pub fn negated_kinds(&self) -> &[String] {
         match self {
-            Self::Search { selection, .. } | Self::Counts { selection, .. } | Self::Outcomes { selection, .. } => {
-                selection.not_preceded_by.as_deref().unwrap_or_default()
-            }
+            Self::Search { selection, .. }
+            | Self::Counts { selection, .. }
+            | Self::Outcomes { selection, .. } => selection.not_preceded_by.as_deref().unwrap_or_default(),
             _ => &[],
         }
     }

@@ -35,11 +35,11 @@ pub struct Group {
     #[schema(value_type = Id)]
     pub shallowest: NodeId,
     pub shallowest_depth: u32,
-    /// The one that was committed last.
+    /// The one whose write began last. It is newer than all that were acknowledged before it was sent.
     #[serde(with = "decimal")]
     #[schema(value_type = Id)]
     pub newest: NodeId,
-    /// When that was, in milliseconds since 1970 by the clock of the node that took the append.
+    /// When that was, in milliseconds since 1970 by the cluster's time.
     pub newest_ms: u64,
 }
 

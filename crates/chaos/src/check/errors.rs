@@ -24,7 +24,7 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
             false,
             append
                 || matches!(line.call, Call::Seal { .. } | Call::Search(Search { cursor: Some(_), .. }))
-                || matches!(line.call, Call::Ask { question, .. } if !question.negated_kinds().is_empty()),
+                || matches!(&line.call, Call::Ask { question, .. } if !question.negated_kinds().is_empty()),
         ),
         (404, "unknown_tree") => (false, !matches!(line.call, Call::Create { .. } | Call::List)),
         (404, "unknown_node") => {

@@ -72,7 +72,8 @@ pub(super) fn for_decoding(schema: &Schema, side: Side) -> Result<SchemaRef> {
     if let Some((_, events)) = fields.find("events")
         && let Some(DataType::Struct(event)) = list_item(events.data_type()).map(|item| item.data_type())
     {
-        check_names(event, (side, Object::Event), &["kind", "body"], &["time"]).map_err(|error| error.at("events"))?;
+        check_names(event, (side, Object::Event), &["kind", "body"], &["time"])
+            .map_err(|error| error.at("events"))?;
     }
     Ok(if fields == *LOOSE_APPEND.fields() { LOOSE_APPEND.clone() } else { Arc::new(Schema::new(fields)) })
 }
@@ -88,7 +89,12 @@ pub(super) fn may_repeat(fields: &[FieldRef]) -> bool {
     })
 }
 
-fn check_names(fields: &Fields, (side, object): (Side, Object), required: &[&str], optional: &[&str]) -> Result<()> {
+fn check_names(
+    fields: &Fields,
+    (side, object): (Side, Object),
+    required: &[&str],
+    optional: &[&str],
+) -> Result<()> {
     for name in fields.iter().map(|field| field.name().as_str()) {
         if side == Side::Append && !required.contains(&name) && !optional.contains(&name) {
             check_unsaved_field(object, name)?;

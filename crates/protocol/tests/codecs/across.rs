@@ -23,8 +23,14 @@ fn queries_come_back_unchanged() {
         within: Some(0),
     };
     let (filter, selection, token) = (|| filter.clone(), || selection.clone(), || Some("a/+=".to_owned()));
-    let search =
-        SearchQuery { filter: filter(), selection: selection(), limit: 3, cursor: token(), since: token(), until: token() };
+    let search = SearchQuery {
+        filter: filter(),
+        selection: selection(),
+        limit: 3,
+        cursor: token(),
+        since: token(),
+        until: token(),
+    };
     assert_eq!(SearchQuery::parse(&search.to_query_string()), Ok(search));
     let children = ChildrenQuery { filter: filter(), limit: 3, cursor: token() };
     assert_eq!(ChildrenQuery::parse(&children.to_query_string()), Ok(children));

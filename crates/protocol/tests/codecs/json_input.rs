@@ -74,7 +74,10 @@ fn a_field_that_would_not_be_saved_is_refused_at_every_level() {
     let beside = |fields: &str| node(&format!(r#""id": "2", "parent": null, {fields}"#));
     let root = r#"{"id": "1", "parent": null}"#;
     let cases = [
-        (decode(&format!(r#"{{"nodes": [{root}], "more": []}}"#)), "the request body: unknown field \"more\""),
+        (
+            decode(&format!(r#"{{"nodes": [{root}], "more": []}}"#)),
+            "the request body: unknown field \"more\"",
+        ),
         (decode(&format!(r#"{{"events": [], "nodes": [{root}]}}"#)), "unknown field \"events\""),
         (beside(r#""evnts": []"#), "nodes[1]: unknown field \"evnts\""),
         (beside(r#""events": [], "logs": [{"kind": "a", "body": ""}]"#), "nodes[1]: unknown field \"logs\""),

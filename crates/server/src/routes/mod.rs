@@ -72,7 +72,9 @@ async fn forbid_caching(mut response: Response) -> Response {
 }
 
 pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
-    let mut router = Router::from(api(app.role)).route_layer(middleware::from_fn(unread::refuse)).route(PEER_ROUTE, post(node::answer_peer));
+    let mut router = Router::from(api(app.role))
+        .route_layer(middleware::from_fn(unread::refuse))
+        .route(PEER_ROUTE, post(node::answer_peer));
     if app.role != Role::Compact {
         router = router.route(proofs::PEER_PROOF_ROUTE, post(proofs::prove_to_peer));
         router = router.route("/openapi.json", get(openapi::serve)).merge(web::routes());

@@ -35,9 +35,9 @@ pub async fn refuse(route: MatchedPath, request: Request, next: Next) -> Reply<R
     let (head, body) = request.into_parts();
     match timeout(ARRIVES_WITHIN, to_bytes(body, EMPTY_BYTES)).await {
         Ok(Ok(_)) => Ok(next.run(Request::from_parts(head, Body::empty())).await),
-        Ok(Err(_)) => {
-            Err(Code::BadRequest.error("this call takes no body; put its parameters in the query string").into())
-        }
+        Ok(Err(_)) => Err(Code::BadRequest
+            .error("this call takes no body; put its parameters in the query string")
+            .into()),
         Err(_) => Err(Error::unavailable("the request's body stalled").into()),
     }
 }

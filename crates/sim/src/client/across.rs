@@ -327,7 +327,8 @@ impl Tree {
 
 /// The kind that a refusal of `not_preceded_by` calls unknown.
 fn refused_kind(message: &str) -> Option<String> {
-    let quoted = message.strip_prefix("parameter not_preceded_by: ")?.split_once("kind ")?.1.split_once(';')?.0;
+    let quoted =
+        message.strip_prefix("parameter not_preceded_by: ")?.split_once("kind ")?.1.split_once(';')?.0;
     Some(quoted[1..quoted.len() - 1].replace('\\', ""))
 }
 

@@ -86,6 +86,31 @@ fn a_snapshot_leaves_out_a_child_whose_parent_came_after_its_log_was_read() {
 }
 
 #[test]
+fn appends_that_overlap_have_one_order_and_a_later_one_is_newer() {
+    story(|world| async move {
+        let (tree, [mut slow, mut quick]) = two_partitions(&world, Settings::tiny()).await;
+        let newest = async || tree.counts(&crashes(Selection::default())).await.unwrap().groups[0].newest;
+        write(&tree, &mut slow, logs(1)).await;
+        let late = hold(&world, "ingest-0", |request| request.key.as_ref().contains("/0/log/"));
+        let overtake = async {
+            late.sprung().await;
+            wait(0.1).await;
+            let began_last = write(&tree, &mut quick, [("crash", "oom")]).await;
+            late.release();
+            began_last
+        };
+        let (_, began_last) = tokio::join!(biased; write(&tree, &mut slow, [("crash", "oom")]), overtake);
+        assert_eq!(newest().await, began_last);
+        fall_silent(&tree.cluster).await;
+        tree.cluster.restart_all().await;
+        assert_eq!(newest().await, began_last);
+
+        let later = write(&tree, &mut slow, [("crash", "oom")]).await;
+        assert_eq!(newest().await, later);
+    });
+}
+
+#[test]
 fn a_search_finds_the_nodes_of_a_bank_that_was_added_while_it_read_the_log() {
     story(|world| async move {
         let (cluster, tree) =
