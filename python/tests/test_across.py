@@ -59,7 +59,7 @@ def links(nodes: pa.Table) -> list[tuple[Any, Any]]:
 @pytest.mark.parametrize("kinds", ["fualt", "", "fault,", [], ["fault", "fualt"]])
 def test_an_unknown_kind_in_a_negative_filter_is_refused(grown: Grown, kinds: str | list[str]) -> None:
     for ask in (grown.tree.counts, grown.tree.search):
-        with pytest.raises(rootline.BadRequest, match='its kinds are .*"crash"'):
+        with pytest.raises(rootline.BadRequest, match=r'its kinds are .*"crash"'):
             ask("crash", not_preceded_by=kinds)
 
 

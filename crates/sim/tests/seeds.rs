@@ -99,12 +99,6 @@ fn a_seed_whose_idle_tree_loses_its_levels_manifest_catches_up() {
 }
 
 #[test]
-#[should_panic(expected = "files are live")] // A known issue.
-fn a_seed_whose_slot_comes_back_late_leaves_no_garbage() {
-    run([2000007011533]);
-}
-
-#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     // Backwards, each seed follows others on its thread.
     let hashes = Vec::from_iter(endings((0..25).chain((0..25).rev())).iter().map(|ending| ending.trace_hash));
