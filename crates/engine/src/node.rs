@@ -296,6 +296,13 @@ impl Node {
             .await
     }
 
+    /// The nodes of each key.
+    #[boxed]
+    pub async fn find_keys(&self, tree: &str, keys: Vec<String>) -> Result<Vec<Vec<NodeId>>> {
+        let ask = |tree| keys::find_keys(&self.0.queries, tree, &keys);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
     #[boxed]
     pub async fn search(&self, tree: &str, query: SearchQuery) -> Result<SearchPage> {
         let trace = Trace::default();

@@ -27,5 +27,7 @@ pub const UNION_REQUEST_BYTES: usize = 4 << 20;
 pub const COUNTED_EVENTS: u64 = 500_000_000;
 /// The kinds whose outcomes one call counts.
 pub const OUTCOME_KINDS: usize = 64;
+/// The keys or ids of one lookup. Its body may be as large as a union's.
+pub const LOOKUP_NAMES: usize = 65_536;
 /// Nodes that one key lookup may return.
 pub const KEY_MATCHES: usize = 1_000_000;

@@ -38,6 +38,11 @@ pub struct RawEvent<'a> {
 pub struct Payload<'a>(&'a [u8]);
 
 impl<'a> Payload<'a> {
+    /// `None` if the bytes are malformed.
+    pub fn from_bytes(bytes: &'a [u8]) -> Option<Self> {
+        Some(Payload(bytes)).filter(|payload| payload.is_well_formed())
+    }
+
     #[inline]
     pub fn as_bytes(self) -> &'a [u8] {
         self.0

@@ -181,4 +181,6 @@ pub enum ExportQuery {
     Whole { under: Option<NodeId> },
     /// One of the parts of an [`crate::ExportPlan`].
     Part(String),
+    /// These nodes. They travel in a request's body.
+    Nodes(Vec<NodeId>),
 }

@@ -2,6 +2,7 @@
 
 mod export;
 mod follow;
+mod lookups;
 mod union;
 
 use http::Method;

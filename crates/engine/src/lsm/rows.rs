@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::Result;
 
+use super::table::PAGES_A_READ;
 use super::{Partition, Source};
 use crate::base::Trace;
 use crate::base::fault::Outcome;
@@ -18,8 +19,6 @@ use crate::store::Fetched;
 
 /// With so many, the archive's table is cheaper to ask than the runs' own files.
 const MOST_ARCHIVED_RUNS: usize = 32;
-/// For many terms: so many neighbouring pages make one read, of about 100 KB.
-const PAGES_A_READ: usize = 12;
 const READS_IN_FLIGHT: usize = 128;
 
 impl Partition {
@@ -72,7 +71,7 @@ impl Partition {
 
     /// The rows of these terms of keys, which are in order. It stops once it has more than `most`.
     ///
-    /// A thousand terms meet most pages of the log and the recent runs, so those are read together and not cached.
+    /// A thousand terms meet many neighbouring pages, so those are read together and not cached.
     pub async fn rows_of(self: &Arc<Self>, terms: &[Term], most: usize, trace: &Trace) -> Result<Vec<Row>> {
         let (storage, Some(first), Some(last)) = (&self.storage, terms.first(), terms.last()) else {
             return Ok(Vec::new());
@@ -91,6 +90,8 @@ impl Partition {
             rows.shrink_to_fit();
             Some(rows)
         };
+        let (archive, sought) =
+            (&self.files(), &terms.iter().map(|term| (term.rows_from(0), term.hash())).collect_vec());
         let read = || async {
             let view = &self.view(trace).await?;
             let of_runs = view.manifest.runs.iter().flat_map(|run| view.run_sources_with_rows(run, range));
@@ -108,11 +109,8 @@ impl Partition {
             let in_files = stream::iter(reads).map(|(file, extents)| async move {
                 Ok(storage.store.read_frames(file, extents, wanted_rows).await?.concat())
             });
-            let in_archive = stream::iter(terms.iter().copied()).map(|term| async move {
-                self.archived_rows(view, &term.rows_from(0), most + 1, trace.fork()).await
-            });
-            let in_files = in_files.buffer_unordered(READS_IN_FLIGHT);
-            let mut all = stream::select(in_files, in_archive.buffer_unordered(READS_IN_FLIGHT)).boxed();
+            let in_archive = view.manifest.archive.rows.rows_in(archive, sought, READS_IN_FLIGHT).await?;
+            let mut all = stream::select(in_files.buffer_unordered(READS_IN_FLIGHT), in_archive).boxed();
             let mut found = Vec::new();
             while found.len() <= most
                 && let Some(rows) = all.try_next().await?

@@ -51,6 +51,16 @@ pub async fn find_key(
     found.ok_or_else(|| Code::TooLarge.error(format!("over {} nodes have this key", limits::KEY_MATCHES)))
 }
 
+/// The nodes of each key, in order.
+pub async fn find_keys(queries: &Arc<Queries>, tree: Arc<Tree>, keys: &[String]) -> Result<Vec<Vec<NodeId>>> {
+    let (survey, most) = (Survey::new(queries, tree.clone(), &EventFilter::default()), limits::KEY_MATCHES);
+    // Each key may take a read of its own, and one may name very many nodes.
+    survey.admission.hold(usize::MAX).await;
+    tree.prove_all(&Trace::default()).await?;
+    let found = nodes_with_each(&tree, keys, most).await?;
+    found.ok_or_else(|| Code::TooLarge.error(format!("over {most} nodes have these keys")))
+}
+
 /// In order, from the views at hand. `None` if they are more than `most`.
 async fn nodes_with(
     survey: &Arc<Survey>,
@@ -94,14 +104,26 @@ pub(super) async fn nodes_with_each(
         return Ok(None);
     }
     let named = rows.iter().sorted_unstable().map(|row| (Term::of(row), row[2])).into_group_map();
-    let look_up = |key: &String| {
-        let [certain, likely] = terms_of(key).map(|term| named.get(&term).cloned().unwrap_or_default());
-        let (tree, key) = (tree.clone(), key.clone());
+    let ids_of = |key| terms_of(key).map(|term| named.get(&term).map_or(&[][..], Vec::as_slice));
+    let named_by_key = keys.iter().map(ids_of).collect_vec();
+    // A key may be asked for many times.
+    if named_by_key.iter().flatten().map(|ids| ids.len()).sum::<usize>() > most {
+        return Ok(None);
+    }
+    let mut found = named_by_key.iter().map(|[certain, _]| certain.to_vec()).collect_vec();
+    let check = |place: usize| {
+        let (tree, key, likely) = (tree.clone(), keys[place].clone(), named_by_key[place][1].to_vec());
         runtime.spawn_child(async move {
-            Ok([certain, checked(&tree, &key, &likely, BLOCKS_OF_A_KEY, &Trace::default()).await?].concat())
+            Ok((place, checked(&tree, &key, &likely, BLOCKS_OF_A_KEY, &Trace::default()).await?))
         })
     };
-    stream::iter(keys).map(look_up).buffered(KEYS_IN_FLIGHT).boxed().try_collect().await.map(Some)
+    let in_doubt = named_by_key.iter().positions(|[_, likely]| !likely.is_empty()).collect_vec();
+    let mut checks = stream::iter(in_doubt).map(check).buffer_unordered(KEYS_IN_FLIGHT).boxed();
+    while let Some((place, ids)) = checks.try_next().await? {
+        found[place].extend(ids);
+        found[place].sort_unstable();
+    }
+    Ok(Some(found))
 }
 
 /// The nodes in the term's rows, in order. It stops once they are more than `most`.

@@ -5,6 +5,7 @@
 
 mod bodies;
 mod chunks;
+mod lookups;
 mod packed;
 mod read;
 mod utf8;
@@ -12,6 +13,7 @@ mod write;
 
 pub use bodies::*;
 pub(crate) use chunks::Reader;
+pub use lookups::{IdList, KeyList, MatchesOfKeys};
 pub use packed::{unpack, unpacked_len};
 pub(crate) use read::{read_arriving_nodes, read_nodes};
 pub(crate) use write::{pack_part, write_batch, write_part};

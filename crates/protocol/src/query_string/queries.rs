@@ -137,6 +137,7 @@ impl ExportQuery {
         match self {
             ExportQuery::Whole { under } => join([shown("under", *under)]),
             ExportQuery::Part(part) => pair("part", part),
+            ExportQuery::Nodes(_) => String::new(),
         }
     }
 }

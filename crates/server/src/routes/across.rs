@@ -148,12 +148,12 @@ pub async fn export(call: Call) -> Reply<impl IntoResponse> {
 }
 
 /// The compact format is for paths alone.
-fn forest_format(call: &Call) -> Result<Format> {
+pub(super) fn forest_format(call: &Call) -> Result<Format> {
     call.streamed_format().map(|format| if format == Format::Compact { Format::Arrow } else { format })
 }
 
 /// Keeps the permit until the last chunk.
-fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoResponse {
+pub(super) fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoResponse {
     let chunks = in_turns(chunks).inspect_ok(move |_| {
         let _held = &permit;
     });

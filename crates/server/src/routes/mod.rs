@@ -3,6 +3,7 @@
 mod across;
 mod appends;
 mod call;
+mod lookups;
 mod node;
 mod openapi;
 mod origin;
@@ -52,14 +53,14 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(proofs::vouch))
         .routes(routes!(queries::path))
         .routes(routes!(outline::outline))
-        .routes(routes!(queries::find_key))
+        .routes(routes!(queries::find_key, lookups::find_keys))
         .routes(routes!(across::search))
         .routes(routes!(across::children))
         .routes(routes!(across::counts))
         .routes(routes!(across::outcomes))
         .routes(routes!(across::paths))
         .routes(routes!(across::export_plan))
-        .routes(routes!(across::export))
+        .routes(routes!(across::export, lookups::export_nodes))
         .routes(routes!(queries::common_ancestor))
         .routes(routes!(queries::unknown_kinds))
         .merge(writes)

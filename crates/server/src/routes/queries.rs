@@ -21,7 +21,7 @@ use crate::tokens::Right;
 use crate::transport::download::in_turns;
 
 /// The most that an id takes as a number and in JSON.
-const ID_BYTES: usize = 32;
+pub(super) const ID_BYTES: usize = 32;
 
 /// The whole path from the root to a node, in order
 ///

@@ -48,6 +48,8 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
         (Method::GET, "/v1/trees/t/nodes/1/path", readers),
         (Method::GET, "/v1/trees/t/nodes/1/outline", readers),
         (Method::GET, "/v1/trees/t/keys?key=k", readers),
+        (Method::POST, "/v1/trees/t/keys", readers),
+        (Method::POST, "/v1/trees/t/export", readers),
         (Method::GET, "/v1/trees/t/events", readers),
         (Method::GET, "/v1/trees/t/kinds?kinds=a", readers),
         (Method::GET, "/v1/trees/t/common-ancestor?ids=1", readers),

@@ -21,6 +21,7 @@
 
 mod merge;
 mod plan;
+mod ranges;
 mod read;
 mod write;
 
@@ -28,6 +29,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 pub use merge::Merged;
+pub use ranges::PAGES_A_READ;
 pub use write::Writer;
 
 use super::Storage;

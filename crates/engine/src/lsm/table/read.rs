@@ -165,9 +165,9 @@ pub struct List<K>(pub Vec<Segment<K>>);
 
 struct Page<R>(Vec<R>);
 
-struct Opened<K> {
+pub(super) struct Opened<K> {
     name: u64,
-    index: FileIndex<K>,
+    pub index: FileIndex<K>,
     /// Of a small file.
     whole: Option<Bytes>,
 }
@@ -191,7 +191,7 @@ impl<K: DeserializeOwned + Send + Sync + 'static> Cached for Opened<K> {
 }
 
 impl<K: Ord> Opened<K> {
-    fn page_of(&self, key: &K) -> usize {
+    pub fn page_of(&self, key: &K) -> usize {
         self.index.first_keys.partition_point(|first| first <= key).saturating_sub(1)
     }
 }
@@ -236,7 +236,7 @@ impl Files {
         self.cached(list.name, Extent::first(bytes), trace, |read| decode_list(&read.bytes).map(List)).await
     }
 
-    async fn open<K>(&self, file: &Segment<K>, trace: &Trace) -> Outcome<Arc<Opened<K>>>
+    pub(super) async fn open<K>(&self, file: &Segment<K>, trace: &Trace) -> Outcome<Arc<Opened<K>>>
     where
         K: DeserializeOwned + Send + Sync + 'static,
     {

@@ -14,10 +14,10 @@ use super::hits::Hits;
 use super::reply::{self, Chunks, chunks};
 use super::scan::{Group, Scan, Wanted};
 use super::sieve::subtree;
-use super::sources::{Candidates, all_blocks};
+use super::sources::{Candidates, Sources, all_blocks};
 use super::survey::Survey;
 use super::token::{PART, SINCE, Token};
-use crate::base::Trace;
+use crate::base::{Trace, id};
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::lsm::{Region, RegionFile, View};
 use crate::query::Queries;
@@ -28,6 +28,7 @@ use crate::query::select::Selector;
 const PART_FILES: u64 = 2;
 const MOST_PARTS: u64 = 20_000;
 const PARTITIONS_IN_FLIGHT: usize = 16;
+const HEADS_IN_FLIGHT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 enum Parcel {
@@ -73,8 +74,10 @@ pub async fn export_plan(
     tree: Arc<Tree>,
     under: Option<NodeId>,
 ) -> Result<ExportPlan> {
-    let (survey, snapshot) =
-        (Survey::new(queries, tree.clone(), &EventFilter::default()), snapshot(&tree, under).await?);
+    let (survey, snapshot) = (
+        Survey::new(queries, tree.clone(), &EventFilter::default()),
+        snapshot_with(&tree, under.as_slice()).await?,
+    );
     let since = SINCE.write(&tree, &snapshot.cut).await?;
     if let Some((top, _)) = under.zip(blocks_under(&survey, &snapshot.views, under, snapshot.nodes).await?) {
         return Ok(ExportPlan {
@@ -126,8 +129,14 @@ pub async fn export(
     };
     let (sources, under) = match query {
         &ExportQuery::Whole { under } => {
-            let Snapshot { cut, nodes, views } = snapshot(&tree, under).await?;
+            let Snapshot { cut, nodes, views } = snapshot_with(&tree, under.as_slice()).await?;
             (whole(cut, views, under, nodes).await?, under)
+        }
+        ExportQuery::Nodes(ids) => {
+            let ids = ids.iter().copied().sorted_unstable().dedup().collect_vec();
+            let regions = snapshot_with(&tree, &ids).await?.cut.regions_since(&Cut::default(), &tree);
+            let sources = Candidates::new(&survey, regions, None).with(Some(ids.clone())).all();
+            return Ok(send(survey, sources, Wanted::Among(ids), format));
         }
         ExportQuery::Part(part) => match PART.read(&tree, part).await? {
             Parcel::Subtree(cut, top) => {
@@ -140,10 +149,15 @@ pub async fn export(
         },
     };
     let wanted = subtree(&survey, under).await?.map_or(Wanted::All, Wanted::Under);
+    Ok(send(survey, sources, wanted, format))
+}
+
+fn send(survey: Arc<Survey>, sources: Sources, wanted: Wanted, format: Format) -> Chunks {
+    let ahead = survey.parts_ahead(format);
     let scan = Scan::new(&survey, Selector::new(EventFilter::default(), false), wanted);
     let groups = scan.groups(sources, ahead);
     let begin = move |group| survey.queries.runtime.spawn_child(part(scan.clone(), Arc::new(group), format));
-    Ok(chunks(groups.map_ok(begin).try_buffer_unordered(ahead).boxed(), format))
+    chunks(groups.map_ok(begin).try_buffer_unordered(ahead).boxed(), format)
 }
 
 async fn part(scan: Arc<Scan>, group: Arc<Group>, format: Format) -> Result<reply::Part> {
@@ -159,10 +173,11 @@ async fn part(scan: Arc<Scan>, group: Arc<Group>, format: Format) -> Result<repl
     survey.part((bytes, format), now, again).await
 }
 
-/// It holds the node `under`.
-async fn snapshot(tree: &Tree, under: Option<NodeId>) -> Result<Snapshot> {
-    if let Some(top) = under {
-        find(tree, top, &Trace::default()).await?;
-    }
+/// It holds these nodes, which are in order. A stream has no gaps, so only the first and last of each are looked for.
+async fn snapshot_with(tree: &Tree, ids: &[NodeId]) -> Result<Snapshot> {
+    let ends = ids.chunk_by(|&a, &b| id::same_stream(a, b)).flat_map(|ids| [ids[0], ids[ids.len() - 1]]);
+    let check = async |id| find(tree, id, &Trace::default()).await.map(drop);
+    let checks = stream::iter(ends.dedup().collect_vec()).map(check).buffer_unordered(HEADS_IN_FLIGHT);
+    checks.boxed().try_collect::<()>().await?;
     tree.snapshot(&Trace::default()).await
 }

@@ -40,6 +40,8 @@ const EXPANSION: usize = 4;
 /// Which of a block's nodes a scan wants, before it looks at their events.
 pub enum Wanted {
     All,
+    /// In order.
+    Among(Vec<NodeId>),
     ChildrenOf(NodeId),
     Under(Arc<Line>),
 }
@@ -189,6 +191,14 @@ impl Scan {
         heads.retain(|block| !self.selector.matching_only || block.head.contents.has_any(kinds));
         match &self.wanted {
             Wanted::All => Ok(heads),
+            Wanted::Among(ids) => {
+                let among = |block: StampedHead| {
+                    let [start, end] = [block.head.ids().start, block.head.ids().end]
+                        .map(|bound| ids.partition_point(|&id| id < bound));
+                    block.only(&ids[start..end])
+                };
+                Ok(heads.into_iter().filter_map(among).collect())
+            }
             &Wanted::ChildrenOf(parent) => {
                 let bytes = heads.iter().map(|block| block.head.topology.memory_bytes()).sum();
                 let of_parent = move |block: StampedHead| {
