@@ -32,6 +32,10 @@ pub fn is_retryable(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(Error::is_retryable)
 }
 
+pub fn has_code(error: &anyhow::Error, code: Code) -> bool {
+    error.downcast_ref().is_some_and(|error: &Error| error.code == code)
+}
+
 fn advice(code: Code) -> Option<&'static str> {
     Some(match code {
         Code::Unauthorized => {

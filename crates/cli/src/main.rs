@@ -32,7 +32,7 @@ enum Command {
     Demo(Connected<demo::Args>),
     /// Run a local cluster until interrupted
     Up(up::Args),
-    /// Import a tree from an edge list; running it again adds no duplicates
+    /// Add the nodes of an edge list or an export that the tree lacks
     Import(Connected<commands::import::Args>),
     /// Write a whole tree or a subtree to a file, for DuckDB, Polars or `import`
     Export(Connected<export::Args>),

@@ -6,7 +6,7 @@ use rootline_client::Client;
 use rootline_protocol::{NodeId, validate_tree_name};
 
 use crate::exit::is_retryable;
-use crate::import::{Paths, Progress, copy_into};
+use crate::import::{Paths, Progress, Source, Target};
 use crate::nodes::{ManyNodes, with_ids};
 use crate::output::{count, note, print};
 
@@ -25,23 +25,26 @@ pub async fn run(client: Client, Args { from, to, leaves }: Args) -> Result<()> 
     let progress = Progress::new();
     let read = async |ids: &[NodeId]| Paths::read(&client, &from, ids, &progress).await;
     let paths = with_ids(&client, &from, &leaves.names()?, leaves.numbers(), read).await?;
-    let added = copy_into(&client, &to, &paths, &progress).await.map_err(|error| {
+    let target = Target { client: &client, tree: &to, progress: &progress };
+    let added = target.add(Source::Tree(&paths)).await.map_err(|error| {
         let stopped = "the copy stopped; the same command continues it";
         let outcome = if is_retryable(&error) { stopped } else { "the copy failed" };
         error.context(outcome)
     })?;
     drop(progress);
 
-    if added.shares_keys {
-        note(format!("warning: {to} also has other nodes with keys from these paths; name such nodes by id"));
+    if let Some(key) = &added.shared_key {
+        note(format!(
+            "warning: {to} also has other nodes with keys from these paths, such as {key:?}; name such nodes by id"
+        ));
     }
     let plan = &paths.plan;
     let content =
-        format!("{} with {}", count(added.ids.len() as u64, "path"), count(plan.nodes.into(), "node"));
+        format!("{} with {}", count(paths.leaves.len() as u64, "path"), count(plan.nodes.into(), "node"));
     note(match plan.nodes - added.nodes {
         0 => format!("Copied {content} into {to}."),
         saved if saved == plan.nodes => format!("Nothing to add: {to} already has these {content}."),
         saved => format!("Copied {content} into {to}, which had {} of them.", HumanCount(saved.into())),
     });
-    added.ids.into_iter().try_for_each(print)
+    paths.leaves.iter().try_for_each(|&position| print(added.ids[position as usize]))
 }

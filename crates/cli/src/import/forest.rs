@@ -3,17 +3,16 @@
 use std::mem::replace;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootline_protocol::{Payloads, limits};
-use xxhash_rust::xxh3::xxh3_128;
+use rootline_protocol::{NodeId, Payloads, limits};
+use tokio::runtime::Handle;
 
-use super::former::{self, Reading};
 use super::gathered::{Gathered, NODE_BYTES};
 use super::options::Roots;
 use super::order::{Fault, NONE};
 use super::source::Row;
 use super::spelling::{is_null_word, whole_float};
 use super::spill::{DAMAGED, Records, Sorter, Spool};
-use super::{Memory, Options, Progress};
+use super::{Lookup, Memory, Options, Progress};
 
 /// The buffers have room for a node up to this size. A larger one is copied this often on its way.
 const SMALL_NODE_BYTES: usize = 4 << 20;
@@ -32,10 +31,8 @@ pub struct Nodes {
     pub events: u64,
     /// The bytes of the largest payload.
     pub largest: usize,
-    /// Their numbers follow their keys, as in an edge list in which each has a row.
-    pub are_ranked: bool,
-    /// An earlier reading gives other nodes.
-    pub were_misread: bool,
+    /// They are named by ids of another tree, and not by keys.
+    is_export: bool,
     /// From name to payload.
     payloads: Records,
     /// The same for the roots that have no row, which are numbered last.
@@ -43,25 +40,23 @@ pub struct Nodes {
     place: &'static str,
 }
 
+/// By node number.
+pub struct Links {
+    /// [`NONE`] for a root, and for a child of a saved node.
+    pub parents: Vec<u32>,
+    /// Those children, each with its parent's id.
+    pub saved_parents: Vec<(u32, NodeId)>,
+}
+
 impl Nodes {
     /// Nodes that need no names, since their parents are known by number.
     pub fn numbered(count: u32, largest: usize, payloads: Records) -> Nodes {
-        Nodes {
-            count,
-            events: 0,
-            largest,
-            are_ranked: false,
-            were_misread: false,
-            payloads,
-            unlisted: None,
-            place: "node",
-        }
+        Nodes { count, events: 0, largest, is_export: true, payloads, unlisted: None, place: "node" }
     }
 
     /// Also gives the children: from parent's name and child number to the child's place in the file.
     pub fn gather(
-        rows: &Records,
-        reading: Reading,
+        rows: Records,
         place: &'static str,
         options: &Options,
         memory: Memory,
@@ -69,8 +64,7 @@ impl Nodes {
     ) -> Result<(Nodes, Sorter)> {
         let (mut rows, mut payloads, mut children) = (rows.read()?, Spool::new()?, Sorter::new());
         let (mut count, mut current) = (0u32, None::<Gathered>);
-        let (mut largest, mut checked_bytes, mut are_ranked) = (0, SMALL_NODE_BYTES, true);
-        let (mut events, mut were_misread) = (0, false);
+        let (mut largest, mut checked_bytes, mut events, mut is_export) = (0, SMALL_NODE_BYTES, 0, false);
         loop {
             let next = rows.take()?.map(|(key, row)| (unnumbered(key), row));
             if let Some(mut node) =
@@ -79,8 +73,6 @@ impl Nodes {
                 ensure!(u64::from(count) < limits::STREAM_IDS, "it has over {} nodes", limits::STREAM_IDS);
                 let payload = node.payload().with_context(|| format!("{place} {}", node.place))?;
                 events += payload.get(0).raw_events().count() as u64;
-                were_misread |= node.was_misread;
-                are_ranked &= node.other_key.is_none();
                 largest = largest.max(payload.bytes_of(0..1).len());
                 payloads.push(unnumbered(&numbered(&node.name, 0)).0, payload.bytes_of(0..1))?;
                 if !node.parent.is_empty() {
@@ -93,12 +85,9 @@ impl Nodes {
                 count += 1;
             }
             let Some(((_, number), encoded)) = next else { break };
-            let row = postcard::from_bytes::<Row<'_>>(encoded)?.in_reading(reading);
-            if row.is_blank() {
-                were_misread = true;
-                continue;
-            }
-            let node = current.get_or_insert_with(|| Gathered::new(&row, reading));
+            let row = postcard::from_bytes::<Row<'_>>(encoded)?;
+            is_export |= row.is_export;
+            let node = current.get_or_insert_with(|| Gathered::new(&row));
             node.add(&row, number, encoded, place, options)
                 .with_context(|| format!("{place} {}", row.place))?;
             if node.event_bytes > checked_bytes {
@@ -108,37 +97,26 @@ impl Nodes {
             }
             progress.step();
         }
-        Ok((
-            Nodes {
-                count,
-                events,
-                largest,
-                are_ranked,
-                were_misread,
-                payloads: payloads.finish()?,
-                unlisted: None,
-                place,
-            },
-            children,
-        ))
+        let payloads = payloads.finish()?;
+        Ok((Nodes { count, events, largest, is_export, payloads, unlisted: None, place }, children))
     }
 
-    /// Each node's parent. A name is taken as written if a node has it, so `1.0` and `NA` may be keys.
+    /// Each node's parent, in the file or else in the `tree`. A name is taken as written if a node has it, so `1.0` and
+    /// `NA` may be keys.
     pub fn link(
         &mut self,
         children: Sorter,
-        reading: Reading,
+        tree: Option<&Lookup>,
         options: &Options,
         progress: &Progress,
-    ) -> Result<Vec<u32>> {
-        let (mut parents, mut respelled) = (vec![NONE; self.count as usize], Sorter::new());
-        let (mut were_misread, mut longer_names, mut further_names) = (false, Sorter::new(), Sorter::new());
-        self.find_parents(children, &mut parents, progress, |cell, child, place, origin| {
-            let (first, is_one_name) =
-                (first_name(cell, options), origin == FROM_LIST && reading.keeps_names_whole());
-            let written = if is_one_name { cell } else { first };
-            were_misread |= written != first;
-            let is_cut = reading.keeps_names_whole() && written != cell;
+    ) -> Result<Links> {
+        let outside = Outside { tree: tree.filter(|_| !self.is_export), options, progress };
+        let mut links = Links { parents: vec![NONE; self.count as usize], saved_parents: Vec::new() };
+        let (mut respelled, mut longer_names, mut further_names) =
+            (Sorter::new(), Sorter::new(), Sorter::new());
+        self.find_parents(children, &mut links, outside, |cell, child, place, origin| {
+            let written = if origin == FROM_LIST { cell } else { first_name(cell, options) };
+            let is_cut = written != cell;
             let is_in_doubt = is_cut && may_be_one_name(cell);
             let note =
                 |names: &mut Sorter, name| names.push(&numbered(name, child.into()), &place.to_be_bytes());
@@ -152,12 +130,7 @@ impl Nodes {
             if written.trim().is_empty() || is_null_word(written) {
                 return Ok(());
             }
-            let former = former::whole_float(written);
-            let whole = match reading {
-                Reading::Former => former,
-                _ => whole_float(written).with_context(|| format!("{} {place}", self.place))?,
-            };
-            were_misread |= whole != former;
+            let whole = whole_float(written).with_context(|| format!("{} {place}", self.place))?;
             let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());
             // A root without a row gets this key, so it needs to be certain.
             let written = if is_in_doubt { IN_DOUBT } else { written };
@@ -165,9 +138,7 @@ impl Nodes {
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
         let mut orphans = Sorter::new();
-        self.find_parents(respelled, &mut parents, progress, |parent, child, place, written| match &options
-            .roots
-        {
+        self.find_parents(respelled, &mut links, outside, |parent, child, place, written| match &options.roots {
             Some(Roots::Parent(none)) if parent == none => Ok(()),
             Some(Roots::Unlisted) => {
                 ensure!(
@@ -177,27 +148,25 @@ impl Nodes {
                     self.place,
                     self.name(child)?
                 );
-                were_misread |= written != parent;
-                let key = if reading == Reading::Former { parent } else { written };
-                orphans.push(&numbered(parent, child.into()), key.as_bytes())
+                orphans.push(&numbered(parent, child.into()), written.as_bytes())
             }
             _ => bail!(
-                "{} {place}: the parent {parent:?} of {:?} is missing: it has no row; {}",
+                "{} {place}: the parent {parent:?} of {:?} is missing: it has no row{}; {}",
                 self.place,
                 self.name(child)?,
+                if self.is_export { "" } else { ", and the tree has no node with that key" },
                 advice_on_missing(parent)
             ),
         })?;
-        self.were_misread |= were_misread;
-        self.add_unlisted(orphans, &mut parents)?;
-        self.check_cuts(longer_names, further_names)?;
+        self.add_unlisted(orphans, &mut links.parents)?;
+        self.check_cuts(longer_names, further_names, outside)?;
         if options.roots == Some(Roots::OwnParent) {
             (0..)
-                .zip(&mut parents)
+                .zip(&mut links.parents)
                 .filter(|(node, parent)| node == *parent)
                 .for_each(|(_, parent)| *parent = NONE);
         }
-        Ok(parents)
+        Ok(links)
     }
 
     /// Adds a root for each parent of the `orphans`. Its key is as they spell it, or the plain number if they differ.
@@ -217,7 +186,7 @@ impl Nodes {
                 let mut payload = Payloads::default();
                 payload.push(Some(key.as_str()), []);
                 unlisted.push(&root, payload.bytes_of(0..1))?;
-                (self.count, self.are_ranked) = (self.count + 1, false);
+                self.count += 1;
             }
             let Some(((parent, child), written)) = next else { break };
             let written = str::from_utf8(written)?;
@@ -234,7 +203,7 @@ impl Nodes {
 
     /// Refuses a cell of several parents that could be cut elsewhere: if one of the `longer` first names is a node too,
     /// or one of the `further` names is none, so that the cell may be one root without a row.
-    fn check_cuts(&self, mut longer: Sorter, mut further: Sorter) -> Result<()> {
+    fn check_cuts(&self, mut longer: Sorter, mut further: Sorter, outside: Outside<'_>) -> Result<()> {
         let refuse = |link: &[u8], place: &[u8], doubt: &str| {
             let (name, child) = unnumbered(link);
             bail!(
@@ -255,12 +224,14 @@ impl Nodes {
                 None => further.push(link, place),
             })?;
         }
-        match further.finish()?.read()?.take()? {
-            Some((link, place)) => {
-                refuse(link, place, "is no node; if the cell is one root's key, give that a row, or else")
-            }
-            None => Ok(()),
-        }
+        outside.look_up(longer.finish()?, |link, place, ids| match ids {
+            [] => Ok(()),
+            _ => refuse(link, place, "is a node too;"),
+        })?;
+        outside.look_up(further.finish()?, |link, place, ids| match ids {
+            [] => refuse(link, place, "is no node; if the cell is one root's key, give that a row, or else"),
+            _ => Ok(()),
+        })
     }
 
     /// `missing` gets a parent that is no node, with the child, its place, and the text that follows the place in its
@@ -268,19 +239,34 @@ impl Nodes {
     fn find_parents(
         &self,
         children: Sorter,
-        parents: &mut [u32],
-        progress: &Progress,
+        links: &mut Links,
+        outside: Outside<'_>,
         mut missing: impl FnMut(&str, u32, u64, &str) -> Result<()>,
     ) -> Result<()> {
+        let mut without_row = Spool::new()?;
         look_up(children, &self.payloads, |link, value, node| {
-            let (parent, child) = unnumbered(link);
-            progress.step();
-            if let Some(number) = node {
-                parents[child as usize] = number;
-                return Ok(());
+            outside.progress.step();
+            match node {
+                Some(number) => links.parents[unnumbered(link).1 as usize] = number,
+                None => without_row.push(link, value)?,
             }
-            let (place, text) = value.split_first_chunk().context(DAMAGED)?;
-            missing(name_text(parent)?, child as u32, u64::from_be_bytes(*place), str::from_utf8(text)?)
+            Ok(())
+        })?;
+        outside.look_up(without_row.finish()?, |link, value, ids| {
+            let ((parent, child), (place, text)) = (unnumbered(link), value.split_first_chunk().context(DAMAGED)?);
+            let (parent, child, place) = (name_text(parent)?, child as u32, u64::from_be_bytes(*place));
+            match *ids {
+                [] => return missing(parent, child, place, str::from_utf8(text)?),
+                [id] => links.saved_parents.push((child, id)),
+                _ => bail!(
+                    "{} {place}: the parent of {:?} is in doubt, since {} nodes of the tree have the key {parent:?}; give \
+                     the file rows for the path from the root to the right one",
+                    self.place,
+                    self.name(child)?,
+                    ids.len()
+                ),
+            }
+            Ok(())
         })
     }
 
@@ -293,26 +279,6 @@ impl Nodes {
             }
         }
         Ok(())
-    }
-
-    /// Gives `visit` each node's position with its parent's, and its payload. Returns a hash of all that.
-    pub fn place(
-        &self,
-        parents: &[u32],
-        positions: &[u32],
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
-    ) -> Result<u128> {
-        let (mut links, mut digest) = (parents.iter().zip(positions), 0u128);
-        self.for_each(|payload| {
-            let (&parent, &position) = links.next().context(DAMAGED)?;
-            let parent = if parent == NONE { NONE } else { positions[parent as usize] };
-            let link = u64::from(position) << 32 | u64::from(parent);
-            // A sum, so that the nodes' names play no part. Earlier imports are found by it: it must never change.
-            let hashed = [xxh3_128(payload).to_be_bytes(), u128::from(link).to_be_bytes()];
-            digest = digest.wrapping_add(xxh3_128(hashed.as_flattened()));
-            visit(&link.to_be_bytes(), payload)
-        })?;
-        Ok(digest)
     }
 
     pub fn explain(&self, fault: Fault) -> Result<String> {
@@ -364,15 +330,40 @@ fn look_up(
     Ok(())
 }
 
-/// The rows in the order of the names that an earlier release read.
-pub fn by_former_names(rows: &Records, reading: Reading) -> Result<Records> {
-    let (mut rows, mut sorted, mut buffer) = (rows.read()?, Sorter::new(), Vec::new());
-    while let Some((key, encoded)) = rows.take()? {
-        let row = postcard::from_bytes::<Row<'_>>(encoded)?.only_in_reading(reading);
-        buffer.clear();
-        sorted.push(&numbered(row.name, unnumbered(key).1), postcard::to_io(&row, &mut buffer)?)?;
+/// Where to look for a name that has no row.
+#[derive(Clone, Copy)]
+struct Outside<'a> {
+    tree: Option<&'a Lookup>,
+    options: &'a Options,
+    progress: &'a Progress,
+}
+
+impl Outside<'_> {
+    /// `visit` gets each record of `names`, and the ids of the tree's nodes with that key.
+    fn look_up(
+        self,
+        names: Records,
+        mut visit: impl FnMut(&[u8], &[u8], &[NodeId]) -> Result<()>,
+    ) -> Result<()> {
+        let matches = self.tree.map(|tree| {
+            let (mut keys, mut names) = (tree.new_keys(), names.read()?);
+            while let Some((link, _)) = names.take()? {
+                let name = name_text(unnumbered(link).0)?;
+                if !matches!(&self.options.roots, Some(Roots::Parent(none)) if none == name) {
+                    keys.push(name)?;
+                }
+            }
+            Handle::current().block_on(tree.find(keys, self.progress))
+        });
+        let (matches, mut names, mut ids) = (matches.transpose()?, names.read()?, Vec::new());
+        while let Some((link, value)) = names.take()? {
+            let name = name_text(unnumbered(link).0)?;
+            ids.clear();
+            ids.extend(matches.iter().flat_map(|matches| matches.of(name)));
+            visit(link, value, &ids)?;
+        }
+        Ok(())
     }
-    sorted.finish()
 }
 
 /// The name in a parent's cell that is no node's name.

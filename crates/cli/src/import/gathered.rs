@@ -6,7 +6,6 @@ use anyhow::{Result, bail, ensure};
 use rootline_protocol::{Event, Payloads, limits};
 
 use super::Options;
-use super::former::Reading;
 use super::source::Row;
 
 /// A node must fit a batch, in which each event also takes a time and offsets.
@@ -15,7 +14,7 @@ pub const NODE_BYTES: usize = limits::BATCH_BYTES - (2 << 20);
 pub struct Gathered {
     pub name: String,
     /// Only where it is not the name, as in an export.
-    pub other_key: Option<Option<String>>,
+    other_key: Option<Option<String>>,
     pub parent: String,
     pub has_parent_list: bool,
     /// Of its first row.
@@ -30,13 +29,10 @@ pub struct Gathered {
     /// Where a later export has the node again, how many of its events that has given.
     repeated: Option<usize>,
     has_other_parents: bool,
-    reading: Reading,
-    /// An earlier reading gives other events.
-    pub was_misread: bool,
 }
 
 impl Gathered {
-    pub fn new(row: &Row<'_>, reading: Reading) -> Self {
+    pub fn new(row: &Row<'_>) -> Self {
         Gathered {
             name: row.name.into(),
             other_key: (row.key() != Some(row.name)).then(|| row.key().map(String::from)),
@@ -50,8 +46,6 @@ impl Gathered {
             has_other_parts: false,
             repeated: None,
             has_other_parents: false,
-            reading,
-            was_misread: false,
         }
     }
 
@@ -73,28 +67,18 @@ impl Gathered {
                 self.place
             );
         }
-        let is_former = self.reading == Reading::Former;
-        self.check_same(is_former || row.key() == self.key())?;
+        self.check_same(row.key() == self.key())?;
         self.has_other_parents |= row.parent != self.parent;
-        self.was_misread |= row.was_misread();
         let begins_part = std::mem::replace(&mut self.part, row.part) != row.part;
         self.has_other_parts |= begins_part;
-        if begins_part && self.is_export && !is_former {
+        if begins_part && self.is_export {
             self.check_repeat_is_whole()?;
             self.repeated = Some(0);
         }
         let Some(event) = row.event() else { return Ok(()) };
         if let Some(index) = self.repeated {
-            (self.repeated, self.was_misread) = (Some(index + 1), true);
-            return self
-                .check_same(self.events(self.rows.get(index..=index).unwrap_or_default())? == [event]);
-        }
-        // 0.4.0 refused such a node, so no tree has what is left of it.
-        if is_former
-            && (self.rows.len() == limits::NODE_EVENTS
-                || self.event_bytes + event.kind.len() + event.body.len() > NODE_BYTES)
-        {
-            return Ok(());
+            self.repeated = Some(index + 1);
+            return self.check_same(events(self.rows.get(index..=index).unwrap_or_default())? == [event]);
         }
         self.rows.push((number, encoded.into()));
         self.event_bytes += event.kind.len() + event.body.len();
@@ -108,17 +92,13 @@ impl Gathered {
     }
 
     pub fn payload(&mut self) -> Result<Payloads> {
-        if self.reading != Reading::Former {
-            self.check_repeat_is_whole()?;
-            self.check_lies_together()?;
-            self.drop_repeats_of_other_parents()?;
-        }
-        if self.reading == Reading::Present {
-            self.check_parts_differ()?;
-        }
+        self.check_repeat_is_whole()?;
+        self.check_lies_together()?;
+        self.drop_repeats_of_other_parents()?;
+        self.check_parts_differ()?;
         let mut payloads =
             Payloads::with_capacity(1, self.name.len() + self.event_bytes + 16 * self.rows.len());
-        payloads.push(self.key(), self.events(&self.rows)?);
+        payloads.push(self.key(), events(&self.rows)?);
         Ok(payloads)
     }
 
@@ -147,7 +127,6 @@ impl Gathered {
             events.extend(group);
             is_kept.push(is_new);
         }
-        self.was_misread |= is_kept.contains(&false);
         let mut group_of_row = group_of_row.into_iter();
         self.rows.retain(|_| group_of_row.next().is_some_and(|group| is_kept[group]));
         Ok(())
@@ -158,7 +137,7 @@ impl Gathered {
         let mut runs = self.rows.chunk_by(|(a, _), (b, _)| a + 1 == *b);
         if let (true, Some(first), Some(second)) = (self.is_export, runs.next(), runs.next()) {
             ensure!(
-                self.events(first)? != self.events(second)?,
+                events(first)? != events(second)?,
                 "the node {:?} has the same events in two places; if exports were joined, keep the header of each",
                 self.name
             );
@@ -200,10 +179,10 @@ impl Gathered {
         ensure!(is_same, "the node {:?} comes again with another key or other events", self.name);
         Ok(())
     }
+}
 
-    fn events<'a>(&self, rows: &'a [(u64, Vec<u8>)]) -> Result<Vec<Event<'a>>> {
-        let rows = rows.iter().map(|(_, row)| postcard::from_bytes::<Row<'_>>(row));
-        let events = rows.filter_map(|row| row.map(|row| row.in_reading(self.reading).event()).transpose());
-        Ok(events.collect::<Result<_, _>>()?)
-    }
+fn events<'a>(rows: &'a [(u64, Vec<u8>)]) -> Result<Vec<Event<'a>>> {
+    let rows = rows.iter().map(|(_, row)| postcard::from_bytes::<Row<'_>>(row));
+    let events = rows.filter_map(|row| row.map(|row| row.event()).transpose());
+    Ok(events.collect::<Result<_, _>>()?)
 }

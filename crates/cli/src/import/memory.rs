@@ -49,13 +49,8 @@ mod tests {
         let plan = |rows: &str, bytes| {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&file, format!("key,parent_key,kind,body\n{rows}")).unwrap();
-            let plan = Plan::new(
-                file.path(),
-                &Options::default(),
-                Memory(BUFFER_BYTES + bytes),
-                &Progress::new(),
-                |_| Ok(false),
-            );
+            let memory = Memory(BUFFER_BYTES + bytes);
+            let plan = Plan::new(file.path(), &Options::default(), None, memory, &Progress::new());
             plan.map(|plan| plan.nodes).map_err(|error| format!("{error:#}"))
         };
         assert_eq!(plan("a,\nb,a\n", 40), Ok(2));

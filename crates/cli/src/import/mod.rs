@@ -1,25 +1,22 @@
-//! Imports an edge list: [`source`] reads its rows, [`Plan`] checks them and orders the nodes, and [`upload`]
-//! sends them. Nothing is sent until the whole file is known to be good.
+//! Imports an edge list or copies paths: [`source`] reads a file's rows, [`Plan`] checks them and orders the nodes, and
+//! [`target`] adds those that the tree lacks. Nothing is sent until all of them are known to be good.
 
-mod copy;
 mod forest;
-mod former;
 mod gathered;
 mod memory;
 mod options;
 mod order;
+mod paths;
 mod plan;
 mod progress;
-mod ranking;
 mod source;
 mod spelling;
 mod spill;
-mod twins;
-mod upload;
+mod target;
 
-pub use copy::{Paths, copy_into};
 pub use memory::Memory;
 pub use options::Options;
+pub use paths::Paths;
 pub use plan::Plan;
 pub use progress::Progress;
-pub use upload::{Uploaded, has_begun, is_conflict, upload};
+pub use target::{Lookup, Source, Target};

@@ -60,7 +60,7 @@ pub fn positions(parents: &[u32], longest_path: u32) -> Result<Vec<u32>, Fault> 
 }
 
 /// Peels off leaves until nothing is left, or only cycles.
-pub fn children_first(parents: &[u32]) -> Result<Vec<u32>, Fault> {
+fn children_first(parents: &[u32]) -> Result<Vec<u32>, Fault> {
     let mut children = vec![0u32; parents.len()];
     for &parent in parents.iter().filter(|&&parent| parent != NONE) {
         children[parent as usize] += 1;

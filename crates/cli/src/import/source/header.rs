@@ -77,8 +77,6 @@ pub struct Header {
     pub links: Links,
     /// The columns that are left out unasked. Whoever reads the rows checks that they hold nothing else.
     pub row_numbers: Vec<usize>,
-    /// Up to 0.5.0 these were left out, since a `skip` of a name like theirs comes first in `--columns`.
-    pub once_skipped: Vec<Column>,
 }
 
 impl Header {
@@ -95,7 +93,7 @@ impl Header {
     pub fn of_event(names: &[&str], options: &Options) -> Result<Header> {
         let columns = keep(names, |column| Column::OF_EVENT.contains(&column), options)?;
         let row_numbers = refuse_unknown(names, &columns, options)?;
-        Ok(Header { columns, links: Links::Keys, row_numbers, once_skipped: once_skipped(names, options)? })
+        Ok(Header { columns, links: Links::Keys, row_numbers })
     }
 
     /// How many of the names are known, which tells a header from a title.
@@ -122,7 +120,7 @@ impl Header {
             (true, true) => Links::Ids,
             (true, false) => Links::Order,
         };
-        Ok(Header { columns, links, row_numbers, once_skipped: once_skipped(names, options)? })
+        Ok(Header { columns, links, row_numbers })
     }
 }
 
@@ -130,27 +128,6 @@ impl Header {
 fn naming_of<'a>(name: &str, options: &'a Options) -> Option<&'a Naming> {
     let alike = || options.columns.iter().filter(|naming| is_same(&naming.1, name));
     alike().find(|naming| naming.1.trim() == name.trim()).or_else(|| alike().next())
-}
-
-/// Up to 0.5.0 a column went by the first item whose name is like its own.
-fn once_skipped(names: &[&str], options: &Options) -> Result<Vec<Column>> {
-    let mut skipped = Vec::new();
-    for name in names {
-        match options.columns.iter().find(|naming| is_same(&naming.1, name)) {
-            Some(Naming(None, _)) => skipped.extend(meaning(name, options)),
-            // Beside a namesake, those releases refused it.
-            Some(Naming(Some(first), other)) => ensure!(
-                Some(*first) == meaning(name, options)
-                    || names.iter().filter(|other| is_same(other, name)).count() > 1,
-                "the column {name:?} fits two items of --columns, and up to 0.5.0 it was taken for the {first}; to \
-                 find or continue such an import, give only {first}={name}, and for a new one put its own item before \
-                 that of {other:?}",
-                first = first.name()
-            ),
-            None => {}
-        }
-    }
-    Ok(skipped)
 }
 
 /// `skip=_time` does not ask to leave out `time`. Nor does `skip=Time`, if there is also a column of that very name.

@@ -14,7 +14,6 @@ use serde_json::value::RawValue;
 use super::header::{Column, Header, check_row_number};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, skip_while, unreadable};
-use crate::import::former::{self, Reading};
 use crate::import::spelling::whole_number;
 use crate::import::{Memory, Options};
 
@@ -212,16 +211,12 @@ impl Objects {
         let options = rows.options;
         let values = |header: &Header, fields: &Fields<'_>| {
             for (Text(name), value) in header.row_numbers.iter().map(|&index| &fields.0[index]) {
-                check_row_number(
-                    name,
-                    &cell(Column::Body, as_written(value), options, Reading::Present)?,
-                    options,
-                )?;
+                check_row_number(name, &cell(Column::Body, as_written(value), options)?, options)?;
             }
             let known =
                 header.columns.iter().zip(&fields.0).filter_map(|(column, field)| Some(((*column)?, field)));
             let value = |(column, (Text(name), value)): (Column, &(Text<'_>, &RawValue))| {
-                let cell = cell(column, as_written(value), options, Reading::Present);
+                let cell = cell(column, as_written(value), options);
                 Ok((column, cell.with_context(|| name.to_string())?))
             };
             let mut values = known
@@ -234,18 +229,12 @@ impl Objects {
             if is_nan && (has(Column::BodyBase64) || !(has(Column::Kind) || options.kind.is_some())) {
                 values.retain(|(column, _)| *column != Column::Body);
             }
-            let former = |&(column, _): &(Column, _)| {
-                let written = Some(as_written(fields.get(header, column)?));
-                let no_text = written.filter(|written| !written.starts_with('"'))?;
-                Some((column, cell(column, no_text, options, Reading::Former).ok()?))
-            };
-            let former = Vec::from_iter(values.iter().filter_map(former));
-            anyhow::Ok((values, former))
+            anyhow::Ok(values)
         };
 
         let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
         let own = values(&header, &fields)?;
-        let mut node = with(Cells::default().under(&header), &own);
+        let mut node = with(Cells::default(), &own);
         node.has_key = fields.get(&header, Column::Key).is_some_and(|key| key.get().starts_with('"'));
         node.has_parent_list =
             fields.get(&header, Column::ParentKey).is_some_and(|parent| parent.get().starts_with('['));
@@ -268,22 +257,17 @@ impl Objects {
     }
 }
 
-/// An object's cells, and those that 0.4.0 may have read otherwise.
-type Values<'a> = (Vec<(Column, Cow<'a, str>)>, Vec<(Column, Cow<'a, str>)>);
-
-fn with<'a>(mut cells: Cells<'a>, (values, former): &'a Values<'_>) -> Cells<'a> {
-    former.iter().for_each(|(column, value)| cells.set_former(*column, value.as_bytes()));
+fn with<'a>(mut cells: Cells<'a>, values: &'a [(Column, Cow<'_, str>)]) -> Cells<'a> {
     values.iter().for_each(|(column, value)| cells.set(*column, value.as_bytes()));
     cells
 }
 
 /// A string's text. Any other value stays as written, so a body may be JSON and a key a number.
-pub fn cell<'a>(column: Column, json: &'a str, options: &Options, reading: Reading) -> Result<Cow<'a, str>> {
+pub fn cell<'a>(column: Column, json: &'a str, options: &Options) -> Result<Cow<'a, str>> {
     Ok(match json.as_bytes() {
         b"null" => "".into(),
         // Its syntax is checked, so only an escape that names no character can fail.
         [b'"', ..] => serde_json::from_str::<Text<'_>>(json).ok().context(LONE_SURROGATE)?.0,
-        b"NaN" if reading == Reading::Former => "".into(),
         _ if column == Column::Body => json.into(),
         b"NaN" => "".into(),
         [b'[', ..] if column == Column::ParentKey => {
@@ -293,13 +277,9 @@ pub fn cell<'a>(column: Column, json: &'a str, options: &Options, reading: Readi
                 parents.iter().all(|parent| !parent.get().starts_with('[')),
                 "it must be a string or a number"
             );
-            parents.first().map_or(Ok("".into()), |first| cell(column, first.get(), options, reading))?
+            parents.first().map_or(Ok("".into()), |first| cell(column, first.get(), options))?
         }
         [b'[' | b'{', ..] => bail!("it must be a string or a number"),
-        _ => match reading {
-            Reading::Former => former::whole_float(json),
-            _ => whole_number(json)?,
-        }
-        .map_or(json.into(), |whole| whole.to_string().into()),
+        _ => whole_number(json)?.map_or(json.into(), |whole| whole.to_string().into()),
     })
 }

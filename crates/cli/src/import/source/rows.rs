@@ -7,7 +7,6 @@ use rootline_protocol::{Event, limits};
 use serde::{Deserialize, Serialize};
 
 use super::header::{Column, Header, Links};
-use crate::import::former::Reading;
 use crate::import::{Memory, Options, spelling};
 
 /// One row as written. A null or absent cell is empty.
@@ -20,55 +19,11 @@ pub struct Cells<'a> {
     pub has_parent_list: bool,
     /// Differs between the files that this one may have been joined from.
     pub part: u64,
-    /// Where 0.4.0 may have read something else.
-    former: [Option<&'a [u8]>; Column::ALL.len()],
-    /// The cells that differ in a [`Reading::Unadvised`], with those of one reading together.
-    pub unadvised: &'a [(Reading, Column, &'a [u8])],
-    /// See [`Header::once_skipped`].
-    once_skipped: [bool; Column::ALL.len()],
 }
 
 impl<'a> Cells<'a> {
     pub fn set(&mut self, column: Column, cell: &'a [u8]) {
         self.cells[column as usize] = cell;
-    }
-
-    pub fn set_former(&mut self, column: Column, cell: &'a [u8]) {
-        self.former[column as usize] = Some(cell);
-    }
-
-    /// For a row's header, and then for that of an item of its events.
-    pub fn under(mut self, header: &Header) -> Self {
-        let were_events_skipped = self.once_skipped[Column::Events as usize];
-        for column in header.columns.iter().flatten() {
-            self.once_skipped[*column as usize] |=
-                were_events_skipped || header.once_skipped.contains(column);
-        }
-        self
-    }
-
-    /// Only if they differ.
-    fn former(&self, reading: Reading) -> Option<Cells<'a>> {
-        let cells = std::array::from_fn(|column| match self.former[column] {
-            _ if self.once_skipped[column] => b"",
-            Some(former) if reading == Reading::Former => former,
-            _ => self.cells[column],
-        });
-        let has_key = self.has_key && !self.once_skipped[Column::Key as usize];
-        (cells != self.cells).then_some(Cells { cells, has_key, ..*self })
-    }
-
-    /// The readings in which the row differs.
-    fn others(&self) -> impl Iterator<Item = (Reading, Cells<'a>)> {
-        let unadvised = self.unadvised.chunk_by(|a, b| a.0 == b.0).map(|changes| {
-            let mut cells = *self;
-            changes.iter().for_each(|&(_, column, cell)| cells.set(column, cell));
-            (changes[0].0, cells)
-        });
-        Reading::RELEASES
-            .into_iter()
-            .filter_map(|reading| Some((reading, self.former(reading)?)))
-            .chain(unadvised)
     }
 
     fn is_blank(&self) -> bool {
@@ -88,7 +43,7 @@ impl<'a> Cells<'a> {
             time.is_empty() || spelling::is_null_word(time) || !header.columns.contains(&Some(Column::Time)),
             "it has both a list of events with times and a time of its own, which would be lost; remove one"
         );
-        Ok(self.under(header))
+        Ok(self)
     }
 
     fn get(&self, column: Column) -> &'a [u8] {
@@ -103,7 +58,7 @@ impl<'a> Cells<'a> {
 }
 
 /// A node, with one of its events or none.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Row<'a> {
     /// The line or row number, for messages.
     pub place: u64,
@@ -123,31 +78,11 @@ pub struct Row<'a> {
     time: Option<i64>,
     #[serde(with = "serde_bytes")]
     body: &'a [u8],
-    #[serde(borrow)]
-    former: Vec<Former<'a>>,
-    /// The other bodies of those readings, each once.
-    #[serde(borrow)]
-    former_bodies: Vec<&'a serde_bytes::Bytes>,
 }
 
-/// A row as an earlier release read it, where that differs.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Former<'a> {
-    reading: Reading,
-    name: &'a str,
-    parent: &'a str,
-    #[serde(borrow)]
-    key: RowKey<'a>,
-    kind: &'a str,
-    time: Option<i64>,
-    /// Its place in [`Row::former_bodies`], if it differs.
-    body: Option<usize>,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 enum RowKey<'a> {
     /// In an edge list.
-    #[default]
     SameAsName,
     Exported(Option<&'a str>),
 }
@@ -158,35 +93,6 @@ impl<'a> Row<'a> {
             RowKey::SameAsName => Some(self.name),
             RowKey::Exported(key) => key,
         }
-    }
-
-    /// Such a row is kept only for its other reading.
-    pub fn is_blank(&self) -> bool {
-        self.name.is_empty()
-    }
-
-    pub fn was_misread(&self) -> bool {
-        !self.former.is_empty()
-    }
-
-    /// The readings in which it differs, each with whether it then has another name.
-    pub fn other_readings(&self) -> impl Iterator<Item = (Reading, bool)> {
-        self.former.iter().map(|former| (former.reading, former.name != self.name))
-    }
-
-    pub fn in_reading(self, reading: Reading) -> Row<'a> {
-        match self.former.iter().find(|former| former.reading == reading) {
-            Some(&Former { name, parent, key, kind, time, body, .. }) => {
-                let body = body.map_or(self.body, |body| self.former_bodies[body]);
-                Row { name, parent, key, kind, time, body, ..self }
-            }
-            None => self,
-        }
-    }
-
-    /// As [`Self::in_reading`], and without the others.
-    pub fn only_in_reading(self, reading: Reading) -> Row<'a> {
-        Row { former: Vec::new(), former_bodies: Vec::new(), ..self.in_reading(reading) }
     }
 
     pub fn event(&self) -> Option<Event<'a>> {
@@ -235,32 +141,17 @@ impl<'a> Rows<'a> {
         Rows { options, memory, sink, path: PathEnd::default() }
     }
 
-    /// Checks the row and passes it on, unless it is blank in every reading.
+    /// Checks the row and passes it on, unless it is blank.
     pub fn emit(&mut self, cells: &Cells<'_>, links: Links, place: u64) -> Result<()> {
-        let mut above = "";
-        if links == Links::Order && !cells.is_blank() {
+        if cells.is_blank() {
+            return Ok(());
+        }
+        let (mut above, mut decoded) = ("", Vec::new());
+        if links == Links::Order {
             let text = |column| cells.text(column, limits::KEY_BYTES);
             above = self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?;
         }
-        let mut decoded = Vec::new();
-        let mut others = Vec::from_iter(cells.others().map(|(reading, cells)| (reading, cells, Vec::new())));
-        let mut row = Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? };
-        for (reading, cells, decoded) in &mut others {
-            // If this fails, that release refused the file.
-            if let Ok(Row { name, parent, key, kind, time, body, .. }) =
-                Row::of(cells, links, above, self.options, decoded)
-            {
-                let bodies = &mut row.former_bodies;
-                let body = (body != row.body).then(|| {
-                    bodies.iter().position(|&other| **other == *body).unwrap_or_else(|| {
-                        bodies.push(body.into());
-                        bodies.len() - 1
-                    })
-                });
-                row.former.push(Former { reading: *reading, name, parent, key, kind, time, body });
-            }
-        }
-        if row.is_blank() && !row.was_misread() { Ok(()) } else { (self.sink)(row) }
+        (self.sink)(Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? })
     }
 }
 
@@ -273,9 +164,6 @@ impl<'a> Row<'a> {
         options: &'a Options,
         decoded: &'a mut Vec<u8>,
     ) -> Result<Self> {
-        if cells.is_blank() {
-            return Ok(Row::default());
-        }
         let text = |column| cells.text(column, limits::KEY_BYTES);
         ensure!(cells.get(Column::Events).is_empty(), "events must be a list of objects, in JSON or Parquet");
         let key = text(Column::Key)?;
@@ -321,8 +209,6 @@ impl<'a> Row<'a> {
             kind,
             time,
             body,
-            former: Vec::new(),
-            former_bodies: Vec::new(),
         })
     }
 }

@@ -23,10 +23,9 @@ use self::quoting::Dialect;
 use super::header::{Column, Header, Links, check_row_number};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
-use crate::import::former::{Quotes, Reading};
+use crate::import::Options;
 use crate::import::options::Roots;
 use crate::import::spelling::whole_float;
-use crate::import::{Options, former};
 use crate::output::from_spreadsheet_text;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -123,8 +122,6 @@ impl Table {
             return Ok(());
         }
         utf8(record.as_slice())?;
-        let other = |&quotes| (quotes, self.dialect.read_with(quotes, record, written, self.padding));
-        let others = Vec::from_iter(self.dialect.other_quotes().iter().map(other));
         let quoted = self.dialect.unquote(record, written, self.padding)?;
         let may_be_ours = self.header.links != Links::Keys && self.dialect.delimiter == b',';
         self.escapes.note(record, &quoted, line, |index| {
@@ -149,12 +146,11 @@ impl Table {
         for &index in &self.header.row_numbers {
             check_row_number(&self.names[index], utf8(record.get(index).unwrap_or_default())?, rows.options)?;
         }
-        let (mut cells, links) = (Cells::default().under(&self.header), self.header.links);
+        let (mut cells, links) = (Cells::default(), self.header.links);
         cells.part = self.headers_seen;
         for (index, (column, cell)) in self.header.columns.iter().zip(&*record).enumerate() {
             let Some(column) = *column else { continue };
             let mut cell = utf8(cell)?;
-            cells.set_former(column, self.former_cell(column, cell, rows.options).as_bytes());
             let is_name = column == if links == Links::Keys { Column::Key } else { Column::Id };
             let is_quoted = || quoted.contains(&index);
             if rows.options.null.as_deref() == Some(cell) {
@@ -190,54 +186,7 @@ impl Table {
             }
             cells.set(column, cell.as_bytes());
         }
-        let unadvised = self.unadvised(record, &others, rows.options)?;
-        cells.unadvised = &unadvised;
         rows.emit(&cells, links, line)
-    }
-
-    /// See [`Cells::unadvised`]. `others` has the row with other quotes.
-    fn unadvised<'a>(
-        &self,
-        record: &'a ByteRecord,
-        others: &'a [(Quotes, Option<ByteRecord>)],
-        options: &Options,
-    ) -> Result<Vec<(Reading, Column, &'a [u8])>> {
-        let null = options.null.as_deref().filter(|word| !word.is_empty());
-        let read = |cell, has_null| {
-            utf8(cell).map(|cell| match cell {
-                _ if has_null && null == Some(cell) => "",
-                _ if self.header.links != Links::Keys => from_spreadsheet_text(cell),
-                _ => cell,
-            })
-        };
-        let mut changes = Vec::new();
-        let others = others.iter().map(|(quotes, other)| (*quotes, other.as_ref()));
-        for (quotes, other) in others.chain([(Quotes::AsGiven, None)]) {
-            for has_null in [true, false] {
-                let can_differ = if has_null { other.is_some() } else { null.is_some() };
-                if !can_differ {
-                    continue;
-                }
-                let cells = record.iter().zip(other.unwrap_or(record));
-                for (column, (present, cell)) in self.header.columns.iter().zip(cells) {
-                    let Some(column) = *column else { continue };
-                    let cell = read(cell, has_null)?;
-                    if cell != read(present, true)? {
-                        changes.push((Reading::Unadvised { has_null, quotes }, column, cell.as_bytes()));
-                    }
-                }
-            }
-        }
-        Ok(changes)
-    }
-
-    /// 0.4.0 also trimmed a quoted cell, and applied `--null` neither to a key nor to an export.
-    fn former_cell<'a>(&self, column: Column, cell: &'a str, options: &Options) -> &'a str {
-        match if self.padding.is_some() { cell.trim_ascii() } else { cell } {
-            cell if self.header.links != Links::Keys => former::from_spreadsheet_text(cell),
-            cell if column != Column::Key && options.null.as_deref() == Some(cell) => "",
-            cell => cell,
-        }
     }
 
     /// For a row without a line end. Any row may have lost the end of its last cell, which nothing shows.

@@ -3,10 +3,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
-use memchr::{memchr, memchr_iter, memchr2};
+use memchr::{memchr, memchr_iter};
 
 use super::padding::Padding;
-use crate::import::former::Quotes;
 use crate::import::options::Quoting;
 
 pub const ADVICE: &str = "write a quote inside a quoted cell as \"\", or add --quoting none if quotes are text, \
@@ -54,51 +53,6 @@ impl Dialect {
              or --quoting double"
         );
         Ok(quoted)
-    }
-
-    /// How an import that lacked the right `--quoting` may have read the file.
-    pub fn other_quotes(self) -> &'static [Quotes] {
-        match self.quoting {
-            None | Some(Quoting::Double) => &[],
-            Some(Quoting::Spark | Quoting::None) => &[Quotes::Doubled],
-            Some(Quoting::Postgres) => &[Quotes::Doubled, Quotes::Text],
-        }
-    }
-
-    /// The row with one of those, if that can differ. `parsed` has not been through [`Self::unquote`].
-    pub fn read_with(
-        self,
-        quotes: Quotes,
-        parsed: &ByteRecord,
-        written: &[u8],
-        padding: Option<Padding>,
-    ) -> Option<ByteRecord> {
-        memchr2(b'\\', b'"', written)?;
-        let (mut record, mut quoted) = (ByteRecord::new(), Vec::new());
-        if self.quoting == Some(Quoting::Spark) {
-            quoted = self.check_quotes(parsed, written, false).ok()?;
-            let mut rest = written;
-            for (index, cell) in parsed.iter().enumerate() {
-                let is_quoted = quoted.contains(&index);
-                let length = if is_quoted { self.quoted_length(cell, rest)? } else { cell.len() };
-                record.push_field(if is_quoted { &rest[1..length - 1] } else { cell });
-                rest = rest.get(length + 1..).unwrap_or_default();
-            }
-        } else {
-            for (index, cell) in parsed.iter().enumerate() {
-                match cell {
-                    [b'"', text @ .., b'"'] if quotes == Quotes::Doubled => {
-                        quoted.push(index);
-                        record.push_field(str::from_utf8(text).ok()?.replace("\"\"", "\"").as_bytes());
-                    }
-                    _ => record.push_field(cell),
-                }
-            }
-        }
-        match padding {
-            Some(padding) => padding.remove(&record, &quoted).ok(),
-            None => Some(record),
-        }
     }
 
     /// Whether a word for a missing value is written as only such a value would be: as `COPY` does, or bare among

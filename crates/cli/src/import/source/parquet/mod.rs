@@ -104,7 +104,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         for index in 0..batch.num_rows() {
             row += 1;
             let mut emit = || {
-                let mut node = with(Cells::default().under(&header), &own, index)?;
+                let mut node = with(Cells::default(), &own, index)?;
                 node.has_parent_list = has_parent_list;
                 node.part = if events.is_some() { row } else { 0 };
                 let Some(Events { list, header: of_event, fields }) =
@@ -153,9 +153,6 @@ fn names(fields: &Fields) -> Vec<&str> {
 fn with<'a>(mut cells: Cells<'a>, columns: &'a [Texts], index: usize) -> Result<Cells<'a>> {
     for texts in columns {
         cells.set(texts.column, texts.get(index)?);
-        if let Some(former) = texts.former(index) {
-            cells.set_former(texts.column, former);
-        }
         cells.has_key |= texts.column == Column::Key && texts.is_valid(index);
     }
     Ok(cells)

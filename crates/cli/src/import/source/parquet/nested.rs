@@ -10,14 +10,10 @@ use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow_schema::{ArrowError, DataType, Field, FieldRef};
 
-use crate::import::former::Reading;
-
-pub fn json_text(array: &ArrayRef, reading: Reading) -> Result<LargeBinaryArray> {
+pub fn json_text(array: &ArrayRef) -> Result<LargeBinaryArray> {
     let field = Arc::new(Field::new("", array.data_type().clone(), true));
-    let mut options = EncoderOptions::default().with_explicit_nulls(true);
-    if reading == Reading::Present {
-        options = options.with_encoder_factory(Arc::new(Lossless));
-    }
+    let options =
+        EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Lossless));
     let mut encoder = make_encoder(&field, array, &options)?;
     let encode = |index| {
         array.is_valid(index).then(|| {

@@ -11,7 +11,6 @@ use uuid::Uuid;
 
 use super::nested::json_text;
 use crate::import::Options;
-use crate::import::former::Reading;
 use crate::import::source::header::Column;
 use crate::import::source::json;
 use crate::import::source::rows::utf8;
@@ -21,21 +20,12 @@ pub struct Texts {
     /// Ends before the first cell that is wrong.
     cells: LargeBinaryArray,
     fault: Option<anyhow::Error>,
-    /// The cells that 0.4.0 read, if they may differ.
-    former: Option<LargeBinaryArray>,
 }
 
 impl Texts {
     pub fn new(column: Column, array: &ArrayRef, is_uuid: bool, options: &Options) -> Result<Texts> {
         let described = || format!("the {} column has the type {}", column.name(), array.data_type());
-        let convert = |reading| Texts::convert(column, array, is_uuid, options, reading);
-        let texts = convert(Reading::Present).with_context(described)?;
-        let plain = match array.data_type() {
-            Dictionary(_, values) => values,
-            plain => plain,
-        };
-        let former = (plain.is_floating() || plain.is_nested()).then(|| convert(Reading::Former).ok());
-        Ok(Texts { former: former.flatten().map(|former| former.cells), ..texts })
+        Texts::convert(column, array, is_uuid, options).with_context(described)
     }
 
     pub fn get(&self, index: usize) -> Result<&[u8]> {
@@ -45,37 +35,22 @@ impl Texts {
         }
     }
 
-    pub fn former(&self, index: usize) -> Option<&[u8]> {
-        let former = self.former.as_ref()?;
-        (index < former.len() && former.is_valid(index)).then(|| former.value(index))
-    }
-
     pub fn is_valid(&self, index: usize) -> bool {
         index < self.cells.len() && self.cells.is_valid(index)
     }
 
-    fn convert(
-        column: Column,
-        array: &ArrayRef,
-        is_uuid: bool,
-        options: &Options,
-        reading: Reading,
-    ) -> Result<Texts> {
-        let plain = |cells| Texts { column, cells, fault: None, former: None };
-        let as_json =
-            |cell: &[u8]| anyhow::Ok(json::cell(column, utf8(cell)?, options, reading)?.into_owned());
+    fn convert(column: Column, array: &ArrayRef, is_uuid: bool, options: &Options) -> Result<Texts> {
+        let plain = |cells| Texts { column, cells, fault: None };
+        let as_json = |cell: &[u8]| anyhow::Ok(json::cell(column, utf8(cell)?, options)?.into_owned());
         let (is_body, is_seconds) =
             (column == Column::Body, column == Column::Time && options.time_unit.is_some());
         Ok(match array.data_type() {
-            Dictionary(_, values) => {
-                Texts::convert(column, &cast(array, values)?, is_uuid, options, reading)?
-            }
+            Dictionary(_, values) => Texts::convert(column, &cast(array, values)?, is_uuid, options)?,
             Date32 | Date64 if is_seconds => Texts::convert(
                 column,
                 &cast(array, &Timestamp(TimeUnit::Millisecond, None))?,
                 false,
                 options,
-                reading,
             )?,
             Timestamp(unit, _) | Duration(unit) | Time32(unit) | Time64(unit) if is_seconds => {
                 let places = match unit {
@@ -111,13 +86,11 @@ impl Texts {
             }),
             Float64 if !is_body => plain(text(array)?).map(as_json),
             // A list of parents, whose JSON has them without hyphens.
-            nested if nested.is_nested() && is_uuid && !is_body && reading == Reading::Present => {
-                plain(json_text(array, reading)?).map(|list| {
-                    let first = as_json(list)?;
-                    Ok(if first.is_empty() { first } else { Uuid::parse_str(&first)?.to_string() })
-                })
-            }
-            nested if nested.is_nested() => plain(json_text(array, reading)?).map(as_json),
+            nested if nested.is_nested() && is_uuid && !is_body => plain(json_text(array)?).map(|list| {
+                let first = as_json(list)?;
+                Ok(if first.is_empty() { first } else { Uuid::parse_str(&first)?.to_string() })
+            }),
+            nested if nested.is_nested() => plain(json_text(array)?).map(as_json),
             _ => plain(text(array)?),
         })
     }

@@ -11,10 +11,10 @@ use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, Leaves, NodeId, PathQuery, PathsQuery, Rows, limits};
 use tokio::task::block_in_place;
 
-use crate::import::forest::Nodes;
-use crate::import::order::{self, NONE};
-use crate::import::spill::{DAMAGED, Sorter, Spool};
-use crate::import::{Memory, Plan, Progress, ranking};
+use super::forest::{Links, Nodes};
+use super::order::{self, NONE};
+use super::spill::{DAMAGED, Sorter, Spool};
+use super::{Memory, Plan, Progress};
 
 /// A node's ids in both trees, what the target has for it, and its part of the record.
 const MEMORY_PER_NODE: u64 = 64;
@@ -25,16 +25,10 @@ pub struct Paths {
     /// The source's id for each position of the plan.
     pub(super) ids: Vec<NodeId>,
     /// Their positions, in the order given.
-    pub(super) leaves: Vec<u32>,
+    pub leaves: Vec<u32>,
 }
 
 impl Paths {
-    /// A file is a source of its own, whose ids are its positions.
-    pub fn of_file(plan: Plan) -> Paths {
-        let (source, ids) = (Incarnation(plan.digest as u64), Vec::from_iter(0..plan.nodes.into()));
-        Paths { plan, source, ids, leaves: Vec::new() }
-    }
-
     pub async fn read(client: &Client, tree: &str, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
         progress.begin("Reading", leaves.len() as u64);
         let (source, fetched) = (client.origin(tree).await?, RefCell::new(Ok(Sorter::new())));
@@ -93,16 +87,14 @@ fn plan(source: Incarnation, fetched: Sorter, leaves: &[NodeId], progress: &Prog
         |id: NodeId| ids.binary_search(&id).map_err(|_| anyhow!("node {id} is missing from the paths"));
     let parent = |(parent, &id)| Ok(if parent == id { NONE } else { number(parent)? as u32 });
     let parents: Vec<u32> = old_parents.into_iter().zip(&ids).map(parent).collect::<Result<_>>()?;
-    order::positions(&parents, limits::PATH_NODES)
+    let positions = order::positions(&parents, limits::PATH_NODES)
         .map_err(|fault| anyhow!("the paths do not form a tree: {fault:?}"))?;
     let nodes = Nodes::numbered(count, largest, payloads.finish()?);
-    // In an import's order, for its digest.
-    let (parents, positions) = ranking::positions(&nodes, parents)?;
     let leaves = leaves.iter().map(|&leaf| Ok(positions[number(leaf)?])).collect::<Result<_>>()?;
     let mut placed_ids = vec![0; ids.len()];
     ids.into_iter().zip(&positions).for_each(|(id, &position)| placed_ids[position as usize] = id);
     Ok(Paths {
-        plan: Plan::of_nodes(&nodes, &parents, &positions, progress)?,
+        plan: Plan::of_nodes(&nodes, Links { parents, saved_parents: Vec::new() }, &positions, progress)?,
         source,
         ids: placed_ids,
         leaves,

@@ -1,8 +1,8 @@
-//! Pairs nodes that no record speaks of by their look.
+//! Pairs nodes that have the same history.
 //!
-//! A node's **history** is its content and its parent's history. Several nodes may have one, as two children without
-//! events do. Each of ours is then paired with one of theirs while they last, so none is added that the target has. Among
-//! those twins, the choice keeps the forest's shape where it can.
+//! Several nodes may have one history, as two children without keys or events do. Each of ours is then paired with one
+//! of theirs while they last, so none is added that the target has. Among those twins, the choice keeps the forest's
+//! shape where it can.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -10,7 +10,7 @@ use std::hash::Hash;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The nodes of the paths or of the target, numbered from 0. A parent has the lower number and the lower history.
+/// The nodes of the plan or of the target, numbered from 0. A parent has the lower number and the lower history.
 #[derive(Default)]
 pub struct Side {
     parents: Vec<Option<u32>>,
@@ -27,6 +27,13 @@ impl Side {
 
     pub fn history_of(&self, node: Option<u32>) -> Option<u32> {
         node.map(|node| self.histories[node as usize])
+    }
+
+    /// The node of each of the histories from 0 to `histories`. `None` if it has twins.
+    fn by_history(&self, histories: usize) -> Option<Vec<Option<u32>>> {
+        let mut nodes = vec![None; histories];
+        let is_first = |(node, &history): (u32, &u32)| nodes[history as usize].replace(node).is_none();
+        (0..).zip(&self.histories).all(is_first).then_some(nodes)
     }
 
     /// Children before their parents, and those of one history together.
@@ -92,6 +99,16 @@ impl Pairs {
 
 /// For each of our nodes, one of theirs with the same history. The `given` pairs stay.
 pub fn pair(ours: &Side, theirs: &Side, given: &Pairs) -> Vec<Option<u32>> {
+    let histories = ours.histories.iter().chain(&theirs.histories).max().map_or(0, |&last| last as usize + 1);
+    if let Some(others) = ours.by_history(histories).and(theirs.by_history(histories)) {
+        let free = |history: u32| others[history as usize].filter(|&other| !given.is_taken[other as usize]);
+        return ours
+            .histories
+            .iter()
+            .zip(&given.partners)
+            .map(|(&history, given)| given.or(free(history)))
+            .collect();
+    }
     let (mut pairs, proposed) = (given.clone(), propose(ours, theirs, given.clone()));
     let (our_subtrees, their_subtrees, mut all_others) =
         (ours.subtrees(), theirs.subtrees(), theirs.upwards());

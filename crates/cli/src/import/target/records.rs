@@ -1,7 +1,9 @@
-//! What each copy set out to add to a tree, and from where.
+//! What each import or copy set out to add to a tree, and for a copy, from where.
 //!
 //! A node has no room for that beside its key and events, so the records are nodes of a tree beside the target. They
 //! are one named stream: the server takes one content for each id, so each turn has one winner.
+
+use std::ops::Range;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,6 +11,8 @@ use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Batch, Event, NodeId, PathQuery, copies_tree};
 use serde::{Deserialize, Serialize};
+
+use crate::nodes::exists;
 
 /// It names the encoding too: a [`Record`] in postcard, in zstd.
 const KIND: &str = "copy-1";
@@ -18,9 +22,9 @@ const READS_IN_FLIGHT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Record {
-    /// Its origin, since a restored tree has the same nodes under the same ids.
+    /// Its origin, since a restored tree has the same nodes under the same ids. 0 for a file.
     source: Incarnation,
-    /// The first id and the length of the target's stream that the copy sends. It may have saved only a part.
+    /// The first id and the length of the target's stream that the turn sends. It may have saved only a part.
     pub stream: Option<(NodeId, u32)>,
     /// For the nodes that it sends, and those that it took for the source's by their look.
     runs: Vec<Run>,
@@ -35,21 +39,25 @@ struct Run {
 }
 
 impl Record {
-    pub fn new(source: Incarnation, stream: Option<(NodeId, u32)>) -> Record {
-        Record { source, stream, runs: Vec::new() }
+    pub fn new(stream: Option<(NodeId, u32)>) -> Record {
+        Record { source: Incarnation(0), stream, runs: Vec::new() }
     }
 
-    pub fn push(&mut self, target: NodeId, source: NodeId) {
-        match self.runs.last_mut() {
-            Some(run) if (run.target + run.nodes, run.source + run.nodes) == (target, source) => {
-                run.nodes += 1
+    /// `pairs` has ids of the target, each with the source's id that it stands for.
+    pub fn note_origins(&mut self, source: Incarnation, pairs: impl Iterator<Item = (NodeId, NodeId)>) {
+        self.source = source;
+        for (target, source) in pairs {
+            match self.runs.last_mut() {
+                Some(run) if (run.target + run.nodes, run.source + run.nodes) == (target, source) => {
+                    run.nodes += 1
+                }
+                _ => self.runs.push(Run { target, source, nodes: 1 }),
             }
-            _ => self.runs.push(Run { target, source, nodes: 1 }),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.stream.is_none() && self.runs.is_empty()
     }
 }
 
@@ -89,25 +97,32 @@ impl<'a> Records<'a> {
         Ok(Records { client, first_id: client.open_named_stream(&tree, &name).await?, tree, name })
     }
 
+    /// At least this many turns have been taken.
+    pub async fn count(&self) -> Result<u32> {
+        let nodes = self.client.describe_tree(&self.tree).await?.nodes;
+        saved_nodes(self.client, &self.tree, self.first_id, nodes.try_into()?).await
+    }
+
     /// Oldest first.
-    pub async fn read(&self) -> Result<Vec<Record>> {
-        let turns = self.client.find_key(&self.tree, &self.name).await?.len() as u64;
+    pub async fn read(&self, turns: Range<u32>) -> Result<Vec<Record>> {
         let read = async |id: NodeId| {
             let pieces = self.client.path(&self.tree, id, &PathQuery::default()).await?.rows.payloads;
             let events = pieces.iter().flat_map(|piece| piece.events()).filter(|event| event.kind == KIND);
             let bytes = Vec::from_iter(events.map(|event| event.body)).concat();
             let decode = || anyhow::Ok(postcard::from_bytes(&zstd::decode_all(&bytes[..])?)?);
-            decode().with_context(|| format!("node {id} of {} is not the record of a copy", self.tree))
+            decode().with_context(|| {
+                format!("node {id} of {} is not the record of an import or a copy", self.tree)
+            })
         };
-        stream::iter(self.first_id..self.first_id + turns)
-            .map(read)
+        stream::iter(turns)
+            .map(|turn| read(self.first_id + u64::from(turn)))
             .buffered(READS_IN_FLIGHT)
             .try_collect()
             .await
     }
 
     /// Fails with a conflict if the turn has another record.
-    pub async fn write(&self, turn: usize, record: &Record) -> Result<()> {
+    pub async fn write(&self, turn: u32, record: &Record) -> Result<()> {
         let bytes = zstd::encode_all(&postcard::to_stdvec(record)?[..], 0)?;
         let (ancestors, own) = bytes.split_at(bytes.len().saturating_sub(PIECE_BYTES));
         let mut parent = None;
@@ -118,7 +133,7 @@ impl<'a> Records<'a> {
             };
             self.append(id, parent.replace(id), None, piece).await?;
         }
-        self.append(self.first_id + turn as u64, parent, Some(&self.name), own).await
+        self.append(self.first_id + u64::from(turn), parent, Some(&self.name), own).await
     }
 
     async fn append(&self, id: NodeId, parent: Option<NodeId>, key: Option<&str>, body: &[u8]) -> Result<()> {
@@ -126,4 +141,18 @@ impl<'a> Records<'a> {
         batch.payloads.push(key, [Event { kind: KIND, time: None, body }]);
         Ok(self.client.append(&self.tree, &batch).await.map(drop)?)
     }
+}
+
+/// At least this many of a stream's first `nodes` are saved; another process may be adding more.
+pub async fn saved_nodes(client: &Client, tree: &str, first_id: NodeId, nodes: u32) -> Result<u32> {
+    let holds = |count: u32| exists(client, tree, first_id + u64::from(count) - 1);
+    if nodes == 0 || holds(nodes).await? {
+        return Ok(nodes);
+    }
+    let (mut saved, mut unsaved) = (0, nodes);
+    while saved + 1 < unsaved {
+        let middle = saved.midpoint(unsaved);
+        *(if holds(middle).await? { &mut saved } else { &mut unsaved }) = middle;
+    }
+    Ok(saved)
 }
