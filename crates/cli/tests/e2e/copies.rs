@@ -112,10 +112,10 @@ async fn a_killed_copy_is_continued_by_any_other_while_its_batches_land() {
 async fn nothing_is_added_that_the_target_has_below_a_twin() {
     let world = World::start().await;
     let program = world.program();
-    for (tree, rows) in [("t", "r,\na,r\nb,r\n"), ("kept", "r,\na,r\n"), ("kept", "r,\nb,r\n")] {
-        world.write("file", format!("key,parent_key\n{rows}"));
-        program.ok(&["import", tree, "file"]).await;
-    }
+    world.write("file", "key,parent_key\nr,\na,r\nb,r\n");
+    program.ok(&["import", "t", "file"]).await;
+    world.write("file", "depth,id,parent,key\n0,1,,r\n1,2,1,a\n0,3,,r\n1,4,3,b\n");
+    program.ok(&["import", "kept", "file"]).await;
     for leaves in [&["r"][..], &["a"], &["b"], &["a", "b"]] {
         program.ok(&[&["copy-paths", "t", "kept"], leaves].concat()).await;
         assert_eq!(size(&world, "kept").await, 4, "{leaves:?}");

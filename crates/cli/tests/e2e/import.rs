@@ -1,6 +1,5 @@
 //! `rootline import`: what is saved, and what happens when it runs again.
 
-use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use axum::http::{HeaderMap, Method, Uri};
@@ -73,7 +72,7 @@ async fn rows_in_any_order_import_once() {
 }
 
 #[tokio::test]
-async fn an_interrupted_import_is_continued_and_no_other_file_takes_its_place() {
+async fn an_interrupted_import_is_continued_and_a_changed_file_is_refused() {
     let world = World::start().await;
     let (program, parents) = (world.program(), parents(300_000));
     let csv = shuffled_csv(&parents, 1);
@@ -98,25 +97,18 @@ async fn an_interrupted_import_is_continued_and_no_other_file_takes_its_place() 
     let saved = nodes(&world).await.as_u64().unwrap();
     assert!((1..300_000).contains(&saved), "{saved} nodes were saved");
 
-    world.write(
-        "other.csv",
-        csv.replace(",step 0\n", ",another root\n").replace(",step 299999\n", ",another leaf\n"),
-    );
-    assert_eq!(
-        program.ok(&["import", "t", "other.csv"]).await,
-        "Imported 300,000 nodes and 300,000 events into t.\n"
-    );
+    world.write("other.csv", csv.replace(",step 0\n", ",another root\n"));
+    program.fails(&["import", "t", "other.csv"], 1, &[r#""k0" with other events"#]).await;
 
     let elsewhere = tempfile::tempdir().unwrap();
     std::fs::write(elsewhere.path().join("copy.csv"), shuffled_csv(&parents, 2)).unwrap();
     let resumed = Program::new(&world.cluster.urls(Role::Ingest)[0], elsewhere.path())
         .ok(&["import", "t", "copy.csv"])
         .await;
-    assert!(resumed.contains("an earlier run had saved"), "{resumed}");
-    assert_eq!(nodes(&world).await, 600_000);
-    for file in ["tree.csv", "other.csv"] {
-        assert!(program.ok(&["import", "t", file]).await.starts_with("Nothing to add"));
-    }
+    assert!(resumed.contains("which already had the other"), "{resumed}");
+    assert_eq!(nodes(&world).await, 300_000);
+    assert!(program.ok(&["import", "t", "tree.csv"]).await.starts_with("Nothing to add"));
+    assert_imported(&program, &parents, 299_999).await;
 }
 
 #[tokio::test]
@@ -131,7 +123,20 @@ async fn imports_that_start_together_save_the_file_once() {
     assert_imported(&world.program(), &parents, 39_999).await;
 }
 
-/// A way to the node at `url` that lets `passed` appends through, and holds the others until it is opened.
+#[tokio::test]
+async fn imports_of_overlapping_files_that_start_together_save_each_node_once() {
+    let world = World::with(|config| config.store_profile = "s3".into()).await;
+    let (program, parents) = (world.program(), parents(60_000));
+    let files = [20_000, 60_000, 10, 40_000].map(|nodes| {
+        world.write(&nodes.to_string(), shuffled_csv(&parents[..nodes], 1));
+        nodes.to_string()
+    });
+    join_all(files.iter().map(async |file| program.ok(&["import", "t", file]).await)).await;
+    assert_eq!(nodes(&world).await, 60_000);
+    assert_eq!(program.content("t", "k59999").await[0][0], "k0");
+}
+
+/// A way to the node at `url` that lets `passed` appends to the target through, and holds the others until it is opened.
 struct Gate {
     url: String,
     appends: watch::Receiver<usize>,
@@ -145,7 +150,7 @@ impl Gate {
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let ((counter, appends), (is_open, opened)) = (watch::channel(0), watch::channel(false));
         let relay = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
-            if uri.path().ends_with("/nodes") {
+            if uri.path().ends_with("/nodes") && !uri.path().contains("rootline-copies") {
                 counter.send_modify(|appends| *appends += 1);
                 if *counter.borrow() > passed {
                     opened.clone().wait_for(|&is_open| is_open).await.unwrap();
@@ -171,30 +176,30 @@ async fn a_stalled_import_neither_doubles_nor_mixes_with_one_that_overtakes_it()
         let row = |node| format!("k{node},k{},log,,{}\n", node - 1, if node < 20_000 { "" } else { body });
         world.write(file, format!("{HEADER}k0,\n{}", String::from_iter((1..40_000).map(row))));
     }
-    for (passed, overtaking, copies) in [(0, "one", 1), (1, "one", 1), (0, "other", 2), (1, "other", 2)] {
+    let overtake = async |(passed, overtaking): (usize, &str)| {
         let (tree, file) = (&format!("{overtaking}-{passed}"), &format!("{overtaking}.csv"));
         let (mut gate, program) = (Gate::before(world.cluster.url(), passed).await, world.program());
         let (stalled, args) = (Program::new(&gate.url, world.dir.path()), ["import", tree, "one.csv"]);
-        tokio::join!(stalled.ok(&args), async {
+        let (ended, ()) = tokio::join!(stalled.run(&args), async {
             gate.appends.wait_for(|&appends| appends > passed).await.unwrap();
             program.ok(&["import", tree, file]).await;
             gate.is_open.send_replace(true);
         });
-        assert_eq!(world.http().get(tree).await["nodes"], 40_000 * copies, "{tree}");
-        let mut found = Vec::new();
-        for leaf in program.ok(&["key", tree, "k39999"]).await.lines() {
-            let path = program.json(&["path", tree, leaf, "--from-depth", "20000"]).await;
-            let bodies =
-                path["nodes"].as_array().unwrap().iter().map(|node| node["events"][0]["body"].to_string());
-            found.push(String::from_iter(BTreeSet::from_iter(bodies)));
-        }
-        found.sort();
-        assert_eq!(found, ["\"one\"", "\"other\""][..copies], "{tree}");
-    }
+        let is_refused = ended.code == Some(1) && ended.stderr.contains(r#""k20000" with other events"#);
+        assert!(
+            if overtaking == "one" { ended.code == Some(0) } else { is_refused },
+            "{tree}: {}",
+            ended.stderr
+        );
+        assert_eq!(world.http().get(tree).await["nodes"], 40_000, "{tree}");
+        let path = program.json(&["path", tree, "k39999", "--from-depth", "20000"]).await;
+        assert!(path["nodes"].as_array().unwrap().iter().all(|node| node["events"][0]["body"] == overtaking));
+    };
+    join_all([(0, "one"), (1, "one"), (0, "other"), (1, "other")].map(overtake)).await;
 }
 
 #[tokio::test]
-async fn an_import_into_a_stream_without_a_name_is_recognised() {
+async fn nodes_that_a_writer_has_saved_are_recognised() {
     let world = World::start().await;
     let (http, first) = (world.http(), world.http().open("t").await);
     let mut saved = [node(first, None, &[]), node(first + 1, Some(first), &[])];
@@ -240,32 +245,4 @@ async fn an_import_outlasts_the_death_of_an_ingest_node() {
     });
     assert_eq!(nodes(&world).await, 200_000);
     assert_imported(&program, &parents, 199_999).await;
-}
-
-#[tokio::test]
-async fn files_that_start_alike_are_told_apart() {
-    let world = World::start().await;
-    let (program, http) = (world.program(), world.http());
-    let writer = http.open("t").await;
-    let mut root = node(writer, None, &[]);
-    root["key"] = "a".into();
-    http.append("t", &[root]).await.assert_ok();
-
-    let files =
-        ["a,\nb,a\nc,b\n", "a,\nb,a\n", "a,\nb,a\nc,b\nd,c\n", "a,\nb,a\nc,a\n", "a,\nb,a\nc,b,log,1,x\n"];
-    for (round, outcome) in ["Imported", "Nothing to add"].into_iter().enumerate() {
-        for rows in files {
-            world.write("tree.csv", format!("{HEADER}{rows}"));
-            let ended = program.run(&["import", "t", "tree.csv"]).await;
-            assert!(
-                ended.stdout.starts_with(outcome),
-                "{rows:?} in round {round}: {}{}",
-                ended.stdout,
-                ended.stderr
-            );
-            assert!(ended.stderr.contains("other nodes with keys"));
-        }
-    }
-    assert_eq!(nodes(&world).await, 16);
-    http.append("t", &[node(writer + 1, Some(writer), &[])]).await.assert_ok();
 }

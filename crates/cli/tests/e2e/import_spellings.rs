@@ -151,9 +151,6 @@ async fn what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_no
         program.ok(&command).await;
     }
 
-    world.write("file", "key,parent_key,kind,_time\na,,k,1\n");
-    program.fails(&["import", "one", "file", "--columns", "time=time,skip=_time"], 1, &["fits two"]).await;
-    program.fails(&["import", "one", "file", "--columns", "time=time,skip=_time"], 1, &["time=_time"]).await;
     world.write("file", further("_time"));
     program.ok(&["import", "both", "file", "--columns", "time=time,skip=_time"]).await;
     program.ok(&["import", "both", "file", "--columns", "skip=_time,time=time"]).await;

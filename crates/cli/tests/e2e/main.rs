@@ -10,6 +10,7 @@ mod failures;
 mod import;
 mod import_exports;
 mod import_files;
+mod import_growth;
 mod import_losses;
 mod import_parquet;
 mod import_spellings;

@@ -114,7 +114,7 @@ pub(super) async fn nodes_with_each(
     let check = |place: usize| {
         let (tree, key, likely) = (tree.clone(), keys[place].clone(), named_by_key[place][1].to_vec());
         runtime.spawn_child(async move {
-            Ok((place, checked(&tree, &key, &likely, BLOCKS_OF_A_KEY, &Trace::default()).await?))
+            Result::<_>::Ok((place, checked(&tree, &key, &likely, BLOCKS_OF_A_KEY, &Trace::default()).await?))
         })
     };
     let in_doubt = named_by_key.iter().positions(|[_, likely]| !likely.is_empty()).collect_vec();

@@ -62,7 +62,7 @@ pub async fn find(tree: &Lookup, plan: &Plan, progress: &Progress) -> Result<Can
 
 /// `None` if a node without a key may be saved, which no lookup shows.
 fn known_by_key(plan: &Plan, matches: &Matches) -> Result<Option<Vec<bool>>> {
-    let (mut cursor, mut may_be_saved) = (plan.read()?, Vec::with_capacity(plan.nodes as usize));
+    let (mut cursor, mut may_be_saved) = (plan.read()?, Vec::<bool>::with_capacity(plan.nodes as usize));
     while let Some(node) = cursor.take()? {
         let is_below_new = matches!(node.parent, Parent::Planned(parent) if !may_be_saved[parent as usize]);
         may_be_saved.push(match node.payload.key() {

@@ -1,0 +1,140 @@
+//! `rootline import` into a tree that has nodes: it adds what is new, and refuses what has changed.
+
+use serde_json::{Value, json};
+
+use crate::support::World;
+
+const EDGES: &str = "key,parent_key,kind,body\n";
+const EXPORT: &str = "depth,id,parent,key,kind,body\n";
+
+async fn import(world: &World, file: &str, options: &[&str]) -> String {
+    world.write("file", file);
+    world.program().ok(&[&["import", "t", "file"], options].concat()).await
+}
+
+async fn assert_refused(world: &World, file: &str, options: &[&str], words: &[&str]) {
+    let before = nodes(world).await;
+    world.write("file", file);
+    world.program().fails(&[&["import", "t", "file"], options].concat(), 1, words).await;
+    assert_eq!(nodes(world).await, before);
+}
+
+async fn nodes(world: &World) -> Value {
+    world.http().get("t").await["nodes"].take()
+}
+
+async fn keys_to(world: &World, key: &str) -> Value {
+    let path = world.program().content("t", key).await;
+    path.as_array().unwrap().iter().map(|node| node[0].clone()).collect()
+}
+
+#[tokio::test]
+async fn a_file_that_has_grown_adds_its_new_nodes() {
+    let world = World::start().await;
+    let monday = format!("{EDGES}seed,,log,boot\nrun-1,seed,crash,full\n");
+    let tuesday = format!("{monday}another seed,,,\nrun-2,seed,log,a\nrun-2,seed,pass,\nverdict,run-1,,\n");
+    import(&world, &monday, &[]).await;
+    let said = import(&world, &tuesday, &[]).await;
+    assert_eq!(said, "Imported 3 nodes and 2 events into t, which already had the other 2 nodes.\n");
+    for file in [monday, tuesday] {
+        assert!(import(&world, &file, &[]).await.starts_with("Nothing to add"));
+    }
+    assert_eq!(nodes(&world).await, 5);
+    assert_eq!(keys_to(&world, "verdict").await, json!(["seed", "run-1", "verdict"]));
+}
+
+#[tokio::test]
+async fn a_parent_without_a_row_is_found_in_the_tree_as_it_would_be_in_the_file() {
+    let world = World::start().await;
+    import(&world, &format!("{EDGES}r,,fault,x\n7,r\n8.0,r\nseed,r\nseed 1,r\n0,r\n"), &[]).await;
+    let cases: [(&str, &[&str], Option<&str>); 7] = [
+        ("7", &[], Some("7")),
+        ("7", &["--roots", "unlisted"], Some("7")),
+        ("7.0", &[], Some("7")),
+        ("8.0", &[], Some("8.0")),
+        ("seed 1", &["--first-parent"], Some("seed 1")),
+        ("seed|7", &["--first-parent", "--roots", "unlisted"], Some("seed")),
+        ("0", &["--roots", "parent=0"], None),
+    ];
+    for (number, (cell, options, parent)) in cases.into_iter().enumerate() {
+        let (key, leaf) = (format!("new-{number}"), format!("leaf-{number}"));
+        let file = format!("{EDGES}{leaf},{key}\n{key},{cell}\n");
+        assert!(import(&world, &file, options).await.starts_with("Imported 2 nodes"), "{cell}");
+        assert!(import(&world, &file, options).await.starts_with("Nothing to add"), "{cell}");
+        let path = parent.map_or(json!([key, leaf]), |parent| json!(["r", parent, key, leaf]));
+        assert_eq!(keys_to(&world, &leaf).await, path);
+    }
+    assert_refused(&world, &format!("{EDGES}z,gone\n"), &[], &["\"gone\"", "the tree has no node"]).await;
+    assert_refused(&world, &format!("{EDGES}z,seed 1|7\n"), &["--first-parent"], &["is a node too"]).await;
+    // An export's parent is an id of another tree.
+    assert_refused(&world, &format!("{EXPORT}1,9,7,z,,\n"), &[], &["\"7\"", "is missing"]).await;
+}
+
+#[tokio::test]
+async fn a_key_whose_content_differs_is_refused_before_anything_is_sent() {
+    let world = World::start().await;
+    import(&world, &format!("{EDGES}r,,log,boot\na,r,crash,NA\nb,r\n"), &[]).await;
+    for (rows, options, cause) in [
+        ("r,,log,boot\na,r,crash,NA\n", &["--null", "NA"][..], r#""a" with other events"#),
+        ("r,,log,other\na,r,crash,NA\n", &[], r#""r" with other events"#),
+        ("a,r,crash,NA\na,r,log,later\n", &[], r#""a" with other events"#),
+        ("a,b,crash,NA\n", &[], r#""a" with another parent"#),
+        ("a,,crash,NA\n", &[], r#""a" with another parent"#),
+        ("a,new,crash,NA\n", &[], r#""a" with another parent"#),
+    ] {
+        assert_refused(&world, &format!("{EDGES}new,\n{rows}"), options, &[cause]).await;
+    }
+}
+
+/// Earlier releases saved a file that had grown beside its first import.
+#[tokio::test]
+async fn a_tree_that_has_a_file_twice_gains_only_the_new_nodes() {
+    let world = World::start().await;
+    import(&world, &format!("{EXPORT}0,1,,r,,\n1,2,1,a,,\n0,3,,r,,\n1,4,3,a,,\n2,5,4,b,,\n"), &[]).await;
+    assert!(
+        import(&world, &format!("{EDGES}r,\na,r\nb,a\nc,a\n"), &[]).await.starts_with("Imported 1 node ")
+    );
+    assert_eq!(world.program().json(&["ancestor", "t", "b", "c"]).await["depth"], 1);
+    assert_refused(&world, &format!("{EDGES}d,a\n"), &[], &["2 nodes of the tree have the key \"a\""]).await;
+}
+
+#[tokio::test]
+async fn an_export_that_has_grown_adds_its_new_nodes_whatever_keys_they_have() {
+    for key in ["", "same"] {
+        let world = World::start().await;
+        let file = |rows: &[(u32, &str, &str)]| {
+            let row = |(id, parent, body): &(u32, &str, &str)| format!("0,{id},{parent},{key},log,{body}\n");
+            format!("{EXPORT}{}", String::from_iter(rows.iter().map(row)))
+        };
+        import(&world, &file(&[(1, "", "r"), (2, "1", "twin"), (3, "2", "a")]), &[]).await;
+        let grown = file(&[(9, "", "r"), (8, "9", "twin"), (7, "9", "twin"), (6, "7", "a"), (5, "8", "b")]);
+        assert!(import(&world, &grown, &[]).await.starts_with("Imported 2 nodes"));
+        assert!(import(&world, &grown, &[]).await.starts_with("Nothing to add"));
+        let found = world.program().json(&["search", "t", "--regex", "^[ab]$"]).await;
+        assert_ne!(found["nodes"][0]["parent"], found["nodes"][1]["parent"]);
+        if !key.is_empty() {
+            assert_refused(&world, &grown.replace(",b\n", ",c\n"), &[], &["\"same\" with other events"])
+                .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn nodes_without_keys_are_found_below_one_that_has_a_key() {
+    let world = World::start().await;
+    let rows = "0,1,,r,,\n1,2,1,,log,x\n2,3,2,z,,\n";
+    import(&world, &format!("{EXPORT}{rows}"), &[]).await;
+    assert!(import(&world, &format!("{EXPORT}{rows}2,4,2,,,\n"), &[]).await.starts_with("Imported 1 node "));
+    assert!(
+        import(&world, &format!("{EXPORT}0,1,,s,,\n1,2,1,,log,x\n"), &[]).await.starts_with("Imported 2")
+    );
+}
+
+#[tokio::test]
+async fn keys_of_any_length_are_looked_up_in_requests_that_fit() {
+    let world = World::start().await;
+    let row = |node| format!("{node:\u{1}>1024},\n");
+    let file = format!("{EDGES}{}", String::from_iter((0..2000).map(row)));
+    import(&world, &file, &[]).await;
+    assert!(import(&world, &file, &[]).await.starts_with("Nothing to add"));
+}
