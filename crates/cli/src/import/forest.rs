@@ -130,7 +130,7 @@ impl Nodes {
             if written.trim().is_empty() || is_null_word(written) {
                 return Ok(());
             }
-            let whole = whole_float(written).with_context(|| format!("{} {place}", self.place))?;
+            let whole = whole_float(written, options).with_context(|| format!("{} {place}", self.place))?;
             let parent = whole.map_or_else(|| written.into(), |whole| whole.to_string());
             // A root without a row gets this key, so it needs to be certain.
             let written = if is_in_doubt { IN_DOUBT } else { written };

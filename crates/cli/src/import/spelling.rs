@@ -5,7 +5,7 @@ use arrow_array::types::Decimal128Type;
 use arrow_cast::parse::{parse_decimal, string_to_datetime};
 use chrono::Utc;
 
-use super::options::TimeUnit;
+use super::Options;
 
 /// From here on, a 64-bit float cannot tell neighbouring integers apart.
 const EXACT_FLOATS: f64 = (1u64 << 53) as f64;
@@ -18,13 +18,13 @@ pub fn is_null_word(text: &str) -> bool {
 }
 
 /// The whole number that was written as a float, such as `12.0` or `1e+05`. Fails if it may have been rounded.
-pub fn whole_float(text: &str) -> Result<Option<i64>> {
+pub fn whole_float(text: &str, options: &Options) -> Result<Option<i64>> {
     // A hash such as `12e3` has neither.
-    if text.contains(['.', '+']) { whole_number(text) } else { Ok(None) }
+    if text.contains(['.', '+']) { whole_number(text, options) } else { Ok(None) }
 }
 
 /// The same for text that is known to be a number. An integer is left as it is written.
-pub fn whole_number(text: &str) -> Result<Option<i64>> {
+pub fn whole_number(text: &str, options: &Options) -> Result<Option<i64>> {
     const PLACES: i8 = 18;
     let is_integer = text.trim_start_matches(['+', '-']).bytes().all(|byte| byte.is_ascii_digit());
     // Parsing may round it away.
@@ -33,37 +33,37 @@ pub fn whole_number(text: &str) -> Result<Option<i64>> {
     let number = text.parse().ok().filter(|number: &f64| number.fract() == 0.0 || number.is_infinite());
     let Some(number) = number.filter(|_| !is_integer && !has_fraction) else { return Ok(None) };
     ensure!(
-        number.abs() < EXACT_FLOATS && !is_shortened(text),
+        number.abs() < EXACT_FLOATS,
         "{text} was written as a float, and may have lost digits; write the column as integers or text"
+    );
+    ensure!(
+        options.exact_numbers || !is_shortened(text),
+        "{text} does not show all its places, so it may have lost digits; write the column as integers, or add \
+         --exact-numbers if the places that it leaves out are zeros"
     );
     let exact = parse_decimal::<Decimal128Type>(text, 38, PLACES).ok();
     Ok((exact == Some(number as i128 * 10i128.pow(PLACES as u32))).then_some(number as i64))
 }
 
-/// Spreadsheets write what they show, as in `1.78E+09`, and `printf` and 32-bit floats keep six to eight digits, as in `1.77236e+09`.
-/// R and SQLite keep 15, and Java and Python leave out only zeros. So do R where that is shorter than the integer, and
-/// pyarrow from 10^10 on.
+/// Whether it leaves out places, which may have been zeros or may have been rounded away. The exception is R's `1e+05`,
+/// since no usual format rounds to one digit but a spreadsheet's `2E+09`.
 fn is_shortened(text: &str) -> bool {
-    let Some((mantissa, exponent)) = text.split_once("E+").or_else(|| text.split_once("e+")) else {
-        return false;
-    };
+    let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else { return false };
     let places = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    exponent.parse().is_ok_and(|exponent: usize| {
-        let saves_nothing = places > 0 && exponent < 10 && text.trim_start_matches('-').len() > exponent;
-        places < exponent
-            && (text.contains('E') || matches!(places, 5..=7) || exponent >= 15 || saves_nothing)
-    })
+    let is_one_digit = mantissa.trim_start_matches('-').len() == 1 && !text.contains('E');
+    !is_one_digit && exponent.parse().is_ok_and(|exponent: usize| places < exponent)
 }
 
 /// Without a unit, a time is a whole number. With one, it is a date or a number of seconds.
-pub fn time(text: &str, unit: Option<TimeUnit>) -> Result<Option<i64>> {
+pub fn time(text: &str, options: &Options) -> Result<Option<i64>> {
+    let unit = options.time_unit;
     if let (Ok(time), None) = (text.parse(), unit) {
         return Ok(Some(time));
     }
     if text.is_empty() || is_null_word(text) {
         return Ok(None);
     }
-    let whole = whole_float(text)?;
+    let whole = whole_float(text, options)?;
     // In much of the world, 20.000 is twenty thousand.
     let may_be_thousands =
         text.ends_with(".000") && whole.is_some_and(|whole| (1..1000).contains(&whole.abs()));
@@ -95,6 +95,15 @@ pub fn time(text: &str, unit: Option<TimeUnit>) -> Result<Option<i64>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::import::options::TimeUnit;
+
+    fn whole_float(text: &str) -> Result<Option<i64>> {
+        super::whole_float(text, &Options::default())
+    }
+
+    fn time(text: &str, time_unit: Option<TimeUnit>) -> Result<Option<i64>> {
+        super::time(text, &Options { time_unit, ..Options::default() })
+    }
 
     #[test]
     fn a_float_is_whole_only_if_no_digit_was_lost() {
@@ -102,9 +111,6 @@ mod tests {
             ("12.0", 12),
             ("-1.00", -1),
             ("1e+05", 100_000),
-            ("-1.2e+07", -12_000_000),
-            ("1.77236000012e+12", 1_772_360_000_120),
-            ("1.2345678E8", 123_456_780),
             ("1.700E+03", 1700),
             ("1.772360000123456e+15", 1_772_360_000_123_456),
         ];
@@ -116,6 +122,10 @@ mod tests {
         }
         let shortened = [
             "1.78E+09",
+            "2E+09",
+            "-1.2e+07",
+            "1.77236000012e+12",
+            "1.7723601E9",
             "1.23e+05",
             "1.7724e+09",
             "1.77236e+09",

@@ -1,11 +1,11 @@
 //! What the columns of a file mean, in every format.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
 
 use crate::import::Options;
-use crate::import::spelling::is_null_word;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
@@ -75,7 +75,7 @@ pub struct Header {
     /// `None` for one that is left out.
     pub columns: Vec<Option<Column>>,
     pub links: Links,
-    /// The columns that are left out unasked. Whoever reads the rows checks that they hold nothing else.
+    /// The columns that are left out unasked. Whoever reads the rows checks them with [`RowNumbers`].
     pub row_numbers: Vec<usize>,
 }
 
@@ -92,8 +92,9 @@ impl Header {
     /// For the items of an `events` column.
     pub fn of_event(names: &[&str], options: &Options) -> Result<Header> {
         let columns = keep(names, |column| Column::OF_EVENT.contains(&column), options)?;
-        let row_numbers = refuse_unknown(names, &columns, options)?;
-        Ok(Header { columns, links: Links::Keys, row_numbers })
+        let unnamed = refuse_unknown(names, &columns, options)?;
+        ensure!(unnamed.is_empty(), would_be_lost(&[names[unnamed[0]]]));
+        Ok(Header { columns, links: Links::Keys, row_numbers: Vec::new() })
     }
 
     /// How many of the names are known, which tells a header from a title.
@@ -167,16 +168,20 @@ fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options)
     Ok(row_numbers)
 }
 
-pub fn check_row_number(name: &str, cell: &str, options: &Options) -> Result<()> {
-    /// No data frame has so many rows, and times since 1970 have been larger since 2001.
-    const MOST_ROWS: f64 = 1e9;
-    let text = cell.trim();
-    let is_missing = text.is_empty() || is_null_word(text) || options.null.as_deref() == Some(cell);
-    ensure!(
-        is_missing || text.parse().is_ok_and(|number: f64| number.fract() == 0.0 && number.abs() < MOST_ROWS),
-        would_be_lost(&[name])
-    );
-    Ok(())
+/// Checks that columns only count the rows, from 0 or from 1. Any other numbers may be data, such as times.
+#[derive(Default)]
+pub struct RowNumbers(BTreeMap<String, u64>);
+
+impl RowNumbers {
+    pub fn check(&mut self, name: &str, cell: &str) -> Result<()> {
+        let number: Option<u64> = cell.trim().parse().ok();
+        match (self.0.get_mut(name), number) {
+            (Some(last), Some(number)) if number == *last + 1 => *last = number,
+            (None, Some(first @ (0 | 1))) => _ = self.0.insert(name.into(), first),
+            _ => bail!(would_be_lost(&[name])),
+        }
+        Ok(())
+    }
 }
 
 pub fn would_be_lost(names: &[&str]) -> String {

@@ -11,7 +11,7 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::header::{Column, Header, check_row_number};
+use super::header::{Column, Header, RowNumbers};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, skip_while, unreadable};
 use crate::import::spelling::whole_number;
@@ -188,6 +188,7 @@ impl LastHeader {
 struct Objects {
     node: LastHeader,
     event: LastHeader,
+    row_numbers: RowNumbers,
 }
 
 impl Objects {
@@ -210,9 +211,6 @@ impl Objects {
         };
         let options = rows.options;
         let values = |header: &Header, fields: &Fields<'_>| {
-            for (Text(name), value) in header.row_numbers.iter().map(|&index| &fields.0[index]) {
-                check_row_number(name, &cell(Column::Body, as_written(value), options)?, options)?;
-            }
             let known =
                 header.columns.iter().zip(&fields.0).filter_map(|(column, field)| Some(((*column)?, field)));
             let value = |(column, (Text(name), value)): (Column, &(Text<'_>, &RawValue))| {
@@ -233,6 +231,9 @@ impl Objects {
         };
 
         let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
+        for (Text(name), value) in header.row_numbers.iter().map(|&index| &fields.0[index]) {
+            self.row_numbers.check(name, &cell(Column::Body, as_written(value), options)?)?;
+        }
         let own = values(&header, &fields)?;
         let mut node = with(Cells::default(), &own);
         node.has_key = fields.get(&header, Column::Key).is_some_and(|key| key.get().starts_with('"'));
@@ -280,6 +281,6 @@ pub fn cell<'a>(column: Column, json: &'a str, options: &Options) -> Result<Cow<
             parents.first().map_or(Ok("".into()), |first| cell(column, first.get(), options))?
         }
         [b'[' | b'{', ..] => bail!("it must be a string or a number"),
-        _ => whole_number(json)?.map_or(json.into(), |whole| whole.to_string().into()),
+        _ => whole_number(json, options)?.map_or(json.into(), |whole| whole.to_string().into()),
     })
 }

@@ -169,7 +169,10 @@ impl<'a> Row<'a> {
         let key = text(Column::Key)?;
         let (name, parent) = match links {
             Links::Keys => (key, text(Column::ParentKey)?),
-            Links::Ids => (text(Column::Id)?, text(Column::Parent)?),
+            Links::Ids => match (text(Column::Id)?, text(Column::Parent)?) {
+                (root, parent) if parent == root => (root, ""),
+                link => link,
+            },
             Links::Order => (text(Column::Id)?, above),
         };
         let (key, naming) = match links {
@@ -178,7 +181,7 @@ impl<'a> Row<'a> {
         };
         ensure!(!name.is_empty(), "the {naming} is empty; every row names its node");
 
-        let time = spelling::time(text(Column::Time)?.trim(), options.time_unit)?;
+        let time = spelling::time(text(Column::Time)?.trim(), options)?;
         *decoded =
             BASE64_STANDARD.decode(cells.get(Column::BodyBase64)).context("body_base64 is not base64")?;
         let mut body = cells.get(Column::Body);

@@ -54,7 +54,7 @@ impl Escapes {
     }
 
     /// An export's own backslashes look just like Spark's.
-    pub fn check(&self, dialect: Dialect, is_export: bool) -> Result<()> {
+    pub fn check(&self, dialect: Dialect, is_as_exported: bool) -> Result<()> {
         let is_unsaid = dialect.quoting.is_none();
         if let Some(line) = self.first_escape.filter(|_| is_unsaid && self.has_copys_null) {
             bail!(
@@ -62,7 +62,7 @@ impl Escapes {
                  --quoting double"
             );
         }
-        if let Some(line) = self.backslashes.doubt().filter(|_| is_unsaid && !is_export) {
+        if let Some(line) = self.backslashes.doubt().filter(|_| is_unsaid && !is_as_exported) {
             bail!(
                 "line {line}: each backslash inside quotes may be an escape; add --quoting spark if it is, or else \
                  --quoting double"

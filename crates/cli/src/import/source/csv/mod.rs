@@ -20,7 +20,7 @@ use self::lines::Lines;
 use self::nulls::NullWords;
 use self::padding::Padding;
 use self::quoting::Dialect;
-use super::header::{Column, Header, Links, check_row_number};
+use super::header::{Column, Header, Links, RowNumbers};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
 use crate::import::Options;
@@ -41,7 +41,10 @@ pub struct Table {
     null_words: NullWords,
     ids: Ids,
     keys: Keys,
+    row_numbers: RowNumbers,
     headers_seen: u64,
+    /// It has an export's quoted header above depths without quotes. Programs that rewrite it quote both or neither.
+    is_as_exported: bool,
 }
 
 pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
@@ -64,7 +67,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
         emit().with_context(|| format!("line {line}"))?;
         lines.row.clear();
     }
-    table.escapes.check(table.dialect, table.header.links != Links::Keys)?;
+    table.escapes.check(table.dialect, table.is_as_exported)?;
     table.keys.check()?;
     table.ids.check(table.dialect.quotes_header || table.header.links == Links::Order)
 }
@@ -83,6 +86,7 @@ impl Table {
                 let names = Vec::from_iter(&record);
                 match Header::of_table(&names, options) {
                     Ok(header) => {
+                        let is_as_exported = header.links != Links::Keys && line.starts_with(b"\"depth\",");
                         let padding = Padding::of(&names, &header);
                         let names = record.iter().map(String::from).collect();
                         return Ok(Table {
@@ -95,7 +99,9 @@ impl Table {
                             null_words: NullWords::default(),
                             ids: Ids::default(),
                             keys: Keys::default(),
+                            row_numbers: RowNumbers::default(),
                             headers_seen: 0,
+                            is_as_exported,
                         });
                     }
                     Err(error) => refusals.push(((Header::known(&names, options), names.len()), error)),
@@ -117,12 +123,15 @@ impl Table {
             cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell) == name.as_bytes()
         };
         let is_header = record.len() == self.names.len() && record.iter().zip(&self.names).all(is_name);
-        self.headers_seen += u64::from(is_header);
+        if is_header {
+            (self.headers_seen, self.row_numbers) = (self.headers_seen + 1, RowNumbers::default());
+        }
         if is_header || record.as_slice().trim_ascii().is_empty() {
             return Ok(());
         }
         utf8(record.as_slice())?;
         let quoted = self.dialect.unquote(record, written, self.padding)?;
+        self.is_as_exported &= quoted.first() != Some(&0);
         let may_be_ours = self.header.links != Links::Keys && self.dialect.delimiter == b',';
         self.escapes.note(record, &quoted, line, |index| {
             may_be_ours
@@ -133,8 +142,8 @@ impl Table {
         });
         self.check_length(record)?;
         ensure!(
-            !(lines.stops_in_row() && self.may_be_cut(record)),
-            "the file ends inside this row, so it may be cut short; if the row is whole, add a line end"
+            rows.options.whole || !lines.stops_in_row(),
+            "the last row has no line end, so the file may be cut short; if it is whole, add a line end or --whole"
         );
         // Otherwise such a row is refused for its parent.
         if rows.options.roots == Some(Roots::Unlisted) {
@@ -144,7 +153,7 @@ impl Table {
             ensure!(!is_header, "this header differs from the first; give all parts the same columns");
         }
         for &index in &self.header.row_numbers {
-            check_row_number(&self.names[index], utf8(record.get(index).unwrap_or_default())?, rows.options)?;
+            self.row_numbers.check(&self.names[index], utf8(record.get(index).unwrap_or_default())?)?;
         }
         let (mut cells, links) = (Cells::default(), self.header.links);
         cells.part = self.headers_seen;
@@ -161,7 +170,7 @@ impl Table {
             } else if is_name {
                 // Rounding may have given several nodes this name.
                 if cell.contains(['.', '+']) {
-                    whole_float(&cell.trim().replace(',', "."))?;
+                    whole_float(&cell.trim().replace(',', "."), rows.options)?;
                 }
                 if column == Column::Id {
                     self.ids.note(cell.trim());
@@ -187,22 +196,6 @@ impl Table {
             cells.set(column, cell.as_bytes());
         }
         rows.emit(&cells, links, line)
-    }
-
-    /// For a row without a line end. Any row may have lost the end of its last cell, which nothing shows.
-    fn may_be_cut(&self, record: &ByteRecord) -> bool {
-        let columns = &self.header.columns;
-        let cell = |column| record.get(columns.iter().position(|&other| other == Some(column))?);
-        let has = |column| cell(column).is_some_and(|cell| !cell.is_empty());
-        let is_short = self.names.iter().skip(record.len()).any(|name| !name.trim().is_empty());
-        (is_short && [Column::Kind, Column::Time, Column::Body].into_iter().any(has))
-            || match columns.last() {
-                Some(Some(Column::Parent)) => !has(Column::Parent) && cell(Column::Depth) != Some(b"0"),
-                Some(Some(Column::BodyBase64)) => {
-                    self.header.links != Links::Keys && has(Column::Kind) && !has(Column::Body)
-                }
-                _ => false,
-            }
     }
 
     fn check_length(&self, record: &ByteRecord) -> Result<()> {

@@ -1,4 +1,4 @@
-//! A file's footer, and the checks that it describes all of the file in types that can be read.
+//! A file's footer, and the checks that it describes all of the file.
 
 use std::fs::File;
 use std::io::{BufReader, Read, Seek, SeekFrom};
@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::LogicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader};
-use parquet::schema::types::Type;
 
 use super::DAMAGED;
 use crate::import::source::PARQUET;
@@ -67,15 +65,4 @@ fn holds(mut file: &File, start: u64, bytes: u64, mark: &[u8]) -> Result<bool> {
         }
     }
     Ok(false)
-}
-
-/// Arrow would read one as a struct of its encoded parts.
-pub fn refuse_variants(field: &Type) -> Result<()> {
-    ensure!(
-        !matches!(field.get_basic_info().logical_type_ref(), Some(LogicalType::Variant { .. })),
-        "the {} column has the type VARIANT; cast it to JSON",
-        field.name()
-    );
-    let children = if field.is_group() { field.get_fields() } else { &[] };
-    children.iter().try_for_each(|child| refuse_variants(child))
 }

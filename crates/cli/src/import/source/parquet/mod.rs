@@ -4,6 +4,7 @@ mod footer;
 mod index;
 mod nested;
 mod text;
+mod types;
 
 use std::fs::File;
 
@@ -15,14 +16,14 @@ use arrow_schema::{DataType, Fields};
 use indicatif::ProgressBar;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::basic::{ConvertedType, LogicalType, Type};
+use parquet::basic::{LogicalType, Type};
 use parquet::column::reader::get_typed_column_reader;
 use parquet::data_type::{Int96, Int96Type};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use self::text::Texts;
-use super::header::{Column, Header, check_row_number, is_asked_to_skip, would_be_lost};
+use super::header::{Column, Header, RowNumbers, is_asked_to_skip, would_be_lost};
 use super::rows::{Cells, Rows};
 use crate::import::Options;
 
@@ -41,21 +42,16 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     index::check(builder.metadata().file_metadata(), &names(builder.schema().fields()), options)?;
     for &index in &header.row_numbers {
         let alone = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
+        let (name, mut row_numbers) = (builder.schema().field(index).name(), RowNumbers::default());
         for batch in alone.with_projection(ProjectionMask::roots(schema, [index])).build().context(DAMAGED)? {
-            check_row_numbers(
-                builder.schema().field(index).name(),
-                batch.context(DAMAGED)?.column(0),
-                options,
-            )?;
+            let array = batch.context(DAMAGED)?.column(0).clone();
+            ensure!(array.data_type().is_integer(), would_be_lost(&[name]));
+            let cells = cast(&array, &DataType::Utf8)?;
+            cells
+                .as_string::<i32>()
+                .iter()
+                .try_for_each(|cell| row_numbers.check(name, cell.unwrap_or_default()))?;
         }
-    }
-    for (field, &column) in builder.schema().fields().iter().zip(&header.columns) {
-        ensure!(
-            column != Some(Column::Time)
-                || options.time_unit.is_none()
-                || field.extension_type_name() != Some("pandas.period"),
-            "the time is a pandas period, which counts no seconds; convert it with to_timestamp()"
-        );
     }
     let mut uuids = Vec::new();
     for (leaf, descriptor) in schema.columns().iter().enumerate() {
@@ -65,12 +61,6 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         if of_event.is_some_and(|field| is_asked_to_skip(field, &[], options)) {
             continue;
         }
-        // Arrow would leave out its months.
-        ensure!(
-            descriptor.converted_type() != ConvertedType::INTERVAL,
-            "{} has the type INTERVAL; cast it to text or to a number",
-            descriptor.path()
-        );
         if descriptor.logical_type_ref() == Some(&LogicalType::Uuid) {
             ensure!(
                 descriptor.path().parts().len() == 1 || column == Column::ParentKey,
@@ -83,7 +73,13 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         }
     }
     let known = (0..header.columns.len()).filter(|&index| header.columns[index].is_some());
-    known.clone().try_for_each(|index| footer::refuse_variants(&schema.root_schema().get_fields()[index]))?;
+    for index in known.clone() {
+        let is_skipped = |name: &str| {
+            header.columns[index] == Some(Column::Events) && is_asked_to_skip(name, &[], options)
+        };
+        types::check_stored(&schema.root_schema().get_fields()[index], &is_skipped)?;
+        types::check_extensions(builder.schema().field(index), &is_skipped)?;
+    }
     let projection = ProjectionMask::roots(schema, known);
     let all_rows = builder.metadata().file_metadata().num_rows().unsigned_abs();
     progress.set_length(all_rows);
@@ -140,12 +136,6 @@ fn sizes(file: &ParquetMetaData, projection: &ProjectionMask) -> (u64, u64) {
     })
 }
 
-fn check_row_numbers(name: &str, array: &ArrayRef, options: &Options) -> Result<()> {
-    ensure!(array.data_type().is_numeric() || array.data_type().is_null(), would_be_lost(&[name]));
-    let cells = cast(array, &DataType::Utf8)?;
-    cells.as_string::<i32>().iter().flatten().try_for_each(|cell| check_row_number(name, cell, options))
-}
-
 fn names(fields: &Fields) -> Vec<&str> {
     fields.iter().map(|field| field.name().as_str()).collect()
 }
@@ -173,9 +163,6 @@ impl Events {
         let list: LargeListArray = cast(array, &DataType::LargeList(item.clone()))?.as_list().clone();
         let structs = list.values().as_struct_opt().context("it must be a list of structs")?;
         let header = Header::of_event(&names(structs.fields()), options)?;
-        for &index in &header.row_numbers {
-            check_row_numbers(structs.fields()[index].name(), structs.column(index), options)?;
-        }
         let known = header.columns.iter().zip(structs.columns());
         let fields = known.filter_map(|(column, array)| Some(Texts::new((*column)?, array, false, options)));
         Ok(Events { fields: fields.collect::<Result<_>>()?, list, header })

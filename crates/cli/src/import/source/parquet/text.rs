@@ -1,6 +1,6 @@
 //! Arrow's types as the text of cells.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow_array::builder::LargeBinaryBuilder;
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, LargeBinaryArray};
@@ -61,10 +61,12 @@ impl Texts {
                 };
                 plain(text(&cast(array, &Int64)?)?).map(|ticks| Ok(format!("{}e-{places}", utf8(ticks)?)))
             }
-            Date32 | Date64 | Time32(_) | Time64(_) if column == Column::Time => {
+            Timestamp(..) | Duration(_) | Date32 | Date64 | Time32(_) | Time64(_)
+                if column == Column::Time =>
+            {
                 plain(text(&cast(array, &Int64)?)?)
             }
-            Timestamp(..) | Duration(_) => plain(text(&cast(array, &Int64)?)?),
+            Timestamp(..) | Duration(_) => bail!("it would lose its unit; cast it to text or to a number"),
             FixedSizeBinary(_) if is_uuid => {
                 plain(text(array)?).map(|bytes| Ok(Uuid::from_slice(bytes)?.to_string()))
             }
