@@ -1,15 +1,17 @@
-//! Decodes paths, and spares decoding again the record batches that recur.
+//! Decodes a path's record batches side by side as they arrive, and spares decoding again those that recur.
 //!
 //! Paths that share a trunk come as the same record batches, byte for byte. A kept batch stands in only for
 //! exactly the bytes that it was decoded from, so it can change no answer.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::{Bytes, BytesMut};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use rootline_protocol::{Code, Format, Result, Rows, reply};
+use rootline_protocol::{Code, Error, Format, Payloads, Result, Rows, reply};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinSet, spawn_blocking};
 
 pub(crate) const DEFAULT_CACHE_BYTES: usize = 128 << 20;
 /// A batch is looked up by this many first bytes, which is its header and more. A shorter one is not kept.
@@ -17,6 +19,12 @@ const KEY_BYTES: usize = 4096;
 /// About what a batch of a trunk takes in the cache.
 const USUAL_BYTES: usize = 1 << 20;
 const ENTRY_BYTES: usize = 256;
+/// A shorter batch is decoded sooner than it is handed to another thread.
+const ASIDE_BYTES: usize = 8 << 10;
+
+/// All replies of the process share one turn for each core.
+static TURNS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
 
 /// A batch is kept once it comes a second time. Until then its entry is `None`.
 pub(crate) struct BatchCache {
@@ -27,7 +35,7 @@ pub(crate) struct BatchCache {
 struct Kept {
     format: Format,
     message: Box<[u8]>,
-    rows: Rows,
+    rows: Arc<Rows>,
 }
 
 #[derive(Clone)]
@@ -47,83 +55,124 @@ impl BatchCache {
         (bytes > 0).then(|| Arc::new(BatchCache { entries: entries(), hasher: RandomState::new() }))
     }
 
-    /// The rows of a message in Rootline's own schema, if it has come before.
-    fn look_up(&self, format: Format, message: &Bytes) -> Option<Arc<Kept>> {
-        let key = self.hasher.hash_one((format, message.get(..KEY_BYTES)?));
-        let kept = match self.entries.get(&key) {
-            Some(Some(kept)) if kept.format == format && *kept.message == **message => return Some(kept),
-            // The clone has no spare capacity. A batch that is malformed fails in the reply's own decoder.
-            Some(None) => reply::decode_chunks(
-                format,
-                [reply::opening(format), message.clone(), reply::closing(format)],
-            )
-            .ok()
-            .map(|rows| Arc::new(Kept { format, message: (**message).into(), rows: rows.clone() })),
-            _ => None,
+    fn decode(&self, format: Format, message: Bytes) -> Result<Arc<Rows>> {
+        let Some(start) = message.get(..KEY_BYTES) else { return decode(format, message).map(Arc::new) };
+        let key = self.hasher.hash_one((format, start));
+        let (kept, rows) = match self.entries.get(&key) {
+            Some(Some(kept)) if kept.format == format && *kept.message == *message => {
+                return Ok(kept.rows.clone());
+            }
+            Some(None) => {
+                // The clone has no spare capacity.
+                let rows = Arc::new(Rows::clone(&decode(format, message.clone())?));
+                (Some(Arc::new(Kept { format, message: (*message).into(), rows: rows.clone() })), rows)
+            }
+            _ => (None, Arc::new(decode(format, message)?)),
         };
-        self.entries.insert(key, kept.clone());
-        kept
+        self.entries.insert(key, kept);
+        Ok(rows)
     }
 }
 
+/// A record batch in Rootline's own schema.
+fn decode(format: Format, message: Bytes) -> Result<Rows> {
+    reply::decode_chunks(format, [reply::opening(format), message, reply::closing(format)])
+}
+
 /// Decodes one reply as it arrives.
-pub(crate) struct PathDecoder<'a> {
+pub(crate) struct PathDecoder {
     format: Format,
-    cache: Option<&'a BatchCache>,
-    /// Holds the rows that follow `rows`.
+    cache: Option<Arc<BatchCache>>,
+    /// Reads all but the batches of Rootline's own schema, and so checks that the reply is whole.
     decoder: reply::Decoder,
-    rows: Rows,
     /// The start of a message that spans chunks.
     partial: BytesMut,
     /// The schema has come and is Rootline's own, and the end marker has not.
     among_own_batches: bool,
+    /// One for each of those batches. It is empty until its task has ended.
+    parts: Vec<Arc<Rows>>,
+    tasks: JoinSet<Result<(usize, Arc<Rows>)>>,
 }
 
-impl<'a> PathDecoder<'a> {
-    pub fn new(format: Format, cache: Option<&'a BatchCache>) -> Self {
+impl PathDecoder {
+    pub fn new(format: Format, cache: Option<Arc<BatchCache>>) -> Self {
         PathDecoder {
             format,
-            cache: cache.filter(|_| format != Format::Json),
+            cache,
             decoder: reply::Decoder::new(format),
-            rows: Rows::default(),
             partial: BytesMut::new(),
             among_own_batches: false,
+            parts: Vec::new(),
+            tasks: JoinSet::new(),
         }
     }
 
     pub fn read(&mut self, chunk: Bytes) -> Result<()> {
-        let Some(cache) = self.cache else { return self.decoder.read(chunk) };
+        if self.format == Format::Json {
+            return self.decoder.read(chunk);
+        }
         self.partial.extend_from_slice(&chunk);
         while let Some(length) = reply::arrow_message_length(&self.partial)?
             && length <= self.partial.len()
         {
             let message = self.partial.split_to(length).freeze();
-            if let Some(kept) = self.among_own_batches.then(|| cache.look_up(self.format, &message)).flatten()
-            {
-                append(&mut self.rows, &self.decoder.push(Bytes::new())?)?;
-                append(&mut self.rows, &kept.rows)?;
+            if self.among_own_batches && message != reply::closing(self.format) {
+                self.add_batch(message)?;
             } else {
-                self.among_own_batches |= message == reply::opening(self.format);
-                self.among_own_batches &= message != reply::closing(self.format);
+                self.among_own_batches = message == reply::opening(self.format);
                 self.decoder.read(message)?;
             }
         }
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<Rows> {
+    fn add_batch(&mut self, message: Bytes) -> Result<()> {
+        let (format, cache, is_short) = (self.format, self.cache.clone(), message.len() < ASIDE_BYTES);
+        let rows = move || match cache {
+            Some(cache) => cache.decode(format, message),
+            None => decode(format, message).map(Arc::new),
+        };
+        if is_short {
+            self.parts.push(rows()?);
+            return Ok(());
+        }
+        let place = self.parts.len();
+        self.parts.push(Arc::default());
+        self.tasks.spawn(async move {
+            let _turn = TURNS.acquire().await;
+            Ok((place, spawn_blocking(rows).await.map_err(stopped)??))
+        });
+        Ok(())
+    }
+
+    /// The rows in order. No part is empty.
+    pub async fn finish(mut self) -> Result<Vec<Arc<Rows>>> {
         self.decoder.read(self.partial.freeze())?;
-        let last = self.decoder.finish()?;
-        if self.rows.is_empty() { Ok(last) } else { append(&mut self.rows, &last).map(|()| self.rows) }
+        self.parts.push(self.decoder.finish()?.into());
+        while let Some(ended) = self.tasks.join_next().await {
+            let (place, rows) = ended.map_err(stopped)??;
+            self.parts[place] = rows;
+        }
+        self.parts.retain(|rows| !rows.is_empty());
+        Ok(self.parts)
     }
 }
 
-pub(crate) fn append(rows: &mut Rows, more: &Rows) -> Result<()> {
-    if u32::try_from(rows.payloads.byte_len() + more.payloads.byte_len()).is_err() {
+fn stopped(cause: tokio::task::JoinError) -> Error {
+    Error::unavailable(format!("decoding has stopped: {cause}"))
+}
+
+pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Rows> + Clone) -> Result<Rows> {
+    let (nodes, bytes) = parts
+        .clone()
+        .fold((0, 0), |(nodes, bytes), rows| (nodes + rows.len(), bytes + rows.payloads.byte_len()));
+    if u32::try_from(bytes).is_err() {
         return Err(Code::TooLarge.error("the reply is too large to decode at once; narrow it"));
     }
-    rows.extend_from(more, 0..more.len());
-    Ok(())
+    let (depths, ids) = (Vec::with_capacity(nodes), Vec::with_capacity(nodes));
+    let mut all = Rows { depths, ids, parents: Vec::new(), payloads: Payloads::with_capacity(nodes, bytes) };
+    parts.for_each(|rows| all.extend_from(rows, 0..rows.len()));
+    Ok(all)
 }
 
 #[cfg(test)]
@@ -151,10 +200,11 @@ mod tests {
         [reply::opening(Format::Arrow), parts.concat().into(), reply::closing(Format::Arrow)].concat().into()
     }
 
-    fn decode(cache: &BatchCache, stream: &Bytes, chunk_bytes: usize) -> Result<Rows> {
-        let mut decoder = PathDecoder::new(Format::Arrow, Some(cache));
+    #[tokio::main(flavor = "current_thread")]
+    async fn decode(cache: &Arc<BatchCache>, stream: &Bytes, chunk_bytes: usize) -> Result<Rows> {
+        let mut decoder = PathDecoder::new(Format::Arrow, Some(cache.clone()));
         stream.chunks(chunk_bytes).try_for_each(|chunk| decoder.read(stream.slice_ref(chunk)))?;
-        decoder.finish()
+        join(decoder.finish().await?.iter().map(Arc::as_ref))
     }
 
     #[test]

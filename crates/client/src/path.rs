@@ -1,11 +1,13 @@
 //! Reading a path, and checking that it is whole.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::Method;
 use rootline_protocol::{Code, Error, Format, NodeId, PathQuery, PathSummary, Result, Rows, reply};
 
 use crate::client::on_tree;
-use crate::decoding::PathDecoder;
+use crate::decoding::{PathDecoder, join};
 use crate::transport::{Outcome, Reply, Request, unreadable};
 use crate::{Client, NodeName};
 
@@ -40,17 +42,38 @@ impl RawPath {
 impl Client {
     /// The nodes from the root to `leaf`, as narrowed by `query`. A reply that is not whole is retried.
     pub async fn path(&self, tree: &str, leaf: impl Into<NodeName>, query: &PathQuery) -> Result<Path> {
-        let leaf = self.resolve(tree, leaf.into()).await?;
+        let (summary, parts) = self.read_path(tree, leaf.into(), query).await?;
+        Ok(Path { summary, rows: join(parts.iter().map(Arc::as_ref))? })
+    }
+
+    /// As [`Client::path`], but the rows stay in the parts that they came in. That spares a copy, and they may pass 4 GiB.
+    pub async fn path_in_parts(
+        &self,
+        tree: &str,
+        leaf: impl Into<NodeName>,
+        query: &PathQuery,
+    ) -> Result<(PathSummary, Vec<Rows>)> {
+        let (summary, parts) = self.read_path(tree, leaf.into(), query).await?;
+        Ok((summary, parts.into_iter().map(Arc::unwrap_or_clone).collect()))
+    }
+
+    async fn read_path(
+        &self,
+        tree: &str,
+        leaf: NodeName,
+        query: &PathQuery,
+    ) -> Result<(PathSummary, Vec<Arc<Rows>>)> {
+        let leaf = self.resolve(tree, leaf).await?;
         let read = |mut reply: Reply| async move {
             let format = Format::from_content_type(&reply.head.headers);
-            let mut decoder = PathDecoder::new(format, self.batches.as_deref());
+            let mut decoder = PathDecoder::new(format, self.batches.clone());
             while let Some(chunk) = reply.chunk().await? {
                 decoder.read(chunk).map_err(undecodable)?;
             }
             let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
-            let rows = decoder.finish().map_err(undecodable)?;
-            check_whole(&summary, &rows, leaf, query)?;
-            Ok(Path { summary, rows })
+            let parts = decoder.finish().await.map_err(undecodable)?;
+            check_parts(&summary, &Vec::from_iter(parts.iter().map(Arc::as_ref)), leaf, query)?;
+            Ok((summary, parts))
         };
         self.transport.call(&request(tree, leaf, query, query.best_format())?, read).await.result
     }
@@ -105,9 +128,13 @@ pub(crate) fn undecodable(error: Error) -> Error {
 ///
 /// With `matching_only` gaps are expected, so there only the count, the order and the range are known.
 pub fn check_whole(summary: &PathSummary, rows: &Rows, leaf: NodeId, query: &PathQuery) -> Result<()> {
+    check_parts(summary, &[rows], leaf, query)
+}
+
+fn check_parts(summary: &PathSummary, parts: &[&Rows], leaf: NodeId, query: &PathQuery) -> Result<()> {
     let broken =
         |why: String| Err(Code::Unavailable.error(format!("the path to {leaf} is not whole: {why}")));
-    let count = rows.len() as u64;
+    let count: u64 = parts.iter().map(|rows| rows.len() as u64).sum();
     if count != summary.rows || summary.nodes == 0 {
         return broken(format!(
             "{count} nodes came, but {} of {} were announced",
@@ -124,13 +151,13 @@ pub fn check_whole(summary: &PathSummary, rows: &Rows, leaf: NodeId, query: &Pat
         start = end - most;
     }
     // Rising depths that fill their range can have no gap.
-    for depth in rows.depths.iter().copied().map(u64::from) {
+    for depth in parts.iter().flat_map(|rows| &rows.depths).copied().map(u64::from) {
         if !(start..end).contains(&depth) {
             return broken(format!("depth {depth} came where one in {start}..{end} was due"));
         }
         start = depth + 1;
     }
-    match rows.ids.last() {
+    match parts.last().and_then(|rows| rows.ids.last()) {
         Some(&last) if (start == summary.nodes) != (last == leaf) => {
             broken(format!("it ends with node {last} at depth {}", start - 1))
         }

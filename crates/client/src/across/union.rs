@@ -8,14 +8,13 @@ use rootline_protocol::{Format, Leaves, NodeId, PathQuery, PathsQuery, Result, R
 use super::{not_whole, read_forest};
 use crate::Client;
 use crate::client::on_tree;
-use crate::decoding::append;
+use crate::decoding::join;
 use crate::transport::{Reply, Request};
 
 impl Client {
     /// The nodes of all these paths, each once and after its parent. A reply that is not whole is retried.
     pub async fn paths(&self, tree: &str, query: &PathsQuery) -> Result<Rows> {
-        let (parts, mut all) = (self.paths_into(tree, query, Vec::new).await?, Rows::default());
-        parts.into_iter().try_for_each(|rows| append(&mut all, &rows)).map(|()| all)
+        join(self.paths_into(tree, query, Vec::new).await?.iter())
     }
 
     /// As [`Client::paths`], but the rows go to a sink as they arrive. Every attempt makes a new sink.
