@@ -104,6 +104,13 @@ fn needle(text: &Option<OsString>) -> Option<Vec<u8>> {
     text.as_ref().filter(|text| !text.is_empty()).map(|text| text.as_bytes().into())
 }
 
+/// Whether a path leaves out its nodes without a matching event, unless the user says. That decides what `--last` counts,
+/// so there the format plays no part. Otherwise every format has the same events, and only text leaves those nodes out.
+pub fn keeps_only_matching(filter: &EventFilter, last: Option<u32>, is_text: bool) -> bool {
+    let keeps_events = !filter.kinds.as_ref().is_some_and(BTreeSet::is_empty);
+    keeps_events && if last.is_some() { *filter != EventFilter::default() } else { is_text }
+}
+
 /// Asks the tree only about the kinds that the replies do not show.
 pub async fn check_kinds(client: &Client, tree: &str, filter: &EventFilter, replies: &[&Rows]) -> Result<()> {
     let mut unseen: BTreeSet<String> = filter.kinds.clone().unwrap_or_default();

@@ -9,7 +9,7 @@ use rootline_client::Client;
 use rootline_protocol::json::Ancestor;
 use rootline_protocol::{CommonAncestor, Keys, NodeId, PathQuery};
 
-use crate::filter::{FilterArgs, check_kinds};
+use crate::filter::{FilterArgs, check_kinds, keeps_only_matching};
 use crate::nodes::{NumberArgs, summary, with_ids};
 use crate::output::{Escaped, EventLines, ReportFormat, count, print, print_json, write_json_nodes};
 
@@ -48,7 +48,7 @@ pub struct DiffArgs {
     numbers: NumberArgs,
     #[command(flatten)]
     events: FilterArgs,
-    /// Keep the last N nodes of each side
+    /// Keep the last N nodes of each side; with a filter, the last N that match
     #[arg(short = 'n', long, value_name = "N")]
     last: Option<u32>,
     #[arg(short, long, default_value = "text")]
@@ -60,9 +60,10 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
     let find = async |ids: &[NodeId]| Ok((ids.to_vec(), client.common_ancestor(tree, ids).await?));
     let (ids, fork) = with_ids(&client, tree, &names, args.numbers.numbers(), find).await?;
     let shared = fork.map_or(0, |fork| fork.depth + 1);
+    let filter = args.events.filter()?;
     let query = PathQuery {
-        filter: args.events.filter()?,
-        matching_only: args.format == ReportFormat::Text,
+        matching_only: keeps_only_matching(&filter, args.last, args.format == ReportFormat::Text),
+        filter,
         from_depth: Some(shared),
         to_depth: None,
         last: args.last,
@@ -91,7 +92,7 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
         let own = count(side.summary.nodes - u64::from(shared), "node");
         let remark = if side.rows.is_empty() { ", with no matching event" } else { "" };
         writeln!(out, "\n{bold}Only in {label} ({}): {own}{remark}{bold:#}", Escaped(name.as_bytes()))?;
-        lines.write(&mut out, &side.rows)?;
+        lines.write(&mut out, std::slice::from_ref(&side.rows))?;
     }
     Ok(out.flush()?)
 }

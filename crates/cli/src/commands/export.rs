@@ -21,7 +21,7 @@ use crate::nodes::{NumberArgs, with_ids};
 use crate::output::parquet::ParquetFile;
 use crate::output::samples::Samples;
 use crate::output::times::Times;
-use crate::output::{Draft, NodeFormat, Shape, count, export, note, refuse_compressed, seconds};
+use crate::output::{Draft, NodeFormat, Shape, count, csv, export, note, refuse_compressed, seconds};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -136,20 +136,21 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
     let mut first = Arc::new(Samples::default());
     if format == NodeFormat::Jsonl && !is_own_file {
         first = find_samples(export.clone()).await?.into();
-        export::write_json_lines(out, first.rows())?;
+        out.write_all(&export::json_lines(first.rows()))?;
     }
     let begin =
         move || Ok((BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&folder)?), Samples::default()));
-    let add = move |(part, samples): &mut (BufWriter<File>, Samples), rows: &Rows| match format {
-        NodeFormat::Jsonl if is_own_file => Ok(export::write_json_lines(part, &samples.take_from(rows))?),
-        NodeFormat::Csv => Ok(export::write_csv_rows(part, rows, Shape::Forest, false)?),
-        NodeFormat::Jsonl => Ok(export::write_json_lines(part, &first.others(rows))?),
-        _ => Ok(part
-            .write_all(&[reply::separator(Format::Json), reply::encode_part(Format::Json, rows)].concat())?),
+    let add = move |(part, samples): &mut (BufWriter<File>, Samples), rows: &Rows| {
+        Ok(part.write_all(&match format {
+            NodeFormat::Jsonl if is_own_file => export::json_lines(&samples.take_from(rows)),
+            NodeFormat::Jsonl => export::json_lines(&first.others(rows)),
+            NodeFormat::Csv => csv::rows(rows, Shape::Forest, false),
+            _ => [reply::separator(Format::Json), reply::encode_part(Format::Json, rows)].concat(),
+        })?)
     };
     let (mut skipped, mut closing) = (0, Vec::new());
     match format {
-        NodeFormat::Csv => export::write_quoted_csv_heading(out, Shape::Forest)?,
+        NodeFormat::Csv => out.write_all(csv::heading(Shape::Forest, true).as_bytes())?,
         NodeFormat::Json => {
             out.write_all(&reply::opening(Format::Json))?;
             (skipped, closing) = (reply::separator(Format::Json).len(), reply::closing(Format::Json).into());
@@ -157,7 +158,7 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
         _ => {}
     }
     let copy = |(mut part, of_part): (BufWriter<File>, Samples)| {
-        export::write_json_lines(&mut part, &samples.take_from(of_part.rows()))?;
+        part.write_all(&export::json_lines(&samples.take_from(of_part.rows())))?;
         let mut part = part.into_inner()?;
         // The first node has no separator before it.
         part.seek(io::SeekFrom::Start(std::mem::take(&mut skipped) as u64))?;

@@ -1,6 +1,7 @@
 //! `rootline search`, `rootline children` and `rootline key`
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
+use futures::future::OptionFuture;
 use rootline_client::Client;
 use rootline_protocol::json::{Id, KeyMatches};
 use rootline_protocol::{ChildrenQuery, Format, NodeId, Rows, SearchPage, SearchQuery, limits, reply};
@@ -8,12 +9,10 @@ use rootline_protocol::{ChildrenQuery, Format, NodeId, Rows, SearchPage, SearchQ
 use super::follow::follow;
 use crate::filter::{FilterArgs, SelectionArgs, warn_of_kinds};
 use crate::nodes::{NumberArgs, with_ids, with_key};
-use crate::output::export::write_json_items;
-use crate::output::{NodeFormat, OutputArgs, ReportFormat, Shape, note, print, print_json};
+use crate::output::{NodeFormat, NodeWriter, OutputArgs, ReportFormat, Shape, note, print, print_json};
 
-const DEFAULT_LIMIT: u32 = 100;
-/// Pages are joined up to this size, so that their text lines up. One table cannot pass 4 GiB.
-const PIECE_BYTES: usize = 256 << 20;
+/// What a terminal gets unless the user says. A file or a pipe gets every node.
+const SCREEN_NODES: usize = 100;
 
 #[derive(clap::Args)]
 pub struct SearchArgs {
@@ -34,7 +33,7 @@ pub struct SearchArgs {
 
 #[derive(clap::Args)]
 struct PageArgs {
-    /// Stop after this many nodes [default: 100, except when following]
+    /// Stop after this many nodes [default: 100 on a terminal, unless following; all in a file or a pipe]
     #[arg(short = 'n', long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     limit: Option<u32>,
     /// Stop only at the last node
@@ -47,78 +46,75 @@ struct PageArgs {
     output: OutputArgs,
 }
 
-struct Found {
-    pieces: Vec<Rows>,
-    /// Without its rows.
-    last: SearchPage,
-}
-
 impl PageArgs {
-    /// Joins pages, which `ask` gets by their limit and cursor.
-    async fn gather(
+    /// Writes the pages that `ask` gets by their limit and cursor. Returns the last one, without its rows.
+    async fn write(
         &self,
+        tree: &str,
+        if_none: &str,
         ask: impl AsyncFn(usize, Option<String>) -> rootline_protocol::Result<SearchPage>,
-    ) -> Result<Found> {
-        let mut left = if self.all { usize::MAX } else { self.limit.unwrap_or(DEFAULT_LIMIT) as usize };
-        let (mut pieces, mut cursor) = (Vec::<Rows>::new(), self.cursor.clone());
+    ) -> Result<SearchPage> {
+        let interrupted = OptionFuture::from(self.output.catch_signals()?);
+        let mut writer = self.output.open(Shape::Forest, true)?;
+        let (nodes, last) = tokio::select! {
+            Some(()) = interrupted => bail!("interrupted; the file was not written"),
+            written = self.write_pages(&mut writer, ask) => written?,
+        };
+        let without_nodes = last.to_json();
+        let json_end = &without_nodes[reply::opening(Format::Json).len()..];
+        writer.finish_with(json_end).with_context(|| self.output.failure())?;
+        warn_of_kinds(tree, &last.unknown_kinds);
+        match &last.cursor {
+            _ if self.output.format() == NodeFormat::Json && self.limit.is_some() => {}
+            Some(cursor) => note(format!("There may be more: say --all, or go on with --cursor {cursor}")),
+            None if nodes == 0 && self.output.format() != NodeFormat::Json => note(if_none),
+            None => {}
+        }
+        Ok(last)
+    }
+
+    async fn write_pages(
+        &self,
+        writer: &mut NodeWriter,
+        ask: impl AsyncFn(usize, Option<String>) -> rootline_protocol::Result<SearchPage>,
+    ) -> Result<(usize, SearchPage)> {
+        let unless_said = if self.output.is_terminal() && !self.all { SCREEN_NODES } else { usize::MAX };
+        let limit = self.limit.map_or(unless_said, |limit| limit as usize);
+        let (mut pages, mut cursor, mut nodes, mut written) = (Vec::<Rows>::new(), self.cursor.clone(), 0, 0);
         loop {
-            let mut last = ask(limits::SEARCH_PAGE_NODES.min(left), cursor).await?;
-            let rows = std::mem::take(&mut last.rows);
-            left = left.saturating_sub(rows.len());
-            match pieces.last_mut() {
-                Some(piece) if piece.payloads.byte_len() + rows.payloads.byte_len() <= PIECE_BYTES => {
-                    piece.extend_from(&rows, 0..rows.len());
-                }
-                _ if rows.is_empty() => {}
-                _ => pieces.push(rows),
+            // The first pages are small, for a reader such as `head`.
+            let wanted = (SCREEN_NODES + 10 * nodes).min(limits::SEARCH_PAGE_NODES).min(limit - nodes);
+            let mut last = ask(wanted, cursor).await?;
+            nodes = limit.min(nodes + last.rows.len());
+            pages.push(std::mem::take(&mut last.rows));
+            let is_last = last.cursor.is_none() || nodes == limit;
+            // Short pages wait, so that their text lines up.
+            let bytes: usize = pages.iter().map(Rows::memory_bytes).sum();
+            if is_last || nodes - written >= SCREEN_NODES || bytes > limits::BATCH_BYTES {
+                writer.write(std::mem::take(&mut pages)).with_context(|| self.output.failure())?;
+                written = nodes;
             }
-            if last.cursor.is_none() || left == 0 {
-                return Ok(Found { pieces, last });
+            if is_last {
+                return Ok((nodes, last));
             }
             cursor = last.cursor;
         }
-    }
-
-    fn write(&self, tree: &str, Found { pieces, last }: &Found, if_none: &str) -> Result<()> {
-        warn_of_kinds(tree, &last.unknown_kinds);
-        if self.output.format() == NodeFormat::Json {
-            let without_nodes = last.to_json();
-            let (opening, rest) = without_nodes.split_at(reply::opening(Format::Json).len());
-            return self.output.write(|out| {
-                out.write_all(opening)?;
-                write_json_items(out, pieces)?;
-                Ok(out.write_all(rest).and_then(|()| writeln!(out))?)
-            });
-        }
-        self.output.write_nodes(pieces, Shape::Forest, true)?;
-        match &last.cursor {
-            Some(cursor) => note(format!("There may be more: say --all, or go on with --cursor {cursor}")),
-            None if pieces.is_empty() => note(if_none),
-            None => {}
-        }
-        Ok(())
     }
 }
 
 pub async fn search(client: Client, args: SearchArgs) -> Result<()> {
     let SearchArgs { tree, pages, since, .. } = args;
-    let query = SearchQuery { filter: args.events.filter()?, since, ..SearchQuery::default() };
+    let filter = args.events.filter()?;
+    let selection = args.selection.with(&client, &tree, &[], async |_, selection| Ok(selection)).await?;
+    let query = SearchQuery { filter, selection, since, ..SearchQuery::default() };
     if args.follow {
-        let selection = args.selection.with(&client, &tree, &[], async |_, selection| Ok(selection)).await?;
-        let query = SearchQuery { selection, cursor: pages.cursor, ..query };
+        let query = SearchQuery { cursor: pages.cursor, ..query };
         return follow(&client, &tree, query, pages.limit, &pages.output).await;
     }
-    let gather = async |_: &[NodeId], selection| {
-        let query = SearchQuery { selection, ..query.clone() };
-        let ask =
-            async |limit, cursor| client.search(&tree, &SearchQuery { limit, cursor, ..query.clone() }).await;
-        pages.gather(ask).await
-    };
-    let found = args.selection.with(&client, &tree, &[], gather).await?;
-    pages.write(&tree, &found, "No event matches.")?;
-    if let Some(since) =
-        query.since.and(found.last.since).filter(|_| pages.output.format() != NodeFormat::Json)
-    {
+    let ask =
+        async |limit, cursor| client.search(&tree, &SearchQuery { limit, cursor, ..query.clone() }).await;
+    let last = pages.write(&tree, "No event matches.", ask).await?;
+    if let Some(since) = query.since.and(last.since).filter(|_| pages.output.format() != NodeFormat::Json) {
         note(format!("Go on from here with --since {since}"));
     }
     Ok(())
@@ -139,12 +135,11 @@ pub struct ChildrenArgs {
 
 pub async fn children(client: Client, args: ChildrenArgs) -> Result<()> {
     let (ChildrenArgs { tree, node, numbers, pages, .. }, filter) = (&args, args.events.filter()?);
-    let gather = async |ids: &[NodeId]| {
-        let query = |limit, cursor| ChildrenQuery { filter: filter.clone(), limit, cursor };
-        pages.gather(async |limit, cursor| client.children(tree, ids[0], &query(limit, cursor)).await).await
-    };
-    let found = with_ids(&client, tree, std::slice::from_ref(node), numbers.numbers(), gather).await?;
-    pages.write(tree, &found, "The node has no children.")
+    let only = async |ids: &[NodeId]| Ok(ids[0]);
+    let parent = with_ids(&client, tree, std::slice::from_ref(node), numbers.numbers(), only).await?;
+    let query = |limit, cursor| ChildrenQuery { filter: filter.clone(), limit, cursor };
+    let ask = async |limit, cursor| client.children(tree, parent, &query(limit, cursor)).await;
+    pages.write(tree, "The node has no children.", ask).await.map(drop)
 }
 
 #[derive(clap::Args)]

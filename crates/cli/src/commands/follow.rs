@@ -1,6 +1,5 @@
 //! `rootline search --follow`
 
-use std::io::{self, BufWriter, Write};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::exit::{interruption, reader_leaves};
 use crate::filter::warn_of_kinds;
-use crate::output::{EventLines, NodeFormat, OutputArgs, Shape, export, note};
+use crate::output::{NodeFormat, OutputArgs, Shape, note};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// After a signal, the time that the reader gets to take the rest of a page.
@@ -72,8 +71,7 @@ impl Printer<'_> {
         let (mut interrupted, mut reader_left) = (pin!(interruption()?), pin!(reader_leaves()));
         let (printed, mut is_failing) = (watch::Sender::new(resumption(follower)), false);
         tokio::spawn(end_if_stuck(interruption()?, printed.subscribe()));
-        let (mut out, mut lines) =
-            (BufWriter::new(io::stdout()), EventLines { ids: true, ..EventLines::for_stdout() });
+        let mut writer = self.output.open(Shape::Forest, true)?;
         while self.left > 0 {
             let next = async {
                 if is_failing {
@@ -104,20 +102,9 @@ impl Printer<'_> {
             if self.pages == 0 {
                 warn_of_kinds(self.tree, &page.unknown_kinds);
             }
-            match self.output.format() {
-                NodeFormat::Jsonl => export::write_json_lines(&mut out, &page.rows)?,
-                NodeFormat::Csv => {
-                    if self.pages == 0 {
-                        export::write_csv_heading(&mut out, Shape::Forest)?;
-                    }
-                    export::write_csv_rows(&mut out, &page.rows, Shape::Forest, self.output.is_terminal())?;
-                }
-                _ => lines.write(&mut out, &page.rows)?,
-            }
-            out.flush()?;
-            printed.send_replace(resumption(follower));
-            lines.heading &= page.rows.is_empty();
             (self.left, self.pages) = (self.left - page.rows.len(), self.pages + 1);
+            writer.write(vec![page.rows])?;
+            printed.send_replace(resumption(follower));
         }
         Ok(Ok(()))
     }

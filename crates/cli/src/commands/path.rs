@@ -7,7 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rootline_client::Client;
 use rootline_protocol::{Keys, Leaves, NodeId, PathQuery, PathsQuery};
 
-use crate::filter::{FilterArgs, check_kinds};
+use crate::filter::{FilterArgs, check_kinds, keeps_only_matching};
 use crate::nodes::{ManyNodes, Numbers, with_ids};
 use crate::output::{NodeFormat, OutputArgs, Shape, count, note};
 
@@ -47,7 +47,7 @@ pub struct UnionArgs {
 struct Narrowing {
     #[command(flatten)]
     events: FilterArgs,
-    /// Which nodes to keep [default: matching for text, all for the other formats]
+    /// Which nodes to keep [default: matching if --last has a filter, or for text without --last]
     #[arg(long)]
     nodes: Option<Nodes>,
     /// Leave out the nodes above this depth; the root has depth 0
@@ -82,9 +82,10 @@ impl Narrowing {
         let Narrowing { from_depth, to_depth, last, .. } = *self;
         let filter = self.events.filter()?;
         ensure!(from_depth.unwrap_or(0) <= to_depth.unwrap_or(u32::MAX), "--from-depth is past --to-depth");
-        let shows_events =
-            format == NodeFormat::Text && !filter.kinds.as_ref().is_some_and(BTreeSet::is_empty);
-        let matching_only = self.nodes.map_or(shows_events, |nodes| nodes == Nodes::Matching);
+        let matching_only = match self.nodes {
+            Some(nodes) => nodes == Nodes::Matching,
+            None => keeps_only_matching(&filter, last, format == NodeFormat::Text),
+        };
         Ok(PathQuery {
             filter,
             matching_only,
@@ -99,8 +100,10 @@ impl Narrowing {
 pub async fn run(client: Client, args: Args) -> Result<()> {
     let Args { tree, output, .. } = args;
     let (mut query, is_text) = (args.narrowing.query(output.format())?, output.format() == NodeFormat::Text);
-    let shows_names =
-        args.ids || !query.matching_only || args.narrowing.with_keys.is_some_and(|keys| keys != Keys::None);
+    let shows_names = args.ids
+        || args.narrowing.nodes == Some(Nodes::All)
+        || (!query.matching_only && query.filter.kinds.as_ref().is_some_and(BTreeSet::is_empty))
+        || args.narrowing.with_keys.is_some_and(|keys| keys != Keys::None);
     if is_text && !shows_names {
         query.keys = Keys::None;
     }
@@ -109,16 +112,18 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         (_, Some(id)) => (id.to_string(), Numbers::Ids),
         _ => (args.node.unwrap_or_default(), Numbers::Unsaid { for_id: "--id", for_key: "--key" }),
     };
-    let read = async |ids: &[NodeId]| Ok(client.path(&tree, ids[0], &query).await?);
-    let path = with_ids(&client, &tree, &[leaf], numbers, read).await?;
-    check_kinds(&client, &tree, &query.filter, &[&path.rows]).await?;
-    output.write_nodes(std::slice::from_ref(&path.rows), Shape::Path, shows_names)?;
-    if is_text && (output.is_terminal() || path.rows.is_empty()) {
-        let events = path.rows.payloads.iter().flat_map(|payload| payload.events()).count();
+    let read = async |ids: &[NodeId]| Ok(client.path_in_parts(&tree, ids[0], &query).await?);
+    let (summary, parts) = with_ids(&client, &tree, &[leaf], numbers, read).await?;
+    check_kinds(&client, &tree, &query.filter, &Vec::from_iter(&parts)).await?;
+    let payloads = parts.iter().flat_map(|rows| rows.payloads.iter());
+    let events = (is_text && (output.is_terminal() || summary.rows == 0))
+        .then(|| payloads.flat_map(|payload| payload.raw_events()).count());
+    output.write_nodes(parts, Shape::Path, shows_names)?;
+    if let Some(events) = events {
         note(format!(
             "{} on a path of {}.",
             count(events as u64, "matching event"),
-            count(path.summary.nodes, "node")
+            count(summary.nodes, "node")
         ));
     }
     Ok(())
@@ -126,13 +131,15 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
 
 pub async fn union(client: Client, UnionArgs { tree, leaves, narrowing, output }: UnionArgs) -> Result<()> {
     let (path, names) = (narrowing.query(output.format())?, leaves.names()?);
-    let read = async |leaves| Ok(client.paths(&tree, &PathsQuery { leaves, path: path.clone() }).await?);
-    let rows = match leaves.numbers() {
+    let read = async |leaves| {
+        Ok(client.paths_into(&tree, &PathsQuery { leaves, path: path.clone() }, Vec::new).await?)
+    };
+    let parts = match leaves.numbers() {
         Numbers::Keys => read(Leaves::Keys(names)).await?,
         numbers => {
             with_ids(&client, &tree, &names, numbers, async |ids| read(Leaves::Ids(ids.into())).await).await?
         }
     };
-    check_kinds(&client, &tree, &path.filter, &[&rows]).await?;
-    output.write_nodes(&[rows], Shape::Forest, true)
+    check_kinds(&client, &tree, &path.filter, &Vec::from_iter(&parts)).await?;
+    output.write_nodes(parts, Shape::Forest, true)
 }

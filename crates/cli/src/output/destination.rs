@@ -1,15 +1,13 @@
 //! `--format` and `--output`.
 
-use std::io::{self, BufWriter, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rootline_protocol::Rows;
 
-use super::{Draft, EventLines, NodeFormat, Shape, export, parquet};
+use super::{Draft, EventLines, NodeFormat, NodeWriter, Shape};
 use crate::exit::interruption;
-
-const BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
@@ -31,38 +29,36 @@ impl OutputArgs {
     }
 
     /// `ids`: text also shows each node's id and key.
-    pub fn write_nodes(&self, pieces: &[Rows], shape: Shape, ids: bool) -> Result<()> {
+    pub fn open(&self, shape: Shape, ids: bool) -> Result<NodeWriter> {
         let is_garbled = self.format() == NodeFormat::Parquet && self.is_terminal();
         ensure!(!is_garbled, "Parquet is not for a terminal; add --output FILE");
-        let lines = if self.file().is_none() { EventLines::for_stdout() } else { EventLines::default() };
-        self.write(|out| match self.format() {
-            NodeFormat::Text => {
-                Ok(pieces.iter().try_for_each(|rows| EventLines { ids, ..lines }.write(out, rows))?)
+        let (out, lines) = match self.file() {
+            None => (Draft::of_stdout()?, EventLines::for_stdout()),
+            Some(path) => {
+                let draft = refuse_compressed(path).and_then(|()| Draft::create(path));
+                (draft.with_context(|| self.failure())?, EventLines::default())
             }
-            NodeFormat::Json => Ok(export::write_json_nodes(out, pieces).and_then(|()| writeln!(out))?),
-            NodeFormat::Jsonl => {
-                Ok(pieces.iter().try_for_each(|rows| export::write_json_lines(out, rows))?)
-            }
-            NodeFormat::Csv => {
-                export::write_csv_heading(out, shape)?;
-                Ok(pieces
-                    .iter()
-                    .try_for_each(|rows| export::write_csv_rows(out, rows, shape, self.is_terminal()))?)
-            }
-            NodeFormat::Parquet => parquet::write_parquet(out, pieces, shape),
-        })
+        };
+        Ok(NodeWriter::new(out, self.format(), shape, EventLines { ids, ..lines }, self.is_terminal()))
     }
 
-    pub fn write(&self, content: impl FnOnce(&mut (dyn Write + Send)) -> Result<()>) -> Result<()> {
-        let buffered = |out: &mut (dyn Write + Send)| {
-            let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
-            content(&mut out)?;
-            Ok(out.flush()?)
-        };
-        match self.file() {
-            None => buffered(&mut io::stdout()),
-            Some(path) => replace(path, buffered).with_context(|| format!("cannot write {}", path.display())),
-        }
+    /// For nodes that are all at hand.
+    pub fn write_nodes(&self, pieces: Vec<Rows>, shape: Shape, ids: bool) -> Result<()> {
+        // The rest is brief, and letting it finish leaves no draft behind.
+        let _held_back = self.catch_signals()?;
+        let mut writer = self.open(shape, ids)?;
+        writer.write(pieces).and_then(|()| writer.finish()).with_context(|| self.failure())
+    }
+
+    /// Only if there will be a draft to remove. A write to a full pipe would never look at a signal.
+    pub fn catch_signals(&self) -> Result<Option<impl Future<Output = ()> + use<>>> {
+        let has_draft = self.file().is_some_and(|path| path.metadata().ok().is_none_or(|old| old.is_file()));
+        Ok(has_draft.then(interruption).transpose()?)
+    }
+
+    pub fn failure(&self) -> String {
+        self.file()
+            .map_or("cannot write the output".into(), |path| format!("cannot write {}", path.display()))
     }
 
     pub fn file(&self) -> Option<&Path> {
@@ -78,13 +74,4 @@ pub fn refuse_compressed(path: &Path) -> Result<()> {
         "files are not compressed as a whole: write Parquet, or pipe `-o -` to a compressor"
     );
     Ok(())
-}
-
-fn replace(path: &Path, content: impl FnOnce(&mut (dyn Write + Send)) -> Result<()>) -> Result<()> {
-    refuse_compressed(path)?;
-    // The content is in memory, so the rest is brief. Letting it finish leaves no draft behind. A pipe has no draft.
-    let _held_back = path.metadata().ok().is_none_or(|old| old.is_file()).then(interruption).transpose()?;
-    let mut draft = Draft::create(path)?;
-    content(&mut draft)?;
-    draft.commit()
 }

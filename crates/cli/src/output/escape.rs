@@ -1,10 +1,21 @@
 //! Keeps users' bytes from acting on a terminal or a spreadsheet.
 
-use std::borrow::Cow;
 use std::fmt::{self, Display, Formatter};
+use std::io::Write;
 
 /// Shows bytes as one line of text, with `\n`, `\x1b` or `\u{202e}` for what is not printable.
 pub struct Escaped<'a>(pub &'a [u8]);
+
+impl Escaped<'_> {
+    /// Several times as fast as `write!` where there is nothing to escape.
+    pub fn push_to(&self, out: &mut Vec<u8>) {
+        if self.0.iter().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~')) {
+            out.extend_from_slice(self.0);
+        } else {
+            write!(out, "{self}").expect("writing to memory");
+        }
+    }
+}
 
 impl Display for Escaped<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -30,17 +41,14 @@ fn acts(character: char) -> bool {
     character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
-/// Puts an apostrophe before text that a spreadsheet would run as a formula, and before text that looks as if it had
-/// been given one, so that [`from_spreadsheet_text`] can take it off again.
-pub fn spreadsheet_text(text: &str) -> Cow<'_, str> {
-    if needs_apostrophe(text) { format!("'{text}").into() } else { text.into() }
-}
-
+/// Takes off the apostrophe that our CSV has put before the text.
 pub fn from_spreadsheet_text(cell: &str) -> &str {
     cell.strip_prefix('\'').filter(|text| needs_apostrophe(text)).unwrap_or(cell)
 }
 
-fn needs_apostrophe(text: &str) -> bool {
+/// True of text that a spreadsheet would run as a formula, and of text that looks as if it had been given an apostrophe
+/// for that, so that [`from_spreadsheet_text`] can take it off again.
+pub(super) fn needs_apostrophe(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
     let unpadded = text.trim_start_matches(|letter: char| letter.is_whitespace() || letter == '\u{feff}');
     let is_formula = text.starts_with(['\t', '\r']) || unpadded.starts_with(['=', '+', '-', '@']);
@@ -52,6 +60,10 @@ fn needs_apostrophe(text: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn spreadsheet_text(text: &str) -> String {
+        format!("{}{text}", if needs_apostrophe(text) { "'" } else { "" })
+    }
 
     #[test]
     fn only_what_is_not_printable_is_escaped() {

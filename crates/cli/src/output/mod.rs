@@ -1,9 +1,12 @@
 //! What the client commands print, and where it goes.
 
+pub mod csv;
 mod destination;
 mod draft;
 mod escape;
 pub mod export;
+mod nodes;
+mod parallel;
 pub mod parquet;
 pub mod samples;
 mod text;
@@ -19,6 +22,7 @@ pub use destination::{OutputArgs, refuse_compressed};
 pub use draft::Draft;
 pub use escape::{Escaped, from_spreadsheet_text};
 pub use export::{NodeFormat, Shape, write_json_nodes};
+pub use nodes::NodeWriter;
 pub use text::EventLines;
 
 /// For results other than a list of nodes.

@@ -16,12 +16,15 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 use rootline_protocol::Rows;
 
-use super::export::{PART_NODES, Shape, parts};
+use super::export::{Shape, parts};
+use super::parallel::in_order;
 use super::times::{Times, as_decimals};
 
 /// Readers share a file out among their threads by row groups.
 const GROUP_NODES: usize = 512 << 10;
 const GROUP_BYTES: usize = 128 << 20;
+/// Nodes that are in memory are cut into smaller groups, which are encoded side by side.
+const SMALL_GROUP_NODES: usize = 24 << 10;
 
 pub struct ParquetFile<Out: Write + Send> {
     file: SerializedFileWriter<Out>,
@@ -130,7 +133,7 @@ impl Columns {
 impl RowGroups {
     pub fn write(&mut self, rows: &Rows) -> Result<()> {
         self.times.note(rows);
-        for part in parts(rows, PART_NODES) {
+        for part in parts(rows) {
             if self.open.is_empty() {
                 // The group's number matters only to encrypted files.
                 self.open = self.columns.factory.create_column_writers(0)?;
@@ -165,9 +168,17 @@ pub fn write_parquet(out: impl Write + Send, pieces: &[Rows], shape: Shape) -> R
     let mut times = Times::default();
     pieces.iter().for_each(|rows| times.note(rows));
     let mut file = ParquetFile::new(out, shape, times)?;
-    let mut groups = file.columns().row_groups();
-    pieces.iter().try_for_each(|rows| groups.write(rows))?;
-    file.append(groups)?;
+    let (columns, mut nodes) = (file.columns(), 0);
+    let is_last = |rows: &Rows| {
+        nodes = Some(nodes + rows.len()).filter(|&nodes| nodes < SMALL_GROUP_NODES).unwrap_or(0);
+        nodes == 0
+    };
+    let encode = |pieces: &&[Rows]| {
+        let mut groups = columns.row_groups();
+        pieces.iter().try_for_each(|rows| groups.write(rows))?;
+        groups.close_group().map(|()| groups)
+    };
+    in_order(&Vec::from_iter(pieces.split_inclusive(is_last)), encode, |groups| file.append(groups?))?;
     file.finish().map(drop)
 }
 

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use rootline_protocol::Rows;
 
-use super::export::write_json_lines;
+use super::export::json_lines;
 
 #[derive(Default)]
 pub struct Samples {
@@ -24,10 +24,10 @@ impl Samples {
     pub fn take_from(&mut self, rows: &Rows) -> Rows {
         let mut others = Rows::default();
         for (node, payload) in rows.payloads.iter().enumerate() {
-            let own = u8::from(rows.parents[node].is_some()) | u8::from(payload.key().is_some()) << 1;
+            let own = u8::from(payload.key().is_some());
             let fields = payload.events().fold(own, |fields, event| {
-                let body = if str::from_utf8(event.body).is_ok() { 8 } else { 16 };
-                fields | u8::from(event.time.is_some()) << 2 | body
+                let body = if str::from_utf8(event.body).is_ok() { 4 } else { 8 };
+                fields | u8::from(event.time.is_some()) << 1 | body
             });
             let kept = if fields & !self.fields == 0 { &mut others } else { &mut self.rows };
             kept.extend_from(rows, node..node + 1);
@@ -51,8 +51,7 @@ impl Samples {
 
     /// Moves the file's first lines to its end. The samples take their place, with spaces for what is left of it.
     pub fn put_first(self, mut file: &File) -> io::Result<()> {
-        let (mut samples, mut first) = (Vec::new(), Vec::new());
-        write_json_lines(&mut samples, &self.rows)?;
+        let (mut samples, mut first) = (json_lines(&self.rows), Vec::new());
         file.rewind()?;
         let mut lines = BufReader::new(file);
         while first.len() < samples.len() && lines.read_until(b'\n', &mut first)? > 0 {}

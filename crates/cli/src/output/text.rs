@@ -1,6 +1,7 @@
 //! Events as aligned lines, for reading.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::io::{self, IsTerminal, Write};
 
 use anstream::{AutoStream, ColorChoice};
@@ -8,6 +9,7 @@ use anstyle::{AnsiColor, Style};
 use rootline_protocol::Rows;
 
 use super::Escaped;
+use super::parallel::in_order;
 
 /// A longer kind or key pushes its own line out, not every line.
 const WIDEST_COLUMN: usize = 40;
@@ -28,38 +30,15 @@ impl EventLines {
     }
 
     /// One line for each event, and one for a node that has none.
-    pub fn write(self, out: &mut dyn Write, rows: &Rows) -> io::Result<()> {
-        let layout = Layout::new(rows, self);
-        let (depth, id, key, time, kind) = (layout.depth, layout.id, layout.key, layout.time, layout.kind);
-        let (dim, bold) = (self.style(Style::new().dimmed()), self.style(Style::new().bold()));
-        let names = |id_text: &dyn std::fmt::Display, key_text: &str| match (self.ids, key) {
-            (false, _) => String::new(),
-            (true, 0) => format!("  {id_text:>id$}"),
-            (true, _) => format!("  {id_text:>id$}  {key_text:key$}"),
-        };
-        if self.heading && !rows.is_empty() {
-            let names = names(&"id", "key");
-            writeln!(
-                out,
-                "{bold}{:>depth$}{names}  {:>time$}  {:kind$}  body{bold:#}",
-                "depth", "time", "kind"
-            )?;
+    pub fn write(self, out: &mut dyn Write, pieces: &[Rows]) -> io::Result<()> {
+        let layout = Layout::new(pieces, self);
+        if self.heading && pieces.iter().any(|rows| !rows.is_empty()) {
+            let (bold, mut names) = (self.style(Style::new().bold()), Vec::new());
+            layout.push_names(&mut names, "depth", "id", "key");
+            let (names, time, kind) = (String::from_utf8_lossy(&names), layout.time, layout.kind);
+            writeln!(out, "{bold}{names}  {:>time$}  {:kind$}  body{bold:#}", "time", "kind")?;
         }
-        for (node, payload) in rows.payloads.iter().enumerate() {
-            let key_text = payload.key().filter(|_| self.ids).map_or("-".into(), escaped);
-            let start = format!("{dim}{:>depth$}{}", rows.depths[node], names(&rows.ids[node], &key_text));
-            if payload.events().next().is_none() {
-                writeln!(out, "{}{dim:#}", start.trim_end())?;
-            }
-            for event in payload.events() {
-                match event.time {
-                    Some(number) => write!(out, "{start}  {number:>time$}")?,
-                    None => write!(out, "{start}  {:>time$}", "-")?,
-                }
-                writeln!(out, "{dim:#}  {}  {}", layout.kinds[event.kind], Escaped(event.body))?;
-            }
-        }
-        Ok(())
+        in_order(pieces, |rows| layout.lines(rows), |text| out.write_all(&text))
     }
 
     pub fn style(self, style: Style) -> Style {
@@ -70,51 +49,140 @@ impl EventLines {
 /// The columns' widths, and each kind as it is printed.
 struct Layout<'a> {
     depth: usize,
+    /// 0 for a column that is not shown.
     id: usize,
-    /// 0 if no node has a key.
     key: usize,
     time: usize,
     kind: usize,
-    kinds: BTreeMap<&'a str, String>,
+    kinds: BTreeMap<&'a [u8], String>,
+    /// What begins and ends faint text.
+    dim: [String; 2],
+}
+
+/// What the widths depend on.
+#[derive(Default)]
+struct Extremes<'a> {
+    depth: u32,
+    id: u64,
+    key: usize,
+    earliest: i64,
+    latest: i64,
+    kinds: BTreeSet<&'a [u8]>,
+}
+
+impl<'a> Extremes<'a> {
+    fn of(rows: &'a Rows, shows_keys: bool) -> Self {
+        let keys = rows.payloads.iter().filter(|_| shows_keys).filter_map(|payload| payload.key());
+        let mut found = Extremes {
+            depth: rows.depths.iter().copied().max().unwrap_or(0),
+            id: rows.ids.iter().copied().max().unwrap_or(0),
+            key: keys.map(|key| width(key).max("key".len())).max().unwrap_or(0),
+            ..Extremes::default()
+        };
+        for event in rows.payloads.iter().flat_map(|payload| payload.raw_events()) {
+            let time = event.time.unwrap_or(0);
+            (found.earliest, found.latest) = (found.earliest.min(time), found.latest.max(time));
+            found.kinds.insert(event.kind);
+        }
+        found
+    }
+
+    fn add(&mut self, other: Self) {
+        (self.depth, self.id, self.key) =
+            (self.depth.max(other.depth), self.id.max(other.id), self.key.max(other.key));
+        (self.earliest, self.latest) = (self.earliest.min(other.earliest), self.latest.max(other.latest));
+        self.kinds.extend(other.kinds);
+    }
 }
 
 impl<'a> Layout<'a> {
-    fn new(rows: &'a Rows, lines: EventLines) -> Self {
-        let (mut kinds, mut earliest, mut latest) = (BTreeMap::new(), 0, 0);
-        for event in rows.payloads.iter().flat_map(|payload| payload.events()) {
-            kinds.entry(event.kind).or_insert_with(|| escaped(event.kind));
-            let time = event.time.unwrap_or(0);
-            (earliest, latest) = (time.min(earliest), time.max(latest));
-        }
-        let width = |text: &str| text.chars().count().min(WIDEST_COLUMN);
-        let keys = rows.payloads.iter().filter_map(|payload| payload.key());
-        let key = if lines.ids { keys.map(|key| width(key).max("key".len())).max().unwrap_or(0) } else { 0 };
-        let kind = kinds.values().map(|text| width(text)).fold("kind".len(), usize::max);
-        for (name, text) in &mut kinds {
+    fn new(pieces: &'a [Rows], lines: EventLines) -> Self {
+        let mut all = Extremes::default();
+        let Ok(()) = in_order(
+            &Vec::from_iter(pieces),
+            |rows| Extremes::of(rows, lines.ids),
+            |of_piece| {
+                all.add(of_piece);
+                Ok::<_, Infallible>(())
+            },
+        );
+        let kind = all.kinds.iter().map(|name| width(&escaped(name))).fold("kind".len(), usize::max);
+        let printed = |name: &'a [u8]| {
             let style = lines.style(style_of(name));
-            *text = format!("{style}{text:kind$}{style:#}");
-        }
+            (name, format!("{style}{:kind$}{style:#}", escaped(name)))
+        };
+        let dim = lines.style(Style::new().dimmed());
         Layout {
-            depth: rows.depths.iter().max().unwrap_or(&0).to_string().len().max("depth".len()),
-            id: rows.ids.iter().max().unwrap_or(&0).to_string().len().max("id".len()),
-            time: earliest.to_string().len().max(latest.to_string().len()).max("time".len()),
-            key,
+            depth: all.depth.to_string().len().max("depth".len()),
+            id: if lines.ids { all.id.to_string().len().max("id".len()) } else { 0 },
+            key: all.key,
+            time: all.earliest.to_string().len().max(all.latest.to_string().len()).max("time".len()),
             kind,
-            kinds,
+            kinds: all.kinds.into_iter().map(printed).collect(),
+            dim: [dim.to_string(), format!("{dim:#}")],
+        }
+    }
+
+    fn lines(&self, rows: &Rows) -> Vec<u8> {
+        let (mut out, mut start) =
+            (Vec::with_capacity(32 * rows.len() + 2 * rows.payloads.byte_len()), Vec::new());
+        let [mut depth, mut id, mut time] = [itoa::Buffer::new(); 3];
+        for (node, payload) in rows.payloads.iter().enumerate() {
+            start.clear();
+            start.extend(self.dim[0].as_bytes());
+            let key = payload.key().unwrap_or("-");
+            self.push_names(&mut start, depth.format(rows.depths[node]), id.format(rows.ids[node]), key);
+            let before = out.len();
+            for event in payload.raw_events() {
+                out.extend(&start);
+                push_right(&mut out, event.time.map_or("-", |number| time.format(number)), 2 + self.time);
+                for text in [&self.dim[1], "  ", &self.kinds[event.kind], "  "] {
+                    out.extend(text.as_bytes());
+                }
+                Escaped(event.body).push_to(&mut out);
+                out.push(b'\n');
+            }
+            if out.len() == before {
+                out.extend([start.trim_ascii_end(), self.dim[1].as_bytes(), b"\n"].concat());
+            }
+        }
+        out
+    }
+
+    fn push_names(&self, out: &mut Vec<u8>, depth: &str, id: &str, key: &str) {
+        push_right(out, depth, self.depth);
+        if self.id > 0 {
+            push_right(out, id, 2 + self.id);
+        }
+        if self.key > 0 {
+            out.extend(b"  ");
+            let start = out.len();
+            Escaped(key.as_bytes()).push_to(out);
+            let letters = String::from_utf8_lossy(&out[start..]).chars().count();
+            out.resize(out.len() + self.key.saturating_sub(letters), b' ');
         }
     }
 }
 
-fn escaped(text: &str) -> String {
-    Escaped(text.as_bytes()).to_string()
+fn push_right(out: &mut Vec<u8>, ascii: &str, width: usize) {
+    out.resize(out.len() + width.saturating_sub(ascii.len()), b' ');
+    out.extend(ascii.as_bytes());
+}
+
+fn width(text: &str) -> usize {
+    text.chars().count().min(WIDEST_COLUMN)
+}
+
+fn escaped(text: &[u8]) -> String {
+    Escaped(text).to_string()
 }
 
 /// A kind always has the same colour, and red and yellow are kept for trouble.
-fn style_of(kind: &str) -> Style {
+fn style_of(kind: &[u8]) -> Style {
     const OTHERS: [AnsiColor; 4] = [AnsiColor::Cyan, AnsiColor::Green, AnsiColor::Magenta, AnsiColor::Blue];
     match kind {
-        "crash" | "panic" | "error" => AnsiColor::Red.on_default().bold(),
-        "fault" | "warning" => AnsiColor::Yellow.on_default(),
-        _ => OTHERS[kind.bytes().map(usize::from).sum::<usize>() % OTHERS.len()].on_default(),
+        b"crash" | b"panic" | b"error" => AnsiColor::Red.on_default().bold(),
+        b"fault" | b"warning" => AnsiColor::Yellow.on_default(),
+        _ => OTHERS[kind.iter().copied().map(usize::from).sum::<usize>() % OTHERS.len()].on_default(),
     }
 }

@@ -136,3 +136,23 @@ async fn an_empty_key_is_not_a_missing_one() {
         assert_eq!(lineages(&world, format).await, lineages(&world, "t").await, "{format}");
     }
 }
+
+#[tokio::test]
+async fn doubled_backslashes_are_text_only_in_an_export_that_no_other_program_has_rewritten() {
+    let world = World::start().await;
+    let (program, root, body) = (world.program(), world.http().open("t").await, r"C:\\src, 7");
+    world.http().append("t", &[node(root, None, &[event("log", None, body)])]).await.assert_ok();
+    let root = &root.to_string();
+    for command in [&["export", "t"][..], &["path", "t", root], &["paths", "t", root], &["search", "t"]] {
+        let csv = program.ok(&[command, &["-f", "csv", "-o", "-"]].concat()).await;
+        let (header, row) = csv.split_once('\n').unwrap();
+        let all_quoted = format!("{header}\n\"0\"{}", &row[1..]);
+        for rewritten in [format!("{}\n{row}", header.replace('"', "")), all_quoted] {
+            world.write("file", rewritten);
+            program.fails(&["import", "again", "file"], 1, &["--quoting spark"]).await;
+        }
+        world.write("file", csv);
+        program.ok(&["import", "again", "file"]).await;
+        assert_eq!(lineages(&world, "again").await, lineages(&world, "t").await);
+    }
+}

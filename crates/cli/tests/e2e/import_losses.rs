@@ -110,9 +110,9 @@ async fn text_is_neither_trimmed_nor_mended() {
 
     let body = "😀".repeat(50_000);
     let whole =
-        Vec::from_iter(format!("\u{feff}{CSV}z,,log,{body}").encode_utf16().flat_map(u16::to_be_bytes));
+        Vec::from_iter(format!("\u{feff}{CSV}z,,log,{body}\n").encode_utf16().flat_map(u16::to_be_bytes));
     assert_eq!(imported(&world, &whole, &[]).await[0][1][0][2], body);
-    for cut in [1, 2] {
+    for cut in [3, 4] {
         assert_refused(&world, &whole[..whole.len() - cut], &[], &["UTF-16"]).await;
     }
 }
@@ -239,15 +239,15 @@ async fn quotes_between_bars_are_not_dropped_unasked() {
 }
 
 #[tokio::test]
-async fn an_index_past_any_row_number_is_not_left_out() {
+async fn an_index_that_does_more_than_count_is_not_left_out() {
     let world = World::start().await;
     let file = |index: &str| format!(",{CSV}{index},z,,k,x\n");
-    for index in ["1799331600", "1799331600000000000", "1799331600.0", "-1799331600"] {
+    for index in ["20", "999999999", "1799331600", "1799331600000000000", "1799331600.0", "-1799331600"] {
         assert_refused(&world, file(index), &[], &["would be lost"]).await;
     }
     assert_refused(&world, r#"{"Unnamed: 0": 1799331600, "key": "z"}"#, &[], &["would be lost"]).await;
     let path = |time: Option<i64>| json!([["z", [["k", time, "x"]]]]);
-    assert_eq!(imported(&world, file("999999999"), &[]).await, path(None));
+    assert_eq!(imported(&world, file("1"), &[]).await, path(None));
     assert_eq!(imported(&world, file("1799331600"), &["--columns", "skip="]).await, path(None));
     assert_eq!(
         imported(&world, file("1799331600"), &["--columns", "time="]).await,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow_array::types::Int32Type;
 use arrow_array::*;
-use arrow_schema::{DataType, Field};
+use arrow_schema::{DataType, Field, Schema};
 use parquet::arrow::ArrowWriter;
 use parquet::data_type::{ByteArray, FixedLenByteArrayType, Int96Type};
 use parquet::file::metadata::KeyValue;
@@ -134,13 +134,47 @@ async fn an_index_that_is_only_in_the_metadata_is_not_left_out_unasked() {
         writer.write(&batch).unwrap();
         world.write("file", writer.into_inner().unwrap());
     };
-    for (name, start, skip) in [(Some("time"), 0, "skip=time"), (None, 1_799_331_600, "skip=")] {
+    for (name, start, skip) in
+        [(Some("time"), 0, "skip=time"), (None, 1_799_331_600, "skip="), (None, 7, "skip=")]
+    {
         write(name, start);
         world.program().fails(&["import", "t", "file"], 1, &["index", "would be lost"]).await;
         world.program().ok(&["import", "t", "file", "--columns", skip]).await;
     }
-    for name in [None, Some("key")] {
-        write(name, 7);
+    for (name, start) in [(None, 0), (Some("key"), 7)] {
+        write(name, start);
         world.program().ok(&["import", "t", "file"]).await;
     }
+}
+
+#[tokio::test]
+async fn a_type_that_import_does_not_know_is_refused() {
+    let world = World::start().await;
+    let numbers = || Arc::new(Int64Array::from(vec![672])) as ArrayRef;
+    let extension = |name: &str, type_name: &str| {
+        Field::new(name, DataType::Int64, true).with_metadata([("ARROW:extension:name", type_name)])
+    };
+    let inside = StructArray::from(vec![(Arc::new(extension("n", "some.unit")), numbers())]);
+    let stamps = Arc::new(TimestampSecondArray::from(vec![1])) as ArrayRef;
+    let cases = [
+        (extension("body", "pandas.period"), numbers(), "pandas.period"),
+        (extension("time", "pandas.period"), numbers(), "pandas.period"),
+        (Field::new("body", inside.data_type().clone(), true), Arc::new(inside), "some.unit"),
+        (Field::new("body", stamps.data_type().clone(), true), stamps, "Timestamp"),
+    ];
+    for (field, array, type_name) in cases {
+        let (name, text) = (field.name().clone(), |name| Field::new(name, DataType::Utf8, true));
+        let schema = Arc::new(Schema::new(vec![text("key"), text("parent_key"), field]));
+        let cell = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
+        let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), None).unwrap();
+        writer.write(&RecordBatch::try_new(schema, vec![cell("7"), cell(""), array]).unwrap()).unwrap();
+        world.write("file", writer.into_inner().unwrap());
+        world.program().fails(&["import", "t", "file", "--kind", "k"], 1, &[type_name, "cast it"]).await;
+        world.program().ok(&["import", "t", "file", "--columns", &format!("skip={name}")]).await;
+    }
+    let schema = "message m { required binary key (STRING); optional binary parent_key; optional binary body (BSON); }";
+    let writer =
+        SerializedFileWriter::new(Vec::new(), parse_message_type(schema).unwrap().into(), Arc::default());
+    world.write("file", writer.unwrap().into_inner().unwrap());
+    world.program().fails(&["import", "t", "file"], 1, &["BSON"]).await;
 }

@@ -15,9 +15,9 @@ async fn what_has_one_meaning_needs_no_option() {
     let mut files = Vec::from_iter(["NULL", "NA", "None", "nan", "\\N"].map(|null| csv(null, "7", "300000")));
     files.extend([
         csv("", "7.0", "3e+05"),
-        csv("", "7.000000e+00", "3.0E5"),
+        csv("", "7.000000e+00", "3.00000E5"),
         format!(",{CSV}0,7,,up,300000,a\n1,8,7,,,\n"),
-        format!(",{CSV}-1,7,,up,300000,a\n0.0,8,7,,,\n"),
+        format!(",{CSV}1,7,,up,300000,a\n,{CSV}1,8,7,,,\n"),
         r#"{"key": 7, "parent_key": NaN, "kind": "up", "time": 3e+5, "body": "a"}
            {"key": 8.0, "parent_key": 7.0, "kind": NaN, "time": NaN, "body": NaN}"#
             .into(),
@@ -52,7 +52,7 @@ async fn what_is_ambiguous_is_refused_with_the_option_that_settles_it() {
     let world = World::start().await;
     let program = world.program();
     let (csv, tsv) =
-        (|rows: &str| format!("{CSV}{rows}"), |rows: &str| format!("{TSV}{}", rows.replace(',', "\t")));
+        (|rows: &str| format!("{CSV}{rows}"), |rows: &str| format!("{TSV}{}\n", rows.replace(',', "\t")));
     let event = |time: i64, body: &str| json!([["z", [["k", time, body]]]]);
     let pair = || json!([["a", []], ["z", []]]);
     let cases = [
@@ -81,9 +81,18 @@ async fn what_is_ambiguous_is_refused_with_the_option_that_settles_it() {
         (csv("z,,k,1970-01-01T00:01:00Z,x\n"), "--time-unit s", event(60, "x")),
         (csv("z,,k,1.25,x\n"), "--time-unit ms", event(1250, "x")),
         (csv("a,,NA,NA,NA\nz,a\n"), "--null NA", pair()),
-        (format!(",{CSV}NA,a,,NA,NA,NA\n1,z,a,,,\n"), "--null NA", pair()),
+        (format!(",{CSV}0,a,,NA,NA,NA\n1,z,a,,,\n"), "--null NA", pair()),
+        (format!(",{CSV}0,a,,,,\n20,z,a,,,\n"), "--columns skip=", pair()),
+        (format!(",{CSV}1,a,,,,\n1,z,a,,,\n"), "--columns skip=", pair()),
+        (format!("{CSV}z,,k,1,disk is fu"), "--whole", event(1, "disk is fu")),
+        (csv("z,,k,1.77236000012e+12,x\n"), "--exact-numbers", event(1_772_360_000_120, "x")),
+        (
+            r#"{"key":"z","kind":"k","time":1.2e7,"body":"x"}"#.into(),
+            "--exact-numbers",
+            event(12_000_000, "x"),
+        ),
         (csv("z,NULL,k,1,NULL\n"), "--null ", event(1, "NULL")),
-        (csv(r#"z,,k,1,"a \"b\" \\ c""#), "--quoting spark", event(1, r#"a "b" \ c"#)),
+        (csv(r#"z,,k,1,"a \"b\" \\ c""#) + "\n", "--quoting spark", event(1, r#"a "b" \ c"#)),
         (tsv("z,,k,1,\"a\" b"), "--quoting none", event(1, "\"a\" b")),
         (tsv("z,,k,1,\"a\""), "--quoting none", event(1, "\"a\"")),
         (tsv("z,,k,1,\"a\""), "--quoting double", event(1, "a")),

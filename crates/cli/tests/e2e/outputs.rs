@@ -7,7 +7,7 @@ use arrow_schema::DataType;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use serde_json::{Value, json};
 
-use crate::support::{Ended, World, chain, event, node};
+use crate::support::{Ended, World, chain, event, ids_of, node};
 
 #[tokio::test]
 async fn an_option_both_before_and_after_the_command_is_bad_usage() {
@@ -115,5 +115,99 @@ async fn parquet_needs_no_temporary_folder() {
             let times = &batch["events"].as_list::<i32>().values().as_struct()["time"];
             assert_eq!((times.len(), *times.data_type() == DataType::Int64), (2, time == 1), "{command:?}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_file_or_a_pipe_gets_every_node_unless_a_limit_is_given() {
+    const NODES: usize = 12_345;
+    let world = World::start().await;
+    let (program, root) = (world.program(), world.http().open("t").await);
+    let child = |number| node(root + number as u64, Some(root), &[event("crash", None, "")]);
+    let nodes = Vec::from_iter([node(root, None, &[])].into_iter().chain((1..=NODES).map(child)));
+    world.http().append("t", &nodes).await.assert_ok();
+    for command in [&["search", "t"][..], &["children", "t", &root.to_string()]] {
+        for (limit, expected) in [(&[][..], NODES), (&["--limit", "150"], 150)] {
+            for format in ["text", "json", "jsonl", "csv", "parquet"] {
+                program.ok(&[command, limit, &["-f", format, "-o", "file"]].concat()).await;
+                let file = world.dir.path().join("file");
+                let found = if format == "parquet" {
+                    let batches = ParquetRecordBatchReader::try_new(std::fs::File::open(file).unwrap(), 999);
+                    batches.unwrap().map(|batch| batch.unwrap().num_rows()).sum()
+                } else {
+                    let text = std::fs::read_to_string(file).unwrap();
+                    assert!(format != "json" || ids_of(&text.parse().unwrap()).len() == expected);
+                    text.matches("crash").count()
+                };
+                assert_eq!(found, expected, "{command:?} {format}");
+            }
+            assert_eq!(program.ok(&[command, limit].concat()).await.lines().count(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_last_nodes_are_the_same_in_every_format() {
+    let world = World::start().await;
+    let program = world.program();
+    let rows = "r,,log,<r>\na,r,log,<a1>\na,r,log,<a2>\nb,a,fault,<b>\nc,b,log,<c>\nd,c,,\nz,d,crash,<z>\n";
+    world.write("file", format!("key,parent_key,kind,body\n{rows}"));
+    program.ok(&["import", "t", "file"]).await;
+    let commands: [(&[&str], &[&str]); 3] = [
+        (&["path", "t", "z"], &["text", "json", "jsonl", "csv"]),
+        (&["paths", "t", "z"], &["text", "json", "jsonl", "csv"]),
+        (&["diff", "t", "z", "r"], &["text", "json"]),
+    ];
+    for (filter, expected) in
+        [(&["--kinds", "log"][..], "a1 a2 c"), (&["--contains", "a"], "a1 a2"), (&[], "z")]
+    {
+        for (command, formats) in commands {
+            for format in formats {
+                let printed = program.ok(&[command, filter, &["--last", "2", "-f", format]].concat()).await;
+                let bodies = printed.split('<').skip(1).map(|rest| rest.split('>').next().unwrap());
+                assert_eq!(Vec::from_iter(bodies).join(" "), expected, "{command:?} {filter:?} {format}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_long_path_is_written_in_order_with_aligned_text() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), world.http().open("t").await);
+    let noisy = |id: u64| {
+        let events = [event("log", Some((id - first) as i64), &format!("{:016x}", rand::random::<u64>()))];
+        node(id, (id > first).then(|| id - 1), &events)
+    };
+    for start in (first..first + 60_000).step_by(20_000) {
+        world.http().append("t", &Vec::from_iter((start..start + 20_000).map(noisy))).await.assert_ok();
+    }
+    let (leaf, reply) = (first + 59_999, world.http().path("t", first + 59_999, "").await.ok());
+    let (path, nodes) = (["path", "t", &leaf.to_string(), "-f"], reply["nodes"].as_array().unwrap());
+    let printed = async |format| program.ok(&[&path[..], &[format]].concat()).await;
+    assert!(printed("json").await.parse::<Value>().unwrap() == reply);
+    assert!(printed("jsonl").await.lines().map(|line| line.parse::<Value>().unwrap()).eq(nodes.clone()));
+    let bodies = || nodes.iter().map(|node| node["events"][0]["body"].as_str().unwrap()).enumerate();
+    assert!(
+        printed("text").await.lines().eq(bodies().map(|(at, body)| format!("{at:5}  {at:5}  log   {body}")))
+    );
+    let rows = bodies().map(|(at, body)| format!("{at},{},,log,{at},{body},", first + at as u64));
+    assert!(printed("csv").await.lines().skip(1).eq(rows));
+    program.ok(&[&path[..], &["parquet", "-o", "file"]].concat()).await;
+    program.ok(&["import", "again", "file"]).await;
+    assert_eq!(world.http().get("again").await["max_depth"], 59_999);
+}
+
+#[tokio::test]
+async fn in_lines_of_text_a_root_is_its_own_parent() {
+    let world = World::start().await;
+    let (program, root) = (world.program(), world.http().open("t").await);
+    world.http().append("t", &chain(root..root + 2, None)).await.assert_ok();
+    for command in [&["export", "t", "-o", "-"][..], &["paths", "t", &(root + 1).to_string()]] {
+        let csv = program.ok(&[command, &["-f", "csv"]].concat()).await;
+        assert!(csv.lines().skip(1).all(|row| row.ends_with(&format!(",{root}"))), "{csv}");
+        let lines = program.ok(&[command, &["-f", "jsonl"]].concat()).await;
+        assert_eq!(lines.matches(&format!(r#""parent":"{root}""#)).count(), 2, "{lines}");
+        assert!(program.ok(&[command, &["-f", "json"]].concat()).await.contains(r#""parent":null"#));
     }
 }

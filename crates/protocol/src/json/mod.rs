@@ -16,6 +16,7 @@ pub(crate) use chunks::Reader;
 pub use lookups::{IdList, KeyList, MatchesOfKeys};
 pub use packed::{unpack, unpacked_len};
 pub(crate) use read::{read_arriving_nodes, read_nodes};
+pub use write::write_lines;
 pub(crate) use write::{pack_part, write_batch, write_part};
 
 pub(crate) const OPENING: &[u8] = br#"{"nodes":["#;

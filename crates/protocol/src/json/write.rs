@@ -31,13 +31,14 @@ pub(crate) fn pack_part(rows: &Rows) -> Vec<u8> {
 
 fn write_rows(rows: &Rows, is_packed: bool) -> Vec<u8> {
     let mut json = Json { is_packed, ..Json::for_payloads(&rows.payloads) };
-    json.list(rows.payloads.iter().enumerate(), |json, (node, payload)| {
-        json.raw(br#"{"depth":"#).number(rows.depths[node]).raw(br#","id":"#).id(rows.ids[node]);
-        if let Some(&parent) = rows.parents.get(node) {
-            json.parent(parent);
-        }
-        json.payload(payload).raw(b"}");
-    });
+    json.list(0..rows.len(), |json, node| _ = json.row(rows, node));
+    json.bytes
+}
+
+/// One node a line.
+pub fn write_lines(rows: &Rows) -> Vec<u8> {
+    let mut json = Json::for_payloads(&rows.payloads);
+    (0..rows.len()).for_each(|node| _ = json.row(rows, node).raw(b"\n"));
     json.bytes
 }
 
@@ -93,6 +94,14 @@ impl Json {
             write(self, item);
         }
         self
+    }
+
+    fn row(&mut self, rows: &Rows, node: usize) -> &mut Self {
+        self.raw(br#"{"depth":"#).number(rows.depths[node]).raw(br#","id":"#).id(rows.ids[node]);
+        if let Some(&parent) = rows.parents.get(node) {
+            self.parent(parent);
+        }
+        self.payload(rows.payloads.get(node)).raw(b"}")
     }
 
     fn payload(&mut self, payload: Payload<'_>) -> &mut Self {

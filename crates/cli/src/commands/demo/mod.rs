@@ -98,7 +98,7 @@ async fn explain(client: &Client, tree: &str, number: u32, bug: &Group) -> Resul
     ))?;
     print(format!("\n$ rootline path {tree} {crash} --kinds fault,election,crash"))?;
     let lines = EventLines { heading: true, ..EventLines::for_stdout() };
-    lines.write(&mut io::stdout(), &events_of(&["fault", "election", "crash"]).await?.rows)?;
+    lines.write(&mut io::stdout(), &[events_of(&["fault", "election", "crash"]).await?.rows])?;
 
     let (kinds, of) = (["crash", "pass"], ["crash".into()].into());
     let filter = EventFilter { contains: Some(message.into()), ..EventFilter::of_kinds(kinds) };

@@ -1,0 +1,121 @@
+//! Nodes as CSV: one row for each event, or for a node without any.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use rootline_protocol::Rows;
+
+use super::Shape;
+use super::escape::{Escaped, needs_apostrophe};
+
+/// `parent` is last, so that the other columns are where a path has them.
+///
+/// Quotes tell `import` that no other program has escaped the backslashes. They also show the quoting to readers that
+/// guess it from the first rows.
+pub fn heading(shape: Shape, is_quoted: bool) -> String {
+    let names = format!(
+        "depth,id,key,kind,time,body,body_base64{}",
+        if shape == Shape::Forest { ",parent" } else { "" }
+    );
+    if is_quoted { format!("\"{}\"\n", names.replace(',', "\",\"")) } else { names + "\n" }
+}
+
+/// Whether a cell in quotes has one.
+pub fn has_backslash(pieces: &[Rows]) -> bool {
+    let has = |text: &[u8]| memchr::memchr(b'\\', text).is_some();
+    let mut payloads =
+        pieces.iter().flat_map(|rows| rows.payloads.iter()).filter(|payload| has(payload.as_bytes()));
+    payloads.any(|payload| {
+        let texts = payload.raw_events().flat_map(|event| [event.kind, event.body]).chain(payload.raw_key());
+        texts.filter(|text| has(text)).any(|text| needs_quotes(text) && str::from_utf8(text).is_ok())
+    })
+}
+
+/// A root is its own parent, since pandas would round all the ids of a column with an empty cell.
+pub fn rows(rows: &Rows, shape: Shape, is_terminal: bool) -> Vec<u8> {
+    let new = |bytes| Cells { bytes: Vec::with_capacity(bytes), is_terminal };
+    let (mut out, mut start, mut end) = (new(64 * rows.len() + 2 * rows.payloads.byte_len()), new(0), new(0));
+    for (node, payload) in rows.payloads.iter().enumerate() {
+        start.bytes.clear();
+        start.number(rows.depths[node]).comma().number(rows.ids[node]).comma();
+        start.text(payload.key().unwrap_or_default()).comma();
+        end.bytes.clear();
+        if shape == Shape::Forest {
+            end.comma().number(rows.parents[node].unwrap_or(rows.ids[node]));
+        }
+        end.raw(b"\n");
+        let before = out.bytes.len();
+        for event in payload.events() {
+            out.raw(&start.bytes).text(event.kind).comma();
+            if let Some(time) = event.time {
+                out.number(time);
+            }
+            match str::from_utf8(event.body) {
+                Ok(text) => out.comma().text(text).comma(),
+                // Base64 may begin with `+`, but has none of the marks that make a formula call anything.
+                Err(_) => out.raw(b",,").raw(BASE64_STANDARD.encode(event.body).as_bytes()),
+            };
+            out.raw(&end.bytes);
+        }
+        if out.bytes.len() == before {
+            out.raw(&start.bytes).raw(b",,,").raw(&end.bytes);
+        }
+    }
+    out.bytes
+}
+
+/// A spreadsheet may also split at `;` or a tab, and run what follows as a formula. CSV libraries do not quote those.
+fn needs_quotes(text: &[u8]) -> bool {
+    text.iter().fold(false, |needs, byte| needs | matches!(byte, b',' | b';' | b'\t' | b'"' | b'\r' | b'\n'))
+}
+
+struct Cells {
+    bytes: Vec<u8>,
+    is_terminal: bool,
+}
+
+impl Cells {
+    fn raw(&mut self, bytes: &[u8]) -> &mut Self {
+        self.bytes.extend_from_slice(bytes);
+        self
+    }
+
+    fn comma(&mut self) -> &mut Self {
+        self.raw(b",")
+    }
+
+    fn number(&mut self, number: impl itoa::Integer) -> &mut Self {
+        self.raw(itoa::Buffer::new().format(number).as_bytes())
+    }
+
+    fn text(&mut self, text: &str) -> &mut Self {
+        let apostrophe: &[u8] = if needs_apostrophe(text) { b"'" } else { b"" };
+        let escaped = self.is_terminal.then(|| Escaped(text.as_bytes()).to_string());
+        let text = escaped.as_deref().unwrap_or(text).as_bytes();
+        if !needs_quotes(text) {
+            return self.raw(apostrophe).raw(text);
+        }
+        self.raw(b"\"").raw(apostrophe);
+        let mut written = 0;
+        for quote in memchr::memchr_iter(b'"', text) {
+            self.raw(&text[written..=quote]);
+            written = quote;
+        }
+        self.raw(&text[written..]).raw(b"\"")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rootline_protocol::Event;
+
+    use super::*;
+
+    #[test]
+    fn control_characters_are_escaped_only_for_a_terminal() {
+        let mut nodes = Rows { depths: vec![0], ids: vec![7], ..Rows::default() };
+        nodes.payloads.push(Some("a\x07"), [Event { kind: "log", time: None, body: b"\x1b[2J" }]);
+        let row = |is_terminal| String::from_utf8(rows(&nodes, Shape::Path, is_terminal)).unwrap();
+        assert_eq!(row(false), "0,7,a\x07,log,,\x1b[2J,\n");
+        assert_eq!(row(true), "0,7,a\\x07,log,,\\x1b[2J,\n");
+    }
+}
