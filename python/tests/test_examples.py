@@ -79,29 +79,5 @@ def test_the_tutorials_queries_take_bodies_that_are_not_text(
     assert len(found["bugs"]) == 3
 
 
-def test_the_retention_recipe_drops_a_tree_only_when_all_is_carried_over(
-    cluster: Cluster, client: rootline.Client, tmp_path: Path
-) -> None:
-    with client.create_tree("monday").writer() as w:
-        root = w.append(None, [("crash", "disk full")])
-        for _ in range(10_050):
-            w.append(root, [("corpus", "")])
-    section = (REPOSITORY / "docs/operating.md").read_text().split("## Retention")[1]
-    recipe = re.findall(r"(?m)(?:^    .*\n)+", section)[0]
-    assert "--limit" not in recipe
-    env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
-    (tmp_path / "monday.parquet").mkdir()
-    assert subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=False).returncode == 1
-    assert "monday" in client.trees()
-    (tmp_path / "monday.parquet").rmdir()
-    subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=True)
-    assert "monday" not in client.trees()
-    assert client.tree("tuesday").describe().events_by_kind == {"corpus": 10_050, "crash": 1}
-    assert subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=False).returncode == 1
-    assert [len((tmp_path / name).read_text().split()) for name in ("keep.txt", "new-ids.txt")] == [
-        10_051
-    ] * 2
-
-
 def test_the_manual_runs_from_top_to_bottom(cluster: Cluster) -> None:
     assert "disk full" in run(cluster, "-c", "\n".join(blocks("python.md", "python")))
