@@ -1,10 +1,9 @@
 """An export has 4,000 nodes, whose keys name ten states, so each comes 400 times. It is imported. Then one body is corrected, and the file is
 imported into the same tree. The command reads the first import 400 times over before it sends anything. 0.5.1 takes 0.2 s.
 
-Promise: cli.md ("A file with different content is imported whole beside the first, and keys that both have then name two nodes").
-Cause: crates/cli/src/import/twins.rs, `has_twin`, finds and compares the stream of each node that has the first key, also if it has just
-compared that stream. The time goes with the nodes times the namesakes.
-Expected: the second import takes about as long as the first.
+Promise: cli.md (a key that the tree has with other events is refused).
+Cause: the stream of each node that had the first key was found and compared, so the time went with the nodes times the namesakes.
+Expected: the second import is refused, in about the time that the first took.
 --control: each node has a key of its own.
 """
 
@@ -26,7 +25,7 @@ for last in ("crash", "corrected"):
     except subprocess.TimeoutExpired:
         assert took
         verdict(True, f"the first import took {took[0]:.1f} s, and the second has sent nothing after 20 s")
-    assert not code, said
+    assert (code == 1 and "with other events" in said) if took else not code, said
     took.append(time.time() - began)
 nodes = must(url, "GET", "/v1/trees/t")["nodes"]
-verdict(nodes != 2 * NODES, f"the tree has {nodes} nodes")
+verdict(nodes != NODES, f"the tree has {nodes} nodes")

@@ -2,11 +2,9 @@
 
 Promise: I10 (cli.md: pandas reads an export).
 Cause: pandas makes floats of a column of digits, quoted or not, that has a missing value, as a root's parent is.
-Expected: exact parents. journal/bugs/pandas-rounds-parents-in-text.md shows why no file can give them.
---control: with the options that python.md gives.
+Expected: exact parents. A root is its own parent there, so no cell is missing.
+--control: pandas is given the columns' types.
 """
-
-# Open: pandas' `read_csv` and `read_json` round `parent` in a text export, unless they are given its type.
 
 import pandas
 from rig import *

@@ -8,7 +8,7 @@ use rootline_protocol::validate_tree_name;
 use tokio::task::block_in_place;
 
 use crate::exit::is_retryable;
-use crate::import::{Lookup, Memory, Options, Plan, Progress, Source, Target};
+use crate::import::{Lookup, Memory, Options, Plan, Progress, Source, Target, refuse_requoted_keys};
 use crate::output::{count, print};
 
 #[derive(clap::Args)]
@@ -27,8 +27,15 @@ pub async fn run(client: Client, Args { tree, file, options }: Args) -> Result<(
     // A large file takes a while to prepare; a wrong URL or token should not wait for that.
     let saved = Lookup::open(&client, &tree).await?;
     let (progress, name) = (Progress::new(), file.display());
-    let plan = block_in_place(|| Plan::new(&file, &options, saved.as_ref(), Memory::of_machine(), &progress))
-        .with_context(|| format!("nothing was imported from {name}"))?;
+    let prepare = async {
+        let plan =
+            block_in_place(|| Plan::new(&file, &options, saved.as_ref(), Memory::of_machine(), &progress))?;
+        if let Some(saved) = saved.as_ref().filter(|_| options.quoting.is_some()) {
+            refuse_requoted_keys(&plan, saved, &progress).await?;
+        }
+        anyhow::Ok(plan)
+    };
+    let plan = prepare.await.with_context(|| format!("nothing was imported from {name}"))?;
     let target = Target { client: &client, tree: &tree, progress: &progress };
     let added = target.add(Source::File(&plan)).await.map_err(|error| {
         let stopped = "the import stopped; the same command continues it";

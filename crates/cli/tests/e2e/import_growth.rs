@@ -138,3 +138,46 @@ async fn keys_of_any_length_are_looked_up_in_requests_that_fit() {
     import(&world, &file, &[]).await;
     assert!(import(&world, &file, &[]).await.starts_with("Nothing to add"));
 }
+
+/// Whichever reading of a file comes first, the other adds nothing. Earlier releases read some files the first way.
+#[tokio::test]
+async fn another_reading_of_a_file_is_refused() {
+    let world = World::start().await;
+    let (tabs, bars) = (EDGES.replace(',', "\t"), EDGES.replace(',', "|"));
+    let cases = [
+        (format!("{EDGES}a,,log,\"C:\\\\src, 7\"\n"), ["--quoting double", "--quoting spark"]),
+        (format!("{EDGES}a,,log,\"panic\\\nat main\"\n"), ["--quoting double", "--quoting spark"]),
+        (format!("{EDGES}\"C:\\\\src, 7\",,log,x\n"), ["--quoting double", "--quoting spark"]),
+        (format!("{bars}a||log|\"ready\"\n"), ["--quoting double", "--quoting none"]),
+        (format!("{tabs}\"a\"\t\tlog\tx\n\"b\"\t\"a\"\tlog\tx\n"), ["--quoting double", "--quoting none"]),
+        (format!("{tabs}\"5\"\" disk\"\t\tlog\tx\n"), ["--quoting double", "--quoting none"]),
+        (format!("{tabs}C:\\\\a\\tb\t\tlog\tx\n"), ["--quoting postgres", "--quoting none"]),
+        (format!("{tabs}a\t\tlog\t\"one\nb\ta\tlog\ttwo\"\n"), ["--quoting double", "--quoting none"]),
+        (
+            format!("{bars}a|\\N|log|x\\ny\n"),
+            ["--null \\N --quoting double", "--null \\N --quoting postgres"],
+        ),
+        (format!("{EDGES}a,NA,NA,NA\n"), ["--null NA", "--null "]),
+        (format!("{EXPORT}0,1,,a,log,NA\n"), ["--null NA", "--null "]),
+        (
+            "key,parent_key,kind,_time,time\na,,log,1,2\n".into(),
+            ["--columns skip=_time,skip=time", "--columns skip=_time,time=time"],
+        ),
+    ];
+    for (number, (file, [one, other])) in cases.into_iter().enumerate() {
+        world.write("file", &file);
+        for (order, options) in [[one, other], [other, one]].into_iter().enumerate() {
+            let tree = format!("t{number}-{order}");
+            let [first, second] = options
+                .map(|said| Vec::from_iter(["import", &tree, "file"].into_iter().chain(said.split(' '))));
+            world.program().ok(&first).await;
+            let saved = world.http().get(&tree).await["nodes"].take();
+            world.program().fails(&second, 1, &["has the key"]).await;
+            assert!(world.program().ok(&first).await.starts_with("Nothing to add"), "{file}");
+            assert_eq!(world.http().get(&tree).await["nodes"], saved, "{file}");
+        }
+    }
+    let both = format!("{tabs}a\t\t\t\n\"a\"\t\t\t\n");
+    import(&world, &both, &["--quoting", "none"]).await;
+    assert!(import(&world, &both, &["--quoting", "none"]).await.starts_with("Nothing to add"));
+}

@@ -15,6 +15,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 
+pub use self::csv::{ESCAPES, unescape};
 pub use header::Naming;
 pub use rows::{Row, Rows};
 

@@ -61,6 +61,10 @@ impl Matches {
         near[..near.partition_point(|(other, _)| *other == hash)].iter().map(|&(_, id)| id)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
     pub fn into_ids(self) -> Vec<NodeId> {
         let mut ids = Vec::from_iter(self.nodes.into_iter().map(|(_, id)| id));
         ids.sort_unstable();

@@ -20,6 +20,7 @@ use self::lines::Lines;
 use self::nulls::NullWords;
 use self::padding::Padding;
 use self::quoting::Dialect;
+pub use self::quoting::{ESCAPES, unescape};
 use super::header::{Column, Header, Links, RowNumbers};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};

@@ -1,7 +1,7 @@
 //! The parser makes something of any quotes. So each row is held against the bytes that it came from, and refused
 //! if another program may have meant something else by them.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, ReaderBuilder};
 use memchr::{memchr, memchr_iter};
 
@@ -10,6 +10,10 @@ use crate::import::options::Quoting;
 
 pub const ADVICE: &str = "write a quote inside a quoted cell as \"\", or add --quoting none if quotes are text, \
                           or --quoting spark for \\\"";
+
+/// The letters that `COPY` puts after a backslash, each with the byte that it stands for.
+pub const ESCAPES: [(u8, u8); 7] =
+    [(b'\\', b'\\'), (b'b', 8), (b't', 9), (b'n', 10), (b'v', 11), (b'f', 12), (b'r', 13)];
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
@@ -134,19 +138,17 @@ pub fn has_lone_backslash(cell: &[u8]) -> bool {
 }
 
 /// Undoes the escapes that `COPY TO` writes.
-fn unescape(cell: &[u8]) -> Result<Vec<u8>> {
+pub fn unescape(cell: &[u8]) -> Result<Vec<u8>> {
     let (mut text, mut bytes) = (Vec::new(), cell.iter().copied());
     while let Some(byte) = bytes.next().filter(|_| cell != b"\\N") {
         text.push(match (byte == b'\\').then(|| bytes.next()) {
             None => byte,
-            Some(Some(b'\\')) => b'\\',
-            Some(Some(b'b')) => 8,
-            Some(Some(b't')) => b'\t',
-            Some(Some(b'n')) => b'\n',
-            Some(Some(b'v')) => 11,
-            Some(Some(b'f')) => 12,
-            Some(Some(b'r')) => b'\r',
-            Some(_) => bail!("a backslash begins none of COPY's escapes; if it is text, use --quoting none"),
+            Some(next) => {
+                let escape = ESCAPES.iter().find(|(letter, _)| Some(*letter) == next);
+                escape
+                    .context("a backslash begins none of COPY's escapes; if it is text, use --quoting none")?
+                    .1
+            }
         });
     }
     Ok(text)
