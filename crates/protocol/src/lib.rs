@@ -17,6 +17,7 @@ pub mod query_string;
 pub mod reply;
 mod reports;
 mod rules;
+mod signature;
 mod surveys;
 pub mod varint;
 
@@ -35,4 +36,5 @@ pub use reports::{
 };
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
 pub use rules::{copies_target, copies_tree, parse_id, validate_node, validate_tree_name};
+pub use signature::{Rule, Rules, Signature};
 pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes, TurningPoint};

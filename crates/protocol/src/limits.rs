@@ -31,3 +31,5 @@ pub const OUTCOME_KINDS: usize = 64;
 pub const LOOKUP_NAMES: usize = 65_536;
 /// Nodes that one key lookup may return.
 pub const KEY_MATCHES: usize = 1_000_000;
+/// A project's rules for signatures.
+pub const RULES: usize = 32;

@@ -1,0 +1,84 @@
+//! Groups crashes into bugs: from a crash's body to a text that all crashes of its bug share, and that text's hash.
+//!
+//! ```text
+//! body ──► the user's `rules` ──► the `headline` of its format, or its `json` fields ──► `mask` ──► text
+//! ```
+//!
+//! Users keep signatures in marks and tickets, so a change to any step needs an upgrade step and a new [`VERSION`].
+
+mod frames;
+mod headline;
+mod json;
+mod lists;
+mod mask;
+mod rules;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::str::FromStr;
+
+pub use rules::{Rule, Rules};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::error::{bad_request, quoted};
+use crate::{Error, Result};
+
+/// Of the built-in steps. Counts that were stored under another version are not used.
+const VERSION: u64 = 1;
+
+/// A pattern that is compiled at its first use.
+macro_rules! pattern {
+    ($($part:literal)+) => {{
+        static COMPILED: std::sync::LazyLock<regex::Regex> =
+            std::sync::LazyLock::new(|| regex::Regex::new(concat!($($part),+)).expect("it is a valid pattern"));
+        &*COMPILED
+    }};
+}
+use pattern;
+
+/// The name of a bug: 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String, pattern = "^[0-9a-f]{16}$")]
+pub struct Signature(pub u64);
+
+impl Signature {
+    /// Of a text from [`Rules::text`].
+    pub fn of(text: &str) -> Signature {
+        Signature(xxh3_64(text.as_bytes()))
+    }
+}
+
+impl fmt::Display for Signature {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for Signature {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let is_whole = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        u64::from_str_radix(text, 16).ok().filter(|_| is_whole).map(Signature).ok_or_else(|| {
+            bad_request(format!("{} is not a signature, which has 16 hexadecimal digits", quoted(text)))
+        })
+    }
+}
+
+impl From<Signature> for String {
+    fn from(signature: Signature) -> String {
+        signature.to_string()
+    }
+}
+
+impl TryFrom<String> for Signature {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}

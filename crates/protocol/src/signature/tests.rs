@@ -1,0 +1,116 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+/// Each line that begins with `== ` has a bug's text, and the lines after it have the form of its reports.
+const REPORTS: &str = include_str!("reports.txt");
+
+fn bugs() -> impl Iterator<Item = (&'static str, &'static str)> {
+    REPORTS.split("\n== ").skip(1).map(|bug| bug.split_once('\n').unwrap())
+}
+
+/// Puts random values in the place of each `«name»`, and picks one of each `«a¦b»`.
+fn fill(form: &str, random: &mut StdRng) -> String {
+    let mut report = String::new();
+    for (at, part) in form.split(['«', '»']).enumerate() {
+        let mut of = |letters: &str, length| -> String {
+            (0..length).map(|_| char::from(*letters.as_bytes().choose(random).unwrap())).collect()
+        };
+        let hex = "0123456789abcdef";
+        report += &match part {
+            _ if at % 2 == 0 => part.to_owned(),
+            "hex4" => of(hex, 4).replace("dead", "0"),
+            "hex" => of(hex, 8),
+            "address" => format!("0x{}", of(hex, 12)),
+            "uuid" => [8, 4, 4, 4, 12].map(|length| of(hex, length)).join("-"),
+            "mac" => [2; 6].map(|length| of(hex, length)).join(":"),
+            "ulid" => format!("01{}", of("0123456789ABCDEFGHJKMNPQRSTVWXYZ", 24)),
+            "temp" => of("abcdefghijklmnopqrstuvwxyz0123456789_", 8),
+            "n" => (random.random::<u32>() >> random.random_range(0..32)).to_string(),
+            "signed" => random.random_range(-9..9).to_string(),
+            "float" => format!("{:?}", random.random::<f64>().powi(random.random_range(-30..30))),
+            "duration" => format!("{:?}", std::time::Duration::from_nanos(random.random::<u64>() >> random.random_range(20..64))),
+            "time" => fill("2027-0«1¦2»-1«0¦7»T«09¦23»:41:07«¦.5¦.123456»«Z¦+01:00¦-08:00»", random),
+            "date" => fill("«Mon¦Fri» «Jan¦Dec» « 8¦18» 12:«00¦45»:49 2027", random),
+            _ => match part.split_once('×') {
+                // At least so many items.
+                Some((least, item)) => {
+                    let (item, separator) = item.split_once('¦').unwrap();
+                    let items = 0..random.random_range(least.parse().unwrap()..6);
+                    Vec::from_iter(items.map(|_| fill(&item.replace('#', "«n»"), random))).join(separator)
+                }
+                None => Vec::from_iter(part.split('¦')).choose(random).unwrap().to_string(),
+            },
+        };
+    }
+    report
+}
+
+#[test]
+fn all_reports_of_a_bug_have_its_text() {
+    let (rules, mut random, mut wrong) = (Rules::default(), StdRng::seed_from_u64(1), BTreeMap::new());
+    for (expected, form) in bugs() {
+        for report in (0..500).map(|_| fill(form, &mut random)) {
+            for report in [report.replace('\n', "\r\n"), format!("\x1b[1;31m{report}\x1b[0m\n"), report] {
+                let text = rules.text(report.as_bytes());
+                if text != expected {
+                    wrong.insert(expected, format!("expected {expected}\n     got {text}\n{report}\n\n"));
+                }
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", String::from_iter(wrong.into_values()));
+    assert_eq!(BTreeSet::from_iter(bugs().map(|(text, _)| Signature::of(text))).len(), bugs().count());
+}
+
+#[test]
+fn a_signature_stays_the_same_for_good() {
+    let signature = Rules::default().signature(b"disk full on node 3");
+    assert_eq!(signature.to_string(), "0000000000000000");
+    assert_eq!(signature.to_string().parse(), Ok(signature));
+    for bad in ["", "abc", "+123456789abcdef", "0123456789abcdeg"] {
+        assert!(bad.parse::<Signature>().is_err(), "{bad}");
+    }
+}
+
+#[test]
+fn rules_join_and_split_bugs() {
+    let text = |rule: Rule, body: &str| Rules::new(&[rule]).unwrap().text(body.as_bytes());
+    assert_eq!(text(Rule::Mask("alice|bob".into()), "no account for bob"), "no account for N");
+    assert_eq!(text(Rule::Mask("alice|bob".into()), r#"{"error": "bob is gone", "n": 1}"#), "error=N is gone");
+    assert_eq!(text(Rule::Keep(r"HTTP \d+".into()), "HTTP 503 after 7 tries"), "HTTP N after N tries [HTTP 503]");
+    assert_eq!(text(Rule::Only(r"lost \w+".into()), "alpha: lost quorum, with beta"), "lost quorum");
+    assert_eq!(text(Rule::Only("absent".into()), "as it was"), "as it was");
+}
+
+#[test]
+fn a_bad_rule_is_named() {
+    for (pattern, cause) in [("(", "not a regular expression"), ("a*", "empty text"), (r"(?-u)\xff", "UTF-8")] {
+        let error = Rules::new(&[Rule::Mask("a".into()), Rule::Keep(pattern.into())]).unwrap_err();
+        assert!(error.message.starts_with("rules[1]: ") && error.message.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn any_body_has_a_short_text() {
+    let (rules, mut random) = (Rules::default(), StdRng::seed_from_u64(2));
+    let pieces = Vec::from_iter(REPORTS.as_bytes().chunks(7).chain([&b"\xff"[..], b"[", b"}", b"\x01", b"\n"]));
+    for length in (0..40).cycle().take(20_000) {
+        let body = Vec::from_iter((0..length).map(|_| *pieces.choose(&mut random).unwrap())).concat();
+        assert!(!rules.text(&body).contains(char::is_control));
+    }
+    for piece in ["[", "[a ", "1 ", "a", "é", "{\"a\":", "(]", "\n", " ", ",", "a, "] {
+        assert!(rules.text(piece.repeat(4 << 20).as_bytes()).len() <= 1024);
+    }
+}
+
+#[test]
+fn the_message_is_found_after_a_very_long_traceback() {
+    let frame = "  File \"/app/tree.py\", line 9, in walk\n    walk(child)\n";
+    let report = format!("Traceback (most recent call last):\n{}RecursionError: too deep", frame.repeat(9000));
+    assert_eq!(Rules::default().text(report.as_bytes()), "RecursionError: too deep in walk");
+}
