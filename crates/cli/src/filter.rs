@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{EventFilter, NodeId, Pattern, Rows, Selection};
+use rootline_protocol::{EventFilter, NodeId, Pattern, Rows, Selection, Signature};
 
 use crate::nodes::{NumberArgs, with_ids};
 use crate::output::note;
@@ -69,6 +69,9 @@ pub struct SelectionArgs {
     /// For both: only earlier events at most N depths above count
     #[arg(long, value_name = "N", requires = "earlier")]
     within: Option<u32>,
+    /// Of this bug, as `rootline bugs` names it
+    #[arg(long)]
+    signature: Option<Signature>,
     #[command(flatten)]
     numbers: NumberArgs,
 }
@@ -89,6 +92,7 @@ impl SelectionArgs {
                 not_preceded_by: self.not_preceded_by.clone().map(BTreeSet::from_iter),
                 preceded_by_contains: needle(&self.preceded_by_contains),
                 within: self.within,
+                signature: self.signature,
             };
             query(&ids[..nodes.len()], selection).await
         };

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use commands::{compare, copy, counts, demo, export, find, inspect, outcomes, path, status, trees, up};
+use commands::{bugs, compare, copy, counts, demo, export, find, inspect, outcomes, path, status, trees, up};
 use connection::{Connected, Leading};
 
 /// An event store for branching simulations: append a tree, read any root-to-leaf path.
@@ -48,6 +48,12 @@ enum Command {
     Children(Connected<find::ChildrenArgs>),
     /// Count events by kind or by body, with each group's shallowest and newest node
     Counts(Connected<counts::Args>),
+    /// Group a tree's crashes into bugs, and say which are new
+    Bugs(Connected<bugs::Args>),
+    /// Give a bug a status and a link, in all the trees of a project
+    Mark(Connected<bugs::MarkArgs>),
+    /// Show or change the rules by which a project's crashes are grouped
+    Rules(Connected<bugs::RulesArgs>),
     /// Count how the runs below each fork of a path ended, and find where a crash became likely
     Outcomes(Connected<outcomes::Args>),
     /// List the ids of the nodes that have a key
@@ -97,6 +103,9 @@ impl Command {
             Command::Paths(command) => command.run(leading, path::union).await,
             Command::Children(command) => command.run(leading, find::children).await,
             Command::Counts(command) => command.run(leading, counts::run).await,
+            Command::Bugs(command) => command.run(leading, bugs::run).await,
+            Command::Mark(command) => command.run(leading, bugs::mark).await,
+            Command::Rules(command) => command.run(leading, bugs::rules).await,
             Command::Outcomes(command) => command.run(leading, outcomes::run).await,
             Command::Key(command) => command.run(leading, find::key).await,
             Command::Ancestor(command) => command.run(leading, compare::ancestor).await,

@@ -23,6 +23,7 @@
 //! Every error is the contract's [`protocol::Error`]. A failure to reach a node is `unavailable`.
 
 mod across;
+mod bugs;
 mod client;
 mod decoding;
 mod names;

@@ -12,11 +12,13 @@
 //! | `cluster` | who is alive, who does what, and messages between nodes |
 //! | `lsm` | a partition's log and runs, and lookups by id or row |
 //! | `catalog` | trees, their lives, and fences |
+//! | `project` | the rules and marks that a project's trees share |
 //! | `jobs` | background work: requests for it, claims and collection |
 //! | `levels` | the skiptree's stored levels: building and reading them |
 //! | `ingest` | streams, the parent check and group commit |
 //! | `compact` | merging |
 //! | `query` | paths, search, keys, common ancestors and descriptions |
+//! | `triage` | crashes grouped into bugs, and the table that keeps their counts |
 //! | `verify` | checking a whole tree |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
 //! | `node` | one of each, behind the engine's public face |
@@ -32,9 +34,11 @@ mod jobs;
 mod levels;
 mod lsm;
 mod node;
+mod project;
 mod query;
 mod skiptree;
 mod store;
+mod triage;
 mod verify;
 
 pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};

@@ -35,6 +35,9 @@ use crate::lsm::Storage;
 use crate::query::across::Chunks;
 use crate::query::{Fold, PathReply};
 use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
+use crate::triage::Triage;
+
+mod triage;
 
 /// A cheap handle. Every call is safe to cancel, and ends by itself.
 ///
@@ -51,6 +54,7 @@ struct Parts {
     ingest: Arc<Ingest>,
     compactor: Arc<Compactor>,
     queries: Arc<Queries>,
+    triage: Arc<Triage>,
 }
 
 impl Node {
@@ -72,6 +76,7 @@ impl Node {
         storage.membership.get_or_init(|| Arc::downgrade(&membership));
         let (catalog, outbox) =
             (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
+        let queries = Queries::new(&storage, &shares);
         let node = Node(Arc::new(Parts {
             ingest: Ingest::new(
                 storage.clone(),
@@ -79,7 +84,8 @@ impl Node {
                 outbox.clone(),
                 Budget::new(shares.appends),
             ),
-            queries: Queries::new(&storage, &shares),
+            triage: Triage::new(queries.clone(), outbox.clone()),
+            queries,
             role,
             compactor: Compactor::new(
                 storage.clone(),
@@ -474,6 +480,9 @@ impl Node {
                 // A visit to a partition leads to one to the levels.
                 let number = if let Folder::Partition(key) = folder { key.number } else { 0 };
                 catalog.opened(folder.tree()).inspect(|tree| outbox.nudge(tree, Some(number)));
+            }
+            if self.0.role == Role::Compact {
+                self.0.triage.keep_up(catalog.all_opened(), membership);
             }
             catalog.forget_idle();
             ingest.forget_idle();

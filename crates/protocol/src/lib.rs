@@ -3,6 +3,7 @@
 
 mod append;
 mod arrow;
+mod bugs;
 mod collector;
 mod error;
 pub mod headers;
@@ -17,6 +18,7 @@ pub mod query_string;
 pub mod reply;
 mod reports;
 mod rules;
+mod scope;
 mod signature;
 mod surveys;
 pub mod varint;
@@ -25,6 +27,7 @@ pub use append::{
     Declared, declared_size, decode_arriving_json, decode_batch, decoded_size, encode_batch,
     encode_compressed_batch,
 };
+pub use bugs::{Bug, Bugs, BugsQuery, Mark, MarkQuery, Project, RuleList, Status, Trend};
 pub use error::{Code, Error, Result};
 pub use nodes::{Batch, NodeId, Rows};
 pub use pattern::Pattern;
@@ -36,5 +39,6 @@ pub use reports::{
 };
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
 pub use rules::{copies_target, copies_tree, parse_id, validate_node, validate_tree_name};
+pub use scope::Trees;
 pub use signature::{Rule, Rules, Signature};
 pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes, TurningPoint};

@@ -33,3 +33,7 @@ pub const LOOKUP_NAMES: usize = 65_536;
 pub const KEY_MATCHES: usize = 1_000_000;
 /// A project's rules for signatures.
 pub const RULES: usize = 32;
+/// Of a mark's link.
+pub const LINK_BYTES: usize = 2048;
+/// Of a project's marks and rules together, as stored. A mark with a link takes about 100.
+pub const PROJECT_BYTES: usize = 4 << 20;

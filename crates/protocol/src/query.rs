@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use crate::{NodeId, Pattern};
+use crate::{NodeId, Pattern, Signature};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Format {
@@ -53,6 +53,8 @@ pub struct Selection {
     pub preceded_by_contains: Option<Vec<u8>>,
     /// ...and only those at most this many depths above.
     pub within: Option<u32>,
+    /// Its body has this signature, under the rules of the tree's project.
+    pub signature: Option<Signature>,
 }
 
 /// Which nodes of a reply carry their key.

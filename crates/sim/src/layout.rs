@@ -27,6 +27,8 @@ pub enum Object {
     /// A file or list of a level's table, or a list of nodes that wait for spans.
     Rows,
     LevelsManifest,
+    BugTable,
+    Project,
 }
 
 impl Object {
@@ -40,6 +42,8 @@ impl Object {
             ["trees", _, "restored"] => Some(Object::RestoreClaim),
             ["used-names", _] => Some(Object::UsedName),
             ["trees", _, "names", _] => Some(Object::StreamNameCopy),
+            ["projects", _] => Some(Object::Project),
+            ["trees", _, "bugs", _] => Some(Object::BugTable),
             ["trees", _, "ends", _] => Some(Object::LogEnd),
             ["trees", _, "strays", _] => Some(Object::SetAside),
             ["trees", _, "levels", "manifest"] => Some(Object::LevelsManifest),

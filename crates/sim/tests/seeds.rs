@@ -1,7 +1,7 @@
 //! The random simulation: a quick fixed set of seeds, and every seed that ever failed.
 //! `examples/sweep.rs` runs more.
 
-use rootline_sim::workload::{FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES};
+use rootline_sim::workload::{FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS};
 use rootline_sim::workload::{FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
 use rootline_sim::world::Ending;
 
@@ -64,6 +64,13 @@ fn seeds_that_lose_objects_of_every_kind_keep_every_promise() {
 fn seeds_whose_store_goes_back_keep_every_promise() {
     let total = run(FIRST_SEED_THAT_GOES_BACK..FIRST_SEED_THAT_GOES_BACK + 42);
     assert!(total.saved_nodes > 800 && total.answered_reads > 400, "{total:?}");
+}
+
+#[test]
+fn seeds_of_every_sort_count_their_bugs_exactly() {
+    let firsts = [0, FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_LOSSES, FIRST_SEED_THAT_GOES_BACK];
+    let total = run(firsts.into_iter().flat_map(|first| (first + SEEDS_WITH_BUGS..).take(21)));
+    assert!(total.bug_tables > 200, "{total:?}");
 }
 
 #[test]

@@ -52,9 +52,11 @@ from rootline.reports import (
 )
 from rootline.tables import FOREST_SCHEMA, NODE_SCHEMA, events, since, summary
 from rootline.tree import Tree
+from rootline.triage import Bug, Bugs, Mark, Project
 from rootline.writer import Writer
 
 __all__ = [
+    "Bug", "Bugs", "Mark", "Project",
     "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "CallbackFailed", "Client",
     "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff", "Durable", "Event", "EventLike", "FinalError",
     "Follower", "Forbidden", "Fork", "Group", "IncompleteReply", "LevelStatus", "MemberStatus", "Outcomes",

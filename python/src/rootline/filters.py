@@ -35,6 +35,8 @@ class Selection(Filter, total=False):
     #: For both: only earlier events whose body holds this count, and only those at most so many depths above.
     preceded_by_contains: str | bytes | None
     within: int | None
+    #: Of this bug, as `Tree.bugs` names it.
+    signature: str | None
 
 
 def exact_number(number: SupportsIndex | None) -> int | None:

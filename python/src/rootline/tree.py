@@ -7,10 +7,11 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from types import EllipsisType
 from typing import Literal, SupportsIndex, Unpack
+from urllib.parse import quote
 
 import pyarrow as pa
 
-from rootline import forest, limits, streams, tables
+from rootline import forest, limits, streams, tables, triage
 from rootline.batch import check_id, exact_text
 from rootline.decoding import Decoder
 from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
@@ -35,7 +36,7 @@ from rootline.reports import (
     TurningPoint,
     from_json,
 )
-from rootline.transport import Transport
+from rootline.transport import Reply, Transport
 from rootline.writer import Writer
 
 #: A search without a `limit` is refused past this many nodes, before it fills the caller's memory.
@@ -240,6 +241,48 @@ class Tree:
             [Fork(fork["depth"], int(fork["id"]), fork["counts"]) for fork in reply["forks"]],
             {kind: from_json(TurningPoint, point) for kind, point in reply["turning_points"].items()},
         )
+
+    def bugs(
+        self,
+        kinds: Kinds = "crash",
+        *,
+        against: "str | Tree | None" = None,
+        hide: triage.Status | Iterable[triage.Status] = (),
+        limit: int | None = None,
+    ) -> triage.Bugs:
+        """The tree's crashes, grouped into bugs by their signatures.
+
+        Args:
+            against: An earlier tree, against which each bug gets a `trend`.
+            hide: Leaves out the bugs with these statuses, unless they have returned.
+            limit: Keeps the largest bugs.
+        """
+        reply = self._transport.json(
+            "GET",
+            f"{self._path}/bugs",
+            against=against.name if isinstance(against, Tree) else against,
+            hide=hide if isinstance(hide, str) else ",".join(hide),
+            limit=limit,
+            **of_filter(kinds, {}),
+        )
+        self._warn(reply["unknown_kinds"])
+        return triage.read_bugs(reply)
+
+    def mark(
+        self, signature: str, status: triage.Status, *, link: str | None = None, kinds: Kinds = "crash"
+    ) -> triage.Mark:
+        """Gives a bug a status in all the trees of this one's project. Its link stays unless one is given."""
+        path = f"{self._path}/bugs/{quote(signature, safe='')}/mark"
+        reply = self._transport.json("PUT", path, status=status, link=link, **of_filter(kinds, {}))
+        return from_json(triage.Mark, reply)
+
+    def project(self) -> triage.Project:
+        """The rules and the marks that this tree shares with the others of its project."""
+        return triage.read_project(self._transport.json("GET", f"{self._path}/project"))
+
+    def set_rules(self, rules: Iterable[triage.Rule]) -> None:
+        r"""Replaces the project's rules. Each is like `("mask", r"user \w+")`."""
+        self._transport.call(triage.rules_request(self._path, rules), Reply.json)
 
     def export(self, *, under: NodeName | None = None) -> pa.RecordBatchReader:
         """Streams every node of one snapshot, in no order, as `FOREST_SCHEMA`.

@@ -1,5 +1,6 @@
 //! One module for each subcommand, or for a few small ones that belong together.
 
+pub mod bugs;
 pub mod compare;
 pub mod copy;
 pub mod counts;

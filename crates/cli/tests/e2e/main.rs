@@ -4,6 +4,7 @@
 
 mod across;
 mod appends;
+mod bugs;
 mod commands;
 mod copies;
 mod failures;

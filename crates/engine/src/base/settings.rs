@@ -115,6 +115,8 @@ pub struct Settings {
     /// many rounds to walk down the subtree.
     pub subtree_scan_events: u64,
     pub subtree_rounds: usize,
+    /// A tree's table of bugs takes in new nodes once they are this many: about 20 files, or 5 s at full rate.
+    pub bug_table_nodes: u64,
 }
 
 /// The sizes of a table of rows.
@@ -235,6 +237,7 @@ impl Settings {
             query_deadline: Duration::from_secs(120),
             subtree_scan_events: 1_000_000,
             subtree_rounds: 32,
+            bug_table_nodes: 8_000_000,
         }
     }
 
@@ -289,7 +292,7 @@ impl Settings {
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 12, 0],
             Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
-            Role::Compact => [2, 0, 8, 1, 1, 1, 3, 0, 1, 0, 24, 56],
+            Role::Compact => [2, 0, 8, 1, 1, 1, 3, 2, 1, 0, 24, 56],
         };
         // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.
         let spare = if role == Role::Ingest { self.memory_bytes.saturating_sub(3072 * MIB) / 2 } else { 0 };

@@ -20,6 +20,8 @@ pub enum Stage {
     LowLevel,
     HighLevel,
     LevelMerge,
+    /// Counting bugs ahead of the question.
+    Triage,
 }
 
 /// Each gets the network and the CPU that those before it leave.
@@ -49,7 +51,7 @@ impl Stage {
             Stage::Matching => Rank::Matching,
             Stage::LogMerge => Rank::LogMerge,
             Stage::RunMerge | Stage::Archiving | Stage::TableMerge | Stage::Collection => Rank::Upkeep,
-            Stage::LowLevel | Stage::HighLevel | Stage::LevelMerge => Rank::Derived,
+            Stage::LowLevel | Stage::HighLevel | Stage::LevelMerge | Stage::Triage => Rank::Derived,
         }
     }
 
@@ -65,6 +67,7 @@ impl Stage {
             Stage::LowLevel => "low_level",
             Stage::HighLevel => "high_level",
             Stage::LevelMerge => "level_merge",
+            Stage::Triage => "triage",
         };
         [("stage", name)]
     }

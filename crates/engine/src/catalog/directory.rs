@@ -212,6 +212,11 @@ impl Catalog {
         }
     }
 
+    /// Those that this node has used lately.
+    pub fn all_opened(&self) -> Vec<Arc<Tree>> {
+        self.open.lock().values().map(|opened| opened.tree.clone()).collect()
+    }
+
     /// The incarnation `id`, if this node has it open.
     pub fn opened(&self, id: u64) -> Option<Arc<Tree>> {
         self.open.lock().values().find(|opened| opened.tree.id == id).map(|opened| opened.tree.clone())

@@ -46,6 +46,15 @@ impl Cut {
         Cut(views.iter().map(|view| view.end()).collect())
     }
 
+    /// What has been merged into runs. It may hold a child without its parent.
+    pub fn of_merged(views: &[Arc<View>]) -> Cut {
+        Cut(views.iter().map(|view| view.manifest.floor).collect())
+    }
+
+    pub fn from_ends(ends: Vec<u64>) -> Cut {
+        Cut(ends)
+    }
+
     pub fn end(&self, partition: u16) -> u64 {
         self.0.get(usize::from(partition)).copied().unwrap_or(0)
     }

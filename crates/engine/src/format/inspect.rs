@@ -6,12 +6,14 @@ use rootline_protocol::{Code, Result};
 
 use super::backup::{BackupRecord, RestoreClaim};
 use super::block::Block;
+use super::bug_table::BugTable;
 use super::descriptor::Descriptor;
 use super::excerpt::Excerpt;
 use super::file::{BlockEntry, Index, Prelude};
 use super::levels::{LevelsManifest, NodeList};
 use super::log_end::LogEnd;
 use super::manifest::{Manifest, Run};
+use super::project::ProjectRecord;
 use super::record::{Beat, Count, Record};
 use super::roster::StoredRoster;
 use super::rows::decode_page;
@@ -43,6 +45,8 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| {
             NodeList::decode(&object).map(|list| format!("{} nodes that wait for spans\n", list.0.len()))
         })
+        .or_else(|| ProjectRecord::decode(&object).map(|project| format!("{project:#?}\n")))
+        .or_else(|| BugTable::decode(&object).map(|table| table.describe()))
         .or_else(|| super::span_file::describe(&object))
         .or_else(|| super::table::describe(&object))
         .or_else(|| describe_file(&object));

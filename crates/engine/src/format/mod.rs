@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod backup;
 pub mod block;
+pub mod bug_table;
 pub mod contents;
 pub mod descriptor;
 pub mod epoch;
@@ -16,6 +17,7 @@ pub mod log_end;
 pub mod manifest;
 pub mod names;
 mod parts;
+pub mod project;
 pub mod record;
 pub mod roster;
 pub mod rows;

@@ -52,6 +52,15 @@ pub fn descriptor(tree: &str) -> Path {
     Path::from_iter([CATALOG, tree])
 }
 
+pub fn project(name: &str) -> Path {
+    Path::from_iter(["projects", name])
+}
+
+/// By the hash of the kinds and the rules that it counts by. A dropped tree's are collected with its levels.
+pub fn bug_table(tree: u64, grouping: u64) -> Path {
+    tree_folder(tree).join("bugs").join(format!("{grouping:016x}"))
+}
+
 /// It shows that the name has a descriptor.
 pub fn used_name(tree: &str) -> Path {
     Path::from_iter([USED_NAMES, tree])

@@ -44,6 +44,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 pub use path::{Fold, PathReply};
 use rootline_protocol::{Code, Error, EventFilter, Result};
+pub use select::Selector;
 
 use self::link_turns::LinkTurns;
 use self::pools::Pools;

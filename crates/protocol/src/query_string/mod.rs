@@ -3,6 +3,7 @@
 //! Values are form-encoded bytes: `+` is a space and `%XX` any byte. An unknown or repeated parameter
 //! is refused, since ignoring it would answer another question than the one that was meant.
 
+mod bugs;
 mod queries;
 mod union;
 

@@ -6,7 +6,8 @@ use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Keys,
 use crate::{PathQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
 
 const FILTER: &[&str] = &["kinds", "contains", "regex", "from_time", "to_time"];
-const SELECTION: &[&str] = &["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within"];
+const SELECTION: &[&str] =
+    &["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within", "signature"];
 const PAGE: &[&str] = &["limit", "cursor"];
 
 impl PathQuery {
@@ -176,6 +177,7 @@ impl Selection {
             not_preceded_by: given.take("not_preceded_by").read(listed_kinds)?,
             preceded_by_contains: given.take("preceded_by_contains").bytes(),
             within: given.take("within").read(number)?,
+            signature: given.take("signature").read(str::parse)?,
         };
         let narrows = selection.preceded_by_contains.is_some() || selection.within.is_some();
         if narrows && selection.preceded_by.is_none() && selection.not_preceded_by.is_none() {
@@ -184,8 +186,9 @@ impl Selection {
         Ok(selection)
     }
 
-    fn pairs(&self) -> [Option<String>; 5] {
+    fn pairs(&self) -> [Option<String>; 6] {
         [
+            shown("signature", self.signature),
             shown("under", self.under),
             self.preceded_by.as_ref().map(|kinds| list("preceded_by", kinds)),
             self.not_preceded_by.as_ref().map(|kinds| list("not_preceded_by", kinds)),
@@ -215,13 +218,13 @@ fn time(text: &str) -> Result<i64> {
     text.parse().map_err(|_| bad_request(format!("{} is not a signed 64-bit whole number", quoted(text))))
 }
 
-fn either<T, const N: usize>(text: &str, choices: [(&str, T); N]) -> Result<T> {
+pub(super) fn either<T, const N: usize>(text: &str, choices: [(&str, T); N]) -> Result<T> {
     let names = choices.each_ref().map(|(name, _)| format!("{name:?}"));
     let chosen = choices.into_iter().find_map(|(name, value)| (name == text).then_some(value));
     chosen.ok_or_else(|| bad_request(format!("{} is neither {}", quoted(text), names.join(" nor "))))
 }
 
-fn shown(name: &str, value: Option<impl ToString>) -> Option<String> {
+pub(super) fn shown(name: &str, value: Option<impl ToString>) -> Option<String> {
     value.map(|value| pair(name, value.to_string()))
 }
 

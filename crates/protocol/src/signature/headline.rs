@@ -27,7 +27,11 @@ fn rust(report: &str) -> Option<String> {
     let (_, rest) = report.split_once("panicked at ")?;
     let (place, message) = match rest.strip_prefix('\'') {
         // Before Rust 1.73.
-        Some(rest) => rest.split_once("\nnote: ").map_or(rest, |(panic, _)| panic).rsplit_once("', ").map(|(a, b)| (b, a))?,
+        Some(rest) => rest
+            .split_once("\nnote: ")
+            .map_or(rest, |(panic, _)| panic)
+            .rsplit_once("', ")
+            .map(|(a, b)| (b, a))?,
         None => rest.split_once(['\n', ' ']).unwrap_or((rest, "")),
     };
     let (file, message) = (place.split(':').next()?, first_line(message));
@@ -37,7 +41,9 @@ fn rust(report: &str) -> Option<String> {
         "internal error: entered unreachable code$|assertion `left .. right` failed$)"
     );
     let backtrace = rest.split_once("stack backtrace:").filter(|_| is_standard.is_match(message));
-    let function = backtrace.and_then(|(_, trace)| trace.lines().filter(|line| !line.contains(" at ")).find_map(frames::first_own));
+    let function = backtrace.and_then(|(_, trace)| {
+        trace.lines().filter(|line| !line.contains(" at ")).find_map(frames::first_own)
+    });
     Some(located(&format!("panicked at {file}: {message}"), function))
 }
 
@@ -48,7 +54,8 @@ fn python(report: &str) -> Option<String> {
         let at = traceback.lines().position(|line| is_message(&line))?;
         let function = frames::last_own_in_python(traceback);
         let mut lines = traceback.lines().map(str::trim);
-        let (statement, message) = (lines.clone().take(at).filter(|line| line.starts_with("assert")).last(), lines.nth(at)?);
+        let (statement, message) =
+            (lines.clone().take(at).filter(|line| line.starts_with("assert")).last(), lines.nth(at)?);
         Some(match statement.filter(|_| message == "AssertionError") {
             Some(statement) => located(&format!("{message}: {statement}"), function),
             None => located(message, function),
@@ -78,7 +85,8 @@ fn sanitizer(report: &str) -> Option<String> {
 
 fn go(report: &str) -> Option<String> {
     let (before, trace) = report.split_once("\ngoroutine ")?;
-    let line = before.lines().find(|line| line.starts_with("panic: ") || line.starts_with("fatal error: "))?;
+    let line =
+        before.lines().find(|line| line.starts_with("panic: ") || line.starts_with("fatal error: "))?;
     let message = line.split(" [recovered").next()?;
     // In a deadlock, which goroutine is listed first says nothing.
     Some(located(message, frames::first_own(trace).filter(|_| !message.contains("deadlock"))))
@@ -94,19 +102,26 @@ fn other(report: &str) -> String {
     let lines = Vec::from_iter(report.lines().filter(has_words));
     let above_trace = &lines[..lines.iter().skip(1).position(is_frame).map_or(lines.len(), |at| at + 1)];
 
-    let exception = pattern!(r"^(Exception in thread |Unhandled exception|Uncaught |[A-Za-z0-9_.$]+(Exception|Error)(:|$))");
-    let failure = pattern!(r"(?i-u)assert|error|fatal|violat|fail|panic|exception|invariant|crash|abort|fault|bug");
+    let exception = pattern!(
+        r"^(Exception in thread |Unhandled exception|Uncaught |[A-Za-z0-9_.$]+(Exception|Error)(:|$))"
+    );
+    let failure =
+        pattern!(r"(?i-u)assert|error|fatal|violat|fail|panic|exception|invariant|crash|abort|fault|bug");
     let is_log = pattern!(r"(?-u)\b(TRACE|DEBUG|INFO|WARN|WARNING)\b");
     let start = above_trace.iter().position(|line| exception.is_match(line));
-    let start = start.or_else(|| above_trace.iter().position(|line| !is_log.is_match(line)).map(|first| {
-        // A first line that says enough wins over the state that is printed below it.
-        let says_enough = |at: usize| first == 0 && at > 0 && above_trace[at].starts_with([' ', '\t']);
-        let names_failure = |line: &&str| failure.is_match(line) && !is_log.is_match(line);
-        above_trace.iter().position(names_failure).filter(|&at| !says_enough(at)).unwrap_or(first)
-    }));
+    let start = start.or_else(|| {
+        above_trace.iter().position(|line| !is_log.is_match(line)).map(|first| {
+            // A first line that says enough wins over the state that is printed below it.
+            let says_enough = |at: usize| first == 0 && at > 0 && above_trace[at].starts_with([' ', '\t']);
+            let names_failure = |line: &&str| failure.is_match(line) && !is_log.is_match(line);
+            above_trace.iter().position(names_failure).filter(|&at| !says_enough(at)).unwrap_or(first)
+        })
+    });
     let start = start.unwrap_or(0);
 
-    let label = pattern!(r"(?i-u)^[ \t]*(reason|cause|caused by|error|message|invariant|property|assertion|what\(\))[:=]");
+    let label = pattern!(
+        r"(?i-u)^[ \t]*(reason|cause|caused by|error|message|invariant|property|assertion|what\(\))[:=]"
+    );
     let mut headline = without_thread(above_trace.get(start).unwrap_or(&"")).to_owned();
     for line in above_trace.iter().skip(start + 1).take(2) {
         let is_bare = headline.ends_with(':') || !headline.contains(' ') && !exception.is_match(&headline);

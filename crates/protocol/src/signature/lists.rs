@@ -4,7 +4,8 @@ use super::mask::MASK;
 
 const ELIDED: char = '…';
 /// What may stand between two items. Operators are not among them, since `N < N` and `N > N` are two bugs.
-const SEPARATORS: [&str; 14] = [", ", "; ", " -> ", " and ", "->", ",", " ", ".", ":", "-", "/", "|", "+", "_"];
+const SEPARATORS: [&str; 14] =
+    [", ", "; ", " -> ", " and ", "->", ",", " ", ".", ":", "-", "/", "|", "+", "_"];
 /// Of an item in a list without brackets.
 const ITEM_BYTES: usize = 48;
 
@@ -37,11 +38,14 @@ fn is_list(inside: &str, opening: char) -> bool {
         let first_word = item.split([' ', '=']).next().unwrap_or(item);
         let is_named_field = opening == '{' && item.contains(':') && !first_word.contains(MASK);
         let is_struct = opening == '[' && item.ends_with(['}', ')']);
-        item.is_empty() || is_struct || !is_named_field && (first_word.contains(MASK) || item.starts_with(['"', '\'', '[', '{', '(']))
+        item.is_empty()
+            || is_struct
+            || !is_named_field && (first_word.contains(MASK) || item.starts_with(['"', '\'', '[', '{', '(']))
     };
     let inside = inside.trim();
     let first = inside.split(',').next().unwrap_or(inside);
-    let are_names = || inside.contains(',') && inside.split(',').all(|item| !item.trim().contains([' ', ':', '=']));
+    let are_names =
+        || inside.contains(',') && inside.split(',').all(|item| !item.trim().contains([' ', ':', '=']));
     is_data(first) || opening == '[' && inside.ends_with(['}', ')']) || are_names()
 }
 
@@ -57,7 +61,8 @@ fn drop_repeat(text: &mut String, floor: usize) {
             continue;
         }
         for separator in SEPARATORS {
-            let earlier = before.strip_suffix(separator.as_bytes()).filter(|earlier| earlier.last() == Some(&last));
+            let earlier =
+                before.strip_suffix(separator.as_bytes()).filter(|earlier| earlier.last() == Some(&last));
             if earlier.is_some_and(|earlier| earlier.ends_with(item)) {
                 return text.truncate(text.len() - length - separator.len());
             }

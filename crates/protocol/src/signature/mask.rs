@@ -10,8 +10,8 @@ pub const MASK: char = '\x01';
 /// Not hexadecimal numbers, though they have only its letters.
 const WORDS: [&str; 8] = ["dead", "face", "feed", "added", "fade", "faded", "deaf", "facade"];
 const DATES: [&str; 19] = [
-    "Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec", "Mon", "Tue", "Wed", "Thu",
-    "Fri", "Sat", "Sun",
+    "Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec", "Mon", "Tue", "Wed",
+    "Thu", "Fri", "Sat", "Sun",
 ];
 /// The number after one of these says what happened, as a name would.
 const CODES: [&str; 6] = ["signal", "errno", "exit code", "exit status", "exit_code", "os error"];
@@ -24,7 +24,9 @@ pub fn mask(line: &str) -> String {
         let (word, after) = rest.split_at(length.max(first.len_utf8()));
         match first {
             _ if length > 0 => push_word(&mut masked, word, after),
-            _ if first.is_whitespace() || first.is_control() => masked.extend((!masked.ends_with(' ')).then_some(' ')),
+            _ if first.is_whitespace() || first.is_control() => {
+                masked.extend((!masked.ends_with(' ')).then_some(' '))
+            }
             _ => masked.push(first),
         }
         rest = after;
@@ -43,7 +45,10 @@ fn push_word(masked: &mut String, word: &str, after: &str) {
     }
     if is_value(word) || is_part_of_value(masked, word, after) {
         // Its sign.
-        if masked.strip_suffix(['-', '+']).is_some_and(|before| !before.ends_with(|last| is_of_word(last) || last == MASK)) {
+        if masked
+            .strip_suffix(['-', '+'])
+            .is_some_and(|before| !before.ends_with(|last| is_of_word(last) || last == MASK))
+        {
             masked.pop();
         }
         return masked.push(MASK);
@@ -59,7 +64,10 @@ fn push_word(masked: &mut String, word: &str, after: &str) {
 fn is_code(before: &str, word: &str) -> bool {
     let before = before.trim_end_matches([' ', ':', '=']).as_bytes();
     let ends_with = |name: &&str| {
-        before.len().checked_sub(name.len()).is_some_and(|at| before[at..].eq_ignore_ascii_case(name.as_bytes()))
+        before
+            .len()
+            .checked_sub(name.len())
+            .is_some_and(|at| before[at..].eq_ignore_ascii_case(name.as_bytes()))
     };
     word.parse::<u8>().is_ok() && CODES.iter().any(ends_with)
 }
@@ -72,31 +80,48 @@ fn is_value(word: &str) -> bool {
     }
     let has_digit = bytes.iter().any(u8::is_ascii_digit);
     if bytes.iter().all(u8::is_ascii_hexdigit) {
-        return if has_digit { bytes.len() > 2 } else { bytes.len() > 3 && !WORDS.iter().any(|known| known.eq_ignore_ascii_case(word)) };
+        return if has_digit {
+            bytes.len() > 2
+        } else {
+            bytes.len() > 3 && !WORDS.iter().any(|known| known.eq_ignore_ascii_case(word))
+        };
     }
-    let changes = |class: fn(&u8) -> bool| bytes.windows(2).filter(|pair| class(&pair[0]) != class(&pair[1])).count();
+    let changes =
+        |class: fn(&u8) -> bool| bytes.windows(2).filter(|pair| class(&pair[0]) != class(&pair[1])).count();
     let (digit_changes, case_changes) = (changes(u8::is_ascii_digit), changes(u8::is_ascii_lowercase));
     // A name has one number at most, and words of several letters.
     bytes.len() >= 5 && digit_changes >= 3
-        || bytes.len() >= 8 && (2 * case_changes >= bytes.len() || digit_changes == 2 && case_changes != 3 && !has_long_word(bytes))
+        || bytes.len() >= 8
+            && (2 * case_changes >= bytes.len()
+                || digit_changes == 2 && case_changes != 3 && !has_long_word(bytes))
 }
 
 fn has_long_word(bytes: &[u8]) -> bool {
-    bytes.chunk_by(|_, next| next.is_ascii_lowercase()).any(|word| word.len() >= 5 && word[0].is_ascii_uppercase())
+    bytes
+        .chunk_by(|_, next| next.is_ascii_lowercase())
+        .any(|word| word.len() >= 5 && word[0].is_ascii_uppercase())
 }
 
 /// A month in a date, or a short hexadecimal number beside others, as in a dump, a UUID or a network address.
 fn is_part_of_value(before: &str, word: &str, after: &str) -> bool {
-    let follows_value = |separators: &[char]| before.strip_suffix(separators).is_some_and(|before| before.ends_with(MASK));
+    let follows_value =
+        |separators: &[char]| before.strip_suffix(separators).is_some_and(|before| before.ends_with(MASK));
     let next = after.trim_start_matches([' ', ',', ':', '-']);
     let next = &next[..next.find(|next: char| !is_of_word(next)).unwrap_or(next.len())];
     if DATES.contains(&word) {
-        return follows_value(&[' ', '-', '/']) || DATES.contains(&next) || next.starts_with(|first: char| first.is_ascii_digit());
+        return follows_value(&[' ', '-', '/'])
+            || DATES.contains(&next)
+            || next.starts_with(|first: char| first.is_ascii_digit());
     }
     let is_hex = |word: &str| word.bytes().all(|byte| byte.is_ascii_hexdigit());
     let is_byte = |word: &str| word.len() == 2 && is_hex(word);
     match word.len() {
-        2 => is_hex(word) && (follows_value(&[' ', ':', '-']) || is_byte(next) || word.ends_with(|last: char| last.is_ascii_digit())),
+        2 => {
+            is_hex(word)
+                && (follows_value(&[' ', ':', '-'])
+                    || is_byte(next)
+                    || word.ends_with(|last: char| last.is_ascii_digit()))
+        }
         4 => is_hex(word) && follows_value(&[':', '-']),
         _ => false,
     }

@@ -84,7 +84,10 @@ pub(super) fn summary(report: &str) -> String {
 
 fn readable(body: &[u8]) -> Cow<'_, str> {
     let text = match body.len() > 2 * END_BYTES {
-        true => [&body[..END_BYTES], &body[body.len() - END_BYTES..]].map(String::from_utf8_lossy).join("\n").into(),
+        true => [&body[..END_BYTES], &body[body.len() - END_BYTES..]]
+            .map(String::from_utf8_lossy)
+            .join("\n")
+            .into(),
         false => String::from_utf8_lossy(body),
     };
     if !text.contains('\x1b') {

@@ -33,7 +33,10 @@ fn fill(form: &str, random: &mut StdRng) -> String {
             "n" => (random.random::<u32>() >> random.random_range(0..32)).to_string(),
             "signed" => random.random_range(-9..9).to_string(),
             "float" => format!("{:?}", random.random::<f64>().powi(random.random_range(-30..30))),
-            "duration" => format!("{:?}", std::time::Duration::from_nanos(random.random::<u64>() >> random.random_range(20..64))),
+            "duration" => format!(
+                "{:?}",
+                std::time::Duration::from_nanos(random.random::<u64>() >> random.random_range(20..64))
+            ),
             "time" => fill("2027-0«1¦2»-1«0¦7»T«09¦23»:41:07«¦.5¦.123456»«Z¦+01:00¦-08:00»", random),
             "date" => fill("«Mon¦Fri» «Jan¦Dec» « 8¦18» 12:«00¦45»:49 2027", random),
             _ => match part.split_once('×') {
@@ -81,15 +84,22 @@ fn a_signature_stays_the_same_for_good() {
 fn rules_join_and_split_bugs() {
     let text = |rule: Rule, body: &str| Rules::new(&[rule]).unwrap().text(body.as_bytes());
     assert_eq!(text(Rule::Mask("alice|bob".into()), "no account for bob"), "no account for N");
-    assert_eq!(text(Rule::Mask("alice|bob".into()), r#"{"error": "bob is gone", "n": 1}"#), "error=N is gone");
-    assert_eq!(text(Rule::Keep(r"HTTP \d+".into()), "HTTP 503 after 7 tries"), "HTTP N after N tries [HTTP 503]");
+    assert_eq!(
+        text(Rule::Mask("alice|bob".into()), r#"{"error": "bob is gone", "n": 1}"#),
+        "error=N is gone"
+    );
+    assert_eq!(
+        text(Rule::Keep(r"HTTP \d+".into()), "HTTP 503 after 7 tries"),
+        "HTTP N after N tries [HTTP 503]"
+    );
     assert_eq!(text(Rule::Only(r"lost \w+".into()), "alpha: lost quorum, with beta"), "lost quorum");
     assert_eq!(text(Rule::Only("absent".into()), "as it was"), "as it was");
 }
 
 #[test]
 fn a_bad_rule_is_named() {
-    for (pattern, cause) in [("(", "not a regular expression"), ("a*", "empty text"), (r"(?-u)\xff", "UTF-8")] {
+    for (pattern, cause) in [("(", "not a regular expression"), ("a*", "empty text"), (r"(?-u)\xff", "UTF-8")]
+    {
         let error = Rules::new(&[Rule::Mask("a".into()), Rule::Keep(pattern.into())]).unwrap_err();
         assert!(error.message.starts_with("rules[1]: ") && error.message.contains(cause), "{error}");
     }
@@ -98,7 +108,8 @@ fn a_bad_rule_is_named() {
 #[test]
 fn any_body_has_a_short_text() {
     let (rules, mut random) = (Rules::default(), StdRng::seed_from_u64(2));
-    let pieces = Vec::from_iter(REPORTS.as_bytes().chunks(7).chain([&b"\xff"[..], b"[", b"}", b"\x01", b"\n"]));
+    let pieces =
+        Vec::from_iter(REPORTS.as_bytes().chunks(7).chain([&b"\xff"[..], b"[", b"}", b"\x01", b"\n"]));
     for length in (0..40).cycle().take(20_000) {
         let body = Vec::from_iter((0..length).map(|_| *pieces.choose(&mut random).unwrap())).concat();
         assert!(!rules.text(&body).contains(char::is_control));
@@ -111,6 +122,7 @@ fn any_body_has_a_short_text() {
 #[test]
 fn the_message_is_found_after_a_very_long_traceback() {
     let frame = "  File \"/app/tree.py\", line 9, in walk\n    walk(child)\n";
-    let report = format!("Traceback (most recent call last):\n{}RecursionError: too deep", frame.repeat(9000));
+    let report =
+        format!("Traceback (most recent call last):\n{}RecursionError: too deep", frame.repeat(9000));
     assert_eq!(Rules::default().text(report.as_bytes()), "RecursionError: too deep in walk");
 }

@@ -164,7 +164,7 @@ async fn render_page((page, permit): (SearchPage, Permit)) -> Result<impl IntoRe
     render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_packed_json()).await
 }
 
-async fn render_json(
+pub async fn render_json(
     permit: Permit,
     bytes: usize,
     reply: impl Serialize + Send + 'static,

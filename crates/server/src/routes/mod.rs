@@ -2,6 +2,7 @@
 
 mod across;
 mod appends;
+mod bugs;
 mod call;
 mod lookups;
 mod node;
@@ -59,6 +60,10 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(across::counts))
         .routes(routes!(across::outcomes))
         .routes(routes!(across::paths))
+        .routes(routes!(bugs::bugs))
+        .routes(routes!(bugs::mark))
+        .routes(routes!(bugs::project))
+        .routes(routes!(bugs::set_rules))
         .routes(routes!(across::export_plan))
         .routes(routes!(across::export, lookups::export_nodes))
         .routes(routes!(queries::common_ancestor))

@@ -86,6 +86,8 @@ pub struct Selection {
     preceded_by_contains: Option<String>,
     /// Only earlier events at most this many depths above count.
     within: Option<u32>,
+    /// Keeps the events of this bug.
+    signature: Option<String>,
 }
 
 #[derive(IntoParams)]

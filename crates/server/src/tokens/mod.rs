@@ -9,7 +9,8 @@ use anyhow::Context;
 use aws_lc_rs::hmac;
 use axum::http::HeaderValue;
 pub use files::TokenArgs;
-use rootline_protocol::{Code, Result, copies_target};
+pub use rootline_protocol::Trees;
+use rootline_protocol::{Code, Result};
 use subtle::ConstantTimeEq;
 
 /// Admin includes append, which includes read. The cluster's right stands apart.
@@ -39,43 +40,16 @@ pub struct Token {
     trees: Trees,
 }
 
+impl Token {
+    pub fn new(secret: &str, trees: Trees) -> Self {
+        Token { secret: secret.into(), trees }
+    }
+}
+
 /// A token for all trees.
 impl From<&str> for Token {
     fn from(secret: &str) -> Self {
-        Token { secret: secret.into(), trees: Trees::All }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Trees {
-    All,
-    /// Names, and prefixes that end in `*`.
-    Only(Vec<String>),
-}
-
-impl Trees {
-    pub fn is_all(&self) -> bool {
-        *self == Trees::All
-    }
-
-    /// The records of copies into a tree go by its name, since `a-*` also begins the name of those of `a`.
-    pub fn includes(&self, tree: &str) -> bool {
-        let owner = copies_target(tree).unwrap_or(tree);
-        let matches = |pattern: &String| {
-            pattern == tree
-                || pattern.strip_suffix('*').map_or(pattern == owner, |prefix| owner.starts_with(prefix))
-        };
-        match self {
-            Trees::All => true,
-            Trees::Only(patterns) => patterns.iter().any(matches),
-        }
-    }
-
-    fn union(self, other: Trees) -> Trees {
-        match (self, other) {
-            (Trees::Only(these), Trees::Only(those)) => Trees::Only([these, those].concat()),
-            _ => Trees::All,
-        }
+        Token::new(secret, Trees::All)
     }
 }
 

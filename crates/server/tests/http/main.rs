@@ -3,6 +3,7 @@
 mod access;
 mod across;
 mod api;
+mod bugs;
 mod conventions;
 mod identity;
 mod limits;

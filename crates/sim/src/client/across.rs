@@ -290,7 +290,7 @@ impl Tree {
 
     /// Persists through any node with a request that names these nodes. `None` if another tree of this name may
     /// have answered.
-    async fn ask<T, F>(
+    pub(super) async fn ask<T, F>(
         &self,
         what: impl Debug + Copy,
         named: &[NodeId],
@@ -345,7 +345,7 @@ fn assert_too_many_groups(message: &str, names: impl Iterator<Item = usize>) {
 }
 
 /// The nodes that an answer must count, and those that it may.
-fn bounds(model: &Model, began: Began) -> [Vec<NodeId>; 2] {
+pub(super) fn bounds(model: &Model, began: Began) -> [Vec<NodeId>; 2] {
     let may_be_saved =
         |ids: std::ops::Range<NodeId>| ids.start..ids.end.min(model.sealed_at(ids.start).unwrap_or(ids.end));
     [model.saved()[..began.moment.0].to_vec(), model.streams().into_iter().flat_map(may_be_saved).collect()]

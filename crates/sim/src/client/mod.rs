@@ -4,6 +4,7 @@
 //! allows at that moment.
 
 mod across;
+mod bugs;
 mod reads;
 mod writes;
 

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rootline_protocol::{CountsQuery, Event, EventFilter, GroupBy, NodeId, OutcomesQuery, Rows, Selection};
+use rootline_protocol::{
+    CountsQuery, Event, EventFilter, GroupBy, NodeId, OutcomesQuery, Rows, Rules, Selection,
+};
 
 use super::answers::passes;
 use super::{Model, matches};
@@ -27,6 +29,9 @@ impl Model {
         };
         let is_selected = |&position: &usize| {
             passes(&events[position], filter)
+                && selection
+                    .signature
+                    .is_none_or(|bug| Rules::default().signature(events[position].body) == bug)
                 && selection.under.is_none_or(|top| self.ancestors(id).any(|above| above == top))
                 && selection.preceded_by.as_ref().is_none_or(|kinds| is_preceded(position, kinds))
                 && selection.not_preceded_by.as_ref().is_none_or(|kinds| !is_preceded(position, kinds))

@@ -74,6 +74,7 @@ pub fn selection(dice: &Dice, node: impl FnOnce() -> NodeId) -> Selection {
         not_preceded_by,
         preceded_by_contains: dice.maybe(rate, || dice.pick(&[&b"disk"[..], b"k t", b"ok\nok\n"]).to_vec()),
         within: dice.maybe(rate, || dice.skewed(100) as u32),
+        signature: None,
     }
 }
 

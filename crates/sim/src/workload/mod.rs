@@ -9,12 +9,13 @@ mod losses;
 mod plan;
 mod reader;
 mod surveyor;
+mod triager;
 mod writer;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use rootline_engine::Settings;
 use tokio::sync::Notify;
@@ -42,6 +43,7 @@ pub struct Tally {
     /// By nodes that answer queries.
     pub span_reads: u64,
     pub repairs: u64,
+    pub bug_tables: u64,
 }
 
 /// Earlier seeds meet none, so that those which once failed keep their faults.
@@ -52,6 +54,8 @@ pub const FIRST_SEED_WITH_LARGE_EVENTS: u64 = 1_000_000_000_000;
 pub const FIRST_SEED_WITH_LOSSES: u64 = 2_000_000_000_000;
 /// From here on the store goes back to an older copy instead.
 pub const FIRST_SEED_THAT_GOES_BACK: u64 = 3_000_000_000_000;
+/// So far past 0 or any of the last three, bugs are asked for too, and a few crashes make a table of them due.
+pub const SEEDS_WITH_BUGS: u64 = 500_000_000_000;
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
     simulate(seed, |world| story(world, seed))
@@ -126,6 +130,11 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
     plan.has_operator &= !goes_back;
     let settings = random_settings(&world.dice);
     let settings = if has_large_events { Settings { excerpt_bytes: 8 << 10, ..settings } } else { settings };
+    plan.has_triager = seed % FIRST_SEED_WITH_LARGE_EVENTS >= SEEDS_WITH_BUGS;
+    let settings = match plan.has_triager {
+        true => Settings { bug_table_nodes: world.dice.pick(&[1, 100, 1000]), ..settings },
+        false => settings,
+    };
     world.note(format_args!("{plan:?} {settings:?}"));
     let cluster = Cluster::start(&world, settings, plan.node_counts).await;
     let stage_for = |tree| Stage::new(&cluster, plan.clone(), vec![tree], Instant::now() + plan.length);
@@ -164,6 +173,9 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
     } else {
         audit::audit(&cluster, &trees).await;
     }
+    for tree in stage.live_trees().iter().filter(|_| plan.has_triager) {
+        triager::ask_for_all(tree).await;
+    }
     let history = world.store.history.lock();
     Tally {
         saved_nodes: trees.iter().map(|tree| tree.model.lock().saved().len() as u64).sum(),
@@ -171,6 +183,7 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         incidents,
         store_requests: history.len() as u64,
         repairs,
+        bug_tables: history.iter().filter(|request| request.writes(Object::BugTable)).count() as u64,
         span_reads: history
             .iter()
             .filter(|request| request.reads(Object::Spans) && cluster.takes_requests(&request.caller))
@@ -186,8 +199,10 @@ async fn play(stage: Arc<Stage>) -> (u64, u64) {
     let readers = join_all((0..stage.plan.readers).map(|_| world.spawn(reader::read(stage.clone()))));
     let surveyor = world.spawn(surveyor::survey(stage.clone()));
     let operator = world.spawn(operate(stage.clone()));
+    let triager =
+        OptionFuture::from(stage.plan.has_triager.then(|| world.spawn(triager::triage(stage.clone()))));
     let incidents = faults::strike(&stage).await;
-    let (_, reads, _, _) = tokio::join!(biased; writers, readers, surveyor, operator);
+    let (_, reads, ..) = tokio::join!(biased; writers, readers, surveyor, operator, triager);
     (incidents, reads.into_iter().flatten().sum())
 }
 
@@ -225,5 +240,6 @@ impl std::ops::AddAssign for Tally {
         self.span_files += other.span_files;
         self.span_reads += other.span_reads;
         self.repairs += other.repairs;
+        self.bug_tables += other.bug_tables;
     }
 }

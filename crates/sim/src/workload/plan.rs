@@ -16,6 +16,7 @@ pub struct Plan {
     pub writers: usize,
     pub readers: usize,
     pub has_operator: bool,
+    pub has_triager: bool,
     pub length: Duration,
     /// The longest rest between a client's actions.
     pub think_ms: u64,
@@ -42,6 +43,7 @@ impl Plan {
             writers: dice.roll(1..=4),
             readers: dice.roll(1..=3),
             has_operator: dice.chance(0.3),
+            has_triager: false,
             length: Duration::from_millis(length_ms),
             think_ms: length_ms / dice.roll(1..6),
             batch_nodes: dice.pick(&[2, 4, 8, 24]),

@@ -8,6 +8,7 @@ mod admission;
 mod archive;
 mod backup_mishaps;
 mod backups;
+mod bugs;
 mod collection;
 mod commits;
 mod cut_off_compactors;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, Fork, NodeId, Outcomes, OutcomesQuery, Result};
+use rootline_protocol::{EventFilter, Fork, NodeId, Outcomes, OutcomesQuery, Result, Selection};
 
 use super::hits::Hits;
 use super::line::Line;
@@ -47,7 +47,8 @@ pub async fn outcomes(
     let unknown_kinds = survey.unknown_kinds(&snapshot.views, &query.filter, &query.selection).await?;
     let mut sieves = vec![sieve];
     if let Some(filter) = of_others {
-        sieves.push(Sieve::new(&survey, &filter, &query.selection).await?);
+        let selection = Selection { signature: None, ..query.selection.clone() };
+        sieves.push(Sieve::new(&survey, &filter, &selection).await?);
     }
 
     let kinds: Arc<[String]> = query.filter.kinds.iter().flatten().cloned().collect();
@@ -79,8 +80,8 @@ pub async fn outcomes(
 }
 
 /// The query's filter, and a second one for the kinds that its text does not narrow.
-fn filters(OutcomesQuery { filter, of, .. }: &OutcomesQuery) -> (EventFilter, Option<EventFilter>) {
-    let has_text = filter.contains.is_some() || filter.regex.is_some();
+fn filters(OutcomesQuery { filter, of, selection }: &OutcomesQuery) -> (EventFilter, Option<EventFilter>) {
+    let has_text = filter.contains.is_some() || filter.regex.is_some() || selection.signature.is_some();
     match filter.kinds.as_ref().filter(|kinds| has_text && !of.is_empty() && of != *kinds) {
         None => (filter.clone(), None),
         Some(kinds) => (

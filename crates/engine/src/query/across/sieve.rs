@@ -7,7 +7,9 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rangemap::RangeSet;
-use rootline_protocol::{Code, EventFilter, Keys, NodeId, Result, Selection, limits};
+use rootline_protocol::{
+    Code, EventFilter, Keys, NodeId, RawEvent, Result, Rules, Selection, Signature, limits,
+};
 use tokio::sync::OnceCell;
 
 use super::census::{self, Census};
@@ -21,6 +23,7 @@ use super::survey::Survey;
 use crate::base::Trace;
 use crate::catalog::Snapshot;
 use crate::lsm::View;
+use crate::project;
 use crate::query::resolve::{Found, find};
 use crate::query::select::Selector;
 
@@ -36,6 +39,7 @@ pub struct Sieve {
     survey: Arc<Survey>,
     filter: EventFilter,
     under: Option<Found>,
+    bug: Option<(Signature, Rules)>,
     subtree: OnceCell<Subtree>,
     /// With whether an event must be preceded by them, or must not.
     precursors: Vec<(Precursors, bool)>,
@@ -61,7 +65,12 @@ impl Sieve {
             Some(top) => Some(find(&survey.tree, top, &Trace::default()).await?),
             None => None,
         };
+        let bug = match selection.signature {
+            Some(signature) => Some((signature, project::rules(&survey.tree).await?)),
+            None => None,
+        };
         Ok(Sieve {
+            bug,
             survey: survey.clone(),
             filter: filter.clone(),
             under,
@@ -140,9 +149,27 @@ impl Sieve {
 
     pub async fn keep(&self, found: Vec<Hits>) -> Result<Vec<Hits>> {
         found.iter().filter_map(Hits::head).for_each(|head| self.survey.keep_head(head));
+        // Whole nodes first, since the precursors go by the positions of a node's events.
+        let found = if self.precursors.is_empty() { found } else { self.of_bug(found, true).await };
         let hits_in_flight = HITS_IN_FLIGHT.div_ceil(found.len().clamp(1, BLOCKS_IN_FLIGHT));
         let kept = stream::iter(found).map(|hits| self.keep_among(hits, hits_in_flight));
-        kept.buffer_unordered(BLOCKS_IN_FLIGHT).try_collect().await
+        Ok(self.of_bug(kept.buffer_unordered(BLOCKS_IN_FLIGHT).try_collect().await?, false).await)
+    }
+
+    async fn of_bug(&self, mut found: Vec<Hits>, keeps_whole_nodes: bool) -> Vec<Hits> {
+        let Some((signature, rules)) = self.bug.clone() else { return found };
+        let keep = move || {
+            let is_of_bug = |event: &RawEvent| rules.signature(event.body) == signature;
+            for hits in &mut found {
+                hits.rewrite(|_, payload, payloads| {
+                    if payload.raw_events().any(|event| is_of_bug(&event)) {
+                        payloads.push_filtered(payload, |event| keeps_whole_nodes || is_of_bug(event));
+                    }
+                });
+            }
+            found
+        };
+        self.survey.queries.runtime.compute(usize::MAX, keep).await
     }
 
     async fn keep_among(&self, mut hits: Hits, in_flight: usize) -> Result<Hits> {

@@ -65,7 +65,7 @@ impl Surveys {
     }
 }
 
-pub(in crate::query) struct Survey {
+pub struct Survey {
     pub queries: Arc<Queries>,
     pub pools: Arc<Pools>,
     pub tree: Arc<Tree>,

@@ -1,0 +1,66 @@
+//! From two nights' crashes to a CI job's verdict, on the command line.
+
+use serde_json::{Value, json};
+
+use crate::support::World;
+
+/// A root with a child for each crash, and as many that pass.
+fn campaign(crashes: &[(&str, usize)]) -> String {
+    let bodies = crashes.iter().flat_map(|&(body, times)| std::iter::repeat_n(body, times));
+    let rows = bodies.enumerate().map(|(at, body)| {
+        format!("c{at},root,crash,{}\np{at},root,pass,\n", body.replace('#', &(at * 7919).to_string()))
+    });
+    format!("key,parent_key,kind,body\nroot,,log,boot\n{}", String::from_iter(rows))
+}
+
+#[tokio::test]
+async fn a_job_fails_for_new_and_returned_bugs_but_not_for_known_ones() {
+    let world = World::start().await;
+    let program = world.program();
+    world.write("1.csv", campaign(&[("lost write #", 9), ("two leaders in term #", 8), ("stale read", 1)]));
+    world.write(
+        "2.csv",
+        campaign(&[("lost write #", 12), ("no account for bob", 4), ("no account for eve", 2)]),
+    );
+    program.ok(&["import", "raft-1", "1.csv"]).await;
+    program.ok(&["import", "raft-2", "2.csv"]).await;
+    program.ok(&["rules", "raft-1", "--mask", "bob|eve"]).await;
+
+    let compare = ["bugs", "raft-2", "--against", "raft-1"];
+    let bugs = program.json(&compare).await["bugs"].take();
+    let rows = bugs.as_array().unwrap().iter().map(|bug| json!([bug["text"], bug["count"], bug["trend"]]));
+    let expected = json!([
+        ["lost write N", 12, "ongoing"],
+        ["no account for N", 6, "new"],
+        ["stale read", 0, "unseen"],
+        ["two leaders in term N", 0, "gone"]
+    ]);
+    assert_eq!(Value::from_iter(rows), expected);
+    let [lost, fresh] = [0, 1].map(|at| bugs[at]["signature"].as_str().unwrap());
+    let found = program.json(&["search", "raft-2", "--signature", fresh]).await;
+    assert_eq!(found["nodes"].as_array().unwrap().len(), 6);
+    let outcomes =
+        program.json(&["outcomes", "raft-2", "c0", "-k", "crash,pass", "--signature", fresh]).await;
+    assert_eq!(outcomes["forks"][0]["counts"], json!({"crash": 6, "pass": 18}));
+
+    let job = [&compare[..], &["--fail-on", "new", "--hide", "known,fixed", "-n", "1"]].concat();
+    let failed = program.run(&job).await;
+    assert!(failed.code == Some(1) && failed.stderr.contains("1 new bug"), "{}", failed.stderr);
+    program.ok(&["mark", "raft-2", fresh, "--status", "known", "--link", "https://tickets.example/7"]).await;
+    program.ok(&job).await;
+    assert!(program.ok(&compare).await.contains("https://tickets.example/7"));
+
+    program.ok(&["mark", "raft-1", lost, "--status", "fixed"]).await;
+    let failed = program.run(&job).await;
+    assert!(failed.code == Some(1) && failed.stdout.contains("returned"), "{}", failed.stdout);
+
+    program
+        .fails(
+            &["bugs", "raft-2", "--kinds", "crsh", "--fail-on", "new", "--against", "absent"],
+            1,
+            &["absent"],
+        )
+        .await;
+    program.fails(&["rules", "raft-2", "--remove", "2"], 1, &["no rule 2"]).await;
+    assert_eq!(program.json(&["rules", "raft-2", "--remove", "1"]).await, json!({"rules": []}));
+}

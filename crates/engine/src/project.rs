@@ -1,0 +1,105 @@
+//! A **project** is the trees whose names begin with the same word. They share rules for signatures, and marks.
+//!
+//! Teams may share a project by accident. So what a token writes holds only for the trees on which it has that right,
+//! and a mark is shown only to those who may read the tree through which it was made.
+
+use std::collections::BTreeMap;
+
+use rootline_protocol::{Code, Result, Rule, Rules, Signature, Status, Trees, limits};
+
+use crate::base::{Runtime, Trace};
+use crate::catalog::Tree;
+use crate::format::names;
+use crate::format::project::{ProjectRecord, StoredMark};
+use crate::format::record::Record;
+
+/// `raft` for `raft-monday`, `raft_2` and `raft17`. Names that begin with a digit are all of one project.
+pub fn name_of(tree: &str) -> &str {
+    tree.split(|letter: char| !letter.is_ascii_lowercase())
+        .next()
+        .filter(|word| !word.is_empty())
+        .unwrap_or("0")
+}
+
+/// What a project's record says about one of its trees, as of now.
+pub struct Project {
+    pub rules: Vec<Rule>,
+    /// Latest last.
+    marks: Vec<StoredMark>,
+}
+
+impl Project {
+    pub async fn of(tree: &Tree) -> Result<Project> {
+        let path = names::project(name_of(&tree.name));
+        Ok(Project::within(tree.storage.store.load(&path, &Trace::default()).await?, &tree.name))
+    }
+
+    fn within(ProjectRecord { rules, mut marks, .. }: ProjectRecord, tree: &str) -> Project {
+        let rules = rules.into_iter().rfind(|(scope, _)| scope.includes(tree));
+        marks.retain(|mark| mark.scope.includes(tree));
+        Project { rules: rules.map(|(_, rules)| rules).unwrap_or_default(), marks }
+    }
+
+    /// Each bug's latest mark, among those that a reader of these trees may see.
+    pub fn marks(&self, readable: &Trees) -> BTreeMap<Signature, StoredMark> {
+        let seen = self.marks.iter().filter(|mark| readable.includes(&mark.tree));
+        seen.map(|mark| (mark.signature, mark.clone())).collect()
+    }
+}
+
+pub async fn rules(tree: &Tree) -> Result<Rules> {
+    compile(&tree.storage.runtime, &Project::of(tree).await?.rules).await
+}
+
+pub async fn compile(runtime: &Runtime, rules: &[Rule]) -> Result<Rules> {
+    let rules = rules.to_vec();
+    runtime.compute(rules.len() * limits::COMPILED_REGEX_BYTES, move || Rules::new(&rules)).await
+}
+
+pub async fn set_rules(tree: &Tree, scope: &Trees, rules: &[Rule]) -> Result<()> {
+    compile(&tree.storage.runtime, rules).await?;
+    let replace = |record: &mut ProjectRecord| {
+        record.rules.retain(|(earlier, _)| !scope.is_all() && earlier != scope);
+        record.rules.push((scope.clone(), rules.to_vec()));
+    };
+    change(tree, replace).await
+}
+
+pub async fn set_mark(tree: &Tree, mark: &StoredMark) -> Result<()> {
+    let is_of_bug = |other: &StoredMark| other.signature == mark.signature;
+    let replace = |record: &mut ProjectRecord| {
+        // An attempt whose reply was lost has made it, and another mark may have followed.
+        if record.marks.contains(mark) {
+            return;
+        }
+        let is_covered = |earlier: &StoredMark| mark.scope.is_all() || earlier.scope == mark.scope;
+        record
+            .marks
+            .retain(|earlier| !(is_of_bug(earlier) && earlier.tree == mark.tree && is_covered(earlier)));
+        // One that says nothing is kept only to override others.
+        if mark.status != Status::None || mark.link.is_some() || record.marks.iter().any(is_of_bug) {
+            record.marks.push(mark.clone());
+        }
+    };
+    change(tree, replace).await
+}
+
+async fn change(tree: &Tree, change: impl Fn(&mut ProjectRecord)) -> Result<()> {
+    let name = name_of(&tree.name);
+    let within_the_limit = |record: &mut ProjectRecord| {
+        change(record);
+        if record.encode().len() > limits::PROJECT_BYTES {
+            let most = limits::PROJECT_BYTES >> 20;
+            let message = format!("the project {name} has {most} MiB of marks; set some to the status none");
+            return Err(Code::TooLarge.error(message));
+        }
+        Ok(())
+    };
+    tree.storage.store.swap(&names::project(name), within_the_limit).await.map(drop)
+}
+
+#[test]
+fn a_project_is_a_names_first_word() {
+    let names = ["raft", "raft-monday", "raft_2", "raft17", "rafts", "2027-01-08"];
+    assert_eq!(names.map(name_of), ["raft", "raft", "raft", "raft", "rafts", "0"]);
+}

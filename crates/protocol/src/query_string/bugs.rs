@@ -1,0 +1,61 @@
+//! The queries about bugs.
+
+use std::collections::BTreeSet;
+
+use super::queries::{either, join, shown};
+use super::{Parameter, count, kind_set, list, parameters};
+use crate::error::bad_request;
+use crate::{BugsQuery, MarkQuery, Result, Status, validate_tree_name};
+
+impl BugsQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let [kinds, against, hide, limit] = parameters(query, ["kinds", "against", "hide", "limit"])?;
+        let statuses = |text: &str| text.split_terminator(',').map(status).collect();
+        Ok(BugsQuery {
+            kinds: kinds.crash_kinds()?,
+            against: against.read(|name| validate_tree_name(name).map(|()| name.to_owned()))?,
+            hide: hide.read(statuses)?.unwrap_or_default(),
+            limit: limit.read(|text| count(text, usize::MAX, "a reply", "bugs"))?,
+        })
+    }
+
+    pub fn to_query_string(&self) -> String {
+        join([
+            Some(list("kinds", &self.kinds)),
+            shown("against", self.against.as_ref()),
+            (!self.hide.is_empty()).then(|| list("hide", self.hide.iter().map(|status| status.name()))),
+            shown("limit", self.limit),
+        ])
+    }
+}
+
+impl MarkQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let [given, link, kinds] = parameters(query, ["status", "link", "kinds"])?;
+        Ok(MarkQuery {
+            status: given.read(status)?.ok_or_else(|| bad_request("parameter status: is missing"))?,
+            link: link.read(|link| Ok(link.to_owned()))?,
+            kinds: kinds.crash_kinds()?,
+        })
+    }
+
+    pub fn to_query_string(&self) -> String {
+        let kinds = Some(list("kinds", &self.kinds));
+        join([shown("status", Some(self.status.name())), shown("link", self.link.as_ref()), kinds])
+    }
+}
+
+impl Parameter {
+    /// No kinds would mean no bugs, which a script with an empty variable must not take for good news.
+    pub(super) fn crash_kinds(self) -> Result<BTreeSet<String>> {
+        let some = |text: &str| match kind_set(text)? {
+            kinds if kinds.is_empty() => Err(bad_request("names no kind")),
+            kinds => Ok(kinds),
+        };
+        Ok(self.read(some)?.unwrap_or_else(|| BugsQuery::default().kinds))
+    }
+}
+
+fn status(text: &str) -> Result<Status> {
+    either(text, Status::NAMES)
+}

@@ -1,0 +1,84 @@
+//! A tree's bugs, and the marks and rules of its project.
+
+use axum::Json;
+use axum::body::Body;
+use axum::response::IntoResponse;
+use rootline_protocol::{Bugs, BugsQuery, Code, Mark, MarkQuery, Project, RuleList, Signature, query_string};
+
+use super::across::render_json;
+use super::call::Call;
+use super::openapi::TreeName;
+use super::refusal::Reply;
+use crate::admission::receive_question;
+use crate::tokens::Right;
+
+/// What a bug takes in JSON besides its text and its link.
+const BUG_BYTES: usize = 400;
+
+/// Groups the tree's crashes into bugs by their signatures
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/bugs", tag = "triage",
+    params(
+        TreeName,
+        ("kinds" = Option<String>, Query, description = "The kinds of the crashes, separated by commas; `crash` by default"),
+        ("against" = Option<String>, Query, description = "An earlier tree, against which each bug gets a trend"),
+        ("hide" = Option<String>, Query, description = "Leaves out bugs with these statuses, unless they have returned"),
+        ("limit" = Option<u32>, Query, minimum = 1, description = "Keeps the largest bugs")
+    ),
+    responses((status = 200, body = Bugs))
+)]
+pub async fn bugs(call: Call) -> Reply<impl IntoResponse> {
+    let (node, tree, readable) = (call.node(Right::Read)?, call.tree()?, call.require(Right::Read)?);
+    let query = BugsQuery::parse(call.query())?;
+    if query.against.as_ref().is_some_and(|against| !readable.includes(against)) {
+        return Err(Code::Forbidden.error("parameter against: this token may not read that tree").into());
+    }
+    let (bugs, permit) = call.admit(node.bugs(tree, query, &readable)).await?;
+    let bytes =
+        bugs.bugs.iter().map(|bug| BUG_BYTES + bug.text.len() + bug.link.as_ref().map_or(0, String::len));
+    Ok(render_json(permit, bytes.sum(), bugs).await?)
+}
+
+/// Gives a bug a status and a link, in all the trees of the project that the token may append to
+#[utoipa::path(
+    put, path = "/v1/trees/{tree}/bugs/{signature}/mark", tag = "triage",
+    params(
+        TreeName, ("signature" = Signature, Path),
+        ("status" = String, Query, pattern = "^(known|fixed|none)$"),
+        ("link" = Option<String>, Query, description = "An http or https URL. Absent: as before. Empty: none"),
+        ("kinds" = Option<String>, Query, description = "The kinds of the bug's crashes; `crash` by default")
+    ),
+    responses((status = 200, body = Mark))
+)]
+pub async fn mark(call: Call) -> Reply<Json<Mark>> {
+    let (node, tree, query) = (call.node(Right::Append)?, call.tree()?, MarkQuery::parse(call.query())?);
+    let (scope, readable) = (call.require(Right::Append)?, call.require(Right::Read)?);
+    let mark = node.mark(tree, call.path_part("signature")?.parse()?, query, &scope, &readable);
+    Ok(Json(call.admit(mark).await?.0))
+}
+
+/// The rules and the marks that the tree shares with the others of its project
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/project", tag = "triage", params(TreeName),
+    responses((status = 200, body = Project))
+)]
+pub async fn project(call: Call) -> Reply<Json<Project>> {
+    let (node, tree, readable) = (call.node(Right::Read)?, call.tree()?, call.require(Right::Read)?);
+    query_string::parse_nothing(call.query())?;
+    Ok(Json(call.admit(node.project(tree, &readable)).await?.0))
+}
+
+/// Replaces the rules for signatures, in all the trees of the project that the token administers
+#[utoipa::path(
+    put, path = "/v1/trees/{tree}/project/rules", tag = "triage", params(TreeName), request_body = RuleList,
+    responses((status = 200, body = RuleList))
+)]
+pub async fn set_rules(call: Call, body: Body) -> Reply<Json<RuleList>> {
+    let (node, tree, scope) = (call.node(Right::Admin)?, call.tree()?, call.require(Right::Admin)?);
+    query_string::parse_nothing(call.query())?;
+    let mut permit = call.enter()?;
+    let list: RuleList = serde_json::from_slice(&receive_question(&mut permit, body).await?)
+        .map_err(|error| Code::BadRequest.error(format!("the body is not a list of rules: {error}")))?;
+    permit.run(node.set_rules(tree, &list.rules, &scope)).await?;
+    Ok(Json(list))
+}
