@@ -37,3 +37,27 @@ impl Versioned for ProjectRecord {
         &mut self.version
     }
 }
+
+#[test]
+fn a_stored_project_stays_readable() {
+    let mark = StoredMark {
+        signature: Signature(0xab),
+        status: Status::Fixed,
+        link: Some("http://t/7".into()),
+        tree: "raft-1".into(),
+        scope: Trees::All,
+        marked_ms: 9,
+        fixed_after_ms: 8,
+    };
+    let rules = vec![Rule::Mask("m".into()), Rule::Keep("k".into()), Rule::Only("o".into())];
+    let known = StoredMark { status: Status::Known, link: None, ..mark.clone() };
+    let record = ProjectRecord {
+        version: 3,
+        rules: vec![(Trees::Only(vec!["raft-*".into()]), rules)],
+        marks: vec![mark, known],
+    };
+    let stored = b"RLPJ\x01\x00\x03\x01\x01\x01\x06raft-*\x03\x00\x01m\x01\x01k\x02\x01o\x02\
+        \x1000000000000000ab\x02\x01\x0ahttp://t/7\x06raft-1\x00\x09\x08\
+        \x1000000000000000ab\x01\x00\x06raft-1\x00\x09\x08";
+    assert_eq!(ProjectRecord::decode(&crate::base::wire::frame(stored.to_vec())), Some(record));
+}

@@ -1,12 +1,14 @@
 //! The calls about bugs. Each takes the trees on which its caller has the right that it needs.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootline_protocol::{Bugs, BugsQuery, Mark, MarkQuery, Project, Result, Rule, Signature, Status, Trees};
 
 use super::Node;
 use crate::base::Trace;
-use crate::catalog::Freshness;
+use crate::catalog::{Freshness, Tree};
 use crate::format::project::StoredMark;
 use crate::project;
 
@@ -19,7 +21,7 @@ impl Node {
     ) -> BoxFuture<'a, Result<Bugs>> {
         Box::pin(async move {
             let (query, trace) = (&query, &Trace::default());
-            let ask = |tree: std::sync::Arc<_>| async move {
+            let ask = |tree: Arc<Tree>| async move {
                 let compare = |against| self.0.triage.bugs(tree.clone(), against, query, readable).boxed();
                 match &query.against {
                     Some(name) => {
@@ -59,7 +61,12 @@ impl Node {
     }
 
     /// Replaces the rules of those trees of the project that are in `scope`.
-    pub fn set_rules<'a>(&'a self, tree: &'a str, rules: &'a [Rule], scope: &'a Trees) -> BoxFuture<'a, Result<()>> {
+    pub fn set_rules<'a>(
+        &'a self,
+        tree: &'a str,
+        rules: &'a [Rule],
+        scope: &'a Trees,
+    ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             project::set_rules(&*self.0.catalog.reopen(tree, &Trace::default()).await?, scope, rules).await
         })

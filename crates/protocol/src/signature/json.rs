@@ -10,18 +10,25 @@ use super::{frames, pattern};
 pub fn summary(body: &str) -> Option<String> {
     let object = body.trim_start().starts_with('{').then(|| serde_json::from_str(body).ok())??;
     let mut fields = Vec::new();
-    describe(&object, &mut fields);
+    describe(&object, false, &mut fields);
     fields.sort();
     fields.dedup();
     (!fields.is_empty()).then(|| fields.join(" "))
 }
 
 /// Numbers, flags and lists are the state at the crash, and are left out with their names, since they may be absent.
-fn describe(object: &Map<String, Value>, fields: &mut Vec<String>) {
+/// Within a circumstance, only a message counts.
+fn describe(object: &Map<String, Value>, is_within_circumstance: bool, fields: &mut Vec<String>) {
     for (name, value) in object {
         let is_stack = pattern!(r"(?i-u)stack|trace(back)?$|frames").is_match(name);
+        let is_message = ["error", "err", "message", "msg", "reason", "panic"].contains(&name.as_str());
+        let is_left_out = is_circumstance(name) || is_within_circumstance && !is_message;
         let text = match value {
-            _ if is_circumstance(name) => None,
+            Value::Object(inner) => {
+                describe(inner, is_left_out, fields);
+                None
+            }
+            _ if is_left_out => None,
             Value::String(stack) if is_stack => {
                 Some(frames::first_own(stack).map_or_else(|| summary_of_text(stack), mask))
             }
@@ -32,12 +39,8 @@ fn describe(object: &Map<String, Value>, fields: &mut Vec<String>) {
             Value::Array(stack) if is_stack => top_of(stack).map(mask),
             Value::Array(items) => {
                 items.first().and_then(Value::as_object).filter(|_| name == "errors").inspect(|first| {
-                    describe(first, fields);
+                    describe(first, false, fields);
                 });
-                None
-            }
-            Value::Object(inner) => {
-                describe(inner, fields);
                 None
             }
             _ => None,
@@ -51,7 +54,7 @@ fn describe(object: &Map<String, Value>, fields: &mut Vec<String>) {
 fn is_circumstance(name: &str) -> bool {
     let names = pattern!(
         r"(?-u)[a-z](Id|ID|At)$|(?i:(^|[_.@-])("
-        "time|timestamp|ts|date|at|host|hostname|node|nodes|peer|replica|server|worker|pod|container|thread|"
+        "time|timestamp|ts|date|host|hostname|node|nodes|peer|replica|server|worker|pod|container|thread|"
         "pid|tid|seed|run|id|uuid|addr|address|ip|url|user|key|value|version|commit|build|"
         "state|context|ctx|env|args|data|payload|input|history|log|logs|expected|actual|got|want|left|right"
         ")$)"
@@ -61,9 +64,12 @@ fn is_circumstance(name: &str) -> bool {
 
 /// Of a stack as a list of frames, each a text or an object.
 fn top_of(stack: &[Value]) -> Option<&str> {
-    let function = |frame| match frame {
-        &Value::String(ref line) => frames::first_own(line).or(Some(line)),
-        frame => ["function", "func", "fn", "method", "name"].iter().find_map(|name| frame[name].as_str()),
-    };
     stack.iter().filter_map(function).find(|function| frames::is_own(function))
+}
+
+fn function(frame: &Value) -> Option<&str> {
+    match frame {
+        Value::String(line) => frames::first_own(line).or(Some(line)),
+        _ => ["function", "func", "fn", "method", "name"].iter().find_map(|name| frame[name].as_str()),
+    }
 }

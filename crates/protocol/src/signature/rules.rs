@@ -83,18 +83,19 @@ pub(super) fn summary(report: &str) -> String {
 }
 
 fn readable(body: &[u8]) -> Cow<'_, str> {
-    let text = match body.len() > 2 * END_BYTES {
-        true => [&body[..END_BYTES], &body[body.len() - END_BYTES..]]
-            .map(String::from_utf8_lossy)
-            .join("\n")
-            .into(),
-        false => String::from_utf8_lossy(body),
-    };
+    let text = if body.len() > 2 * END_BYTES { ends(body).into() } else { String::from_utf8_lossy(body) };
     if !text.contains('\x1b') {
         return text;
     }
     let colours = pattern!(r"\x1b\[[0-9;]*[A-Za-z]");
     colours.replace_all(&text, "").into_owned().into()
+}
+
+/// Without the two lines that are cut, where there are others.
+fn ends(body: &[u8]) -> String {
+    let [start, end] = [&body[..END_BYTES], &body[body.len() - END_BYTES..]].map(String::from_utf8_lossy);
+    let start = start.rsplit_once('\n').map_or(&*start, |(whole, _)| whole);
+    [start, end.split_once('\n').map_or(&*end, |(_, whole)| whole)].join("\n")
 }
 
 fn clipped(text: &str) -> &str {

@@ -73,7 +73,7 @@ fn all_reports_of_a_bug_have_its_text() {
 #[test]
 fn a_signature_stays_the_same_for_good() {
     let signature = Rules::default().signature(b"disk full on node 3");
-    assert_eq!(signature.to_string(), "0000000000000000");
+    assert_eq!(signature.to_string(), "14034ab5b43f10d8");
     assert_eq!(signature.to_string().parse(), Ok(signature));
     for bad in ["", "abc", "+123456789abcdef", "0123456789abcdeg"] {
         assert!(bad.parse::<Signature>().is_err(), "{bad}");

@@ -16,6 +16,7 @@ fn queries_come_back_unchanged() {
         ..EventFilter::of_kinds(["crash", "pass"])
     };
     let selection = Selection {
+        signature: Some(rootline_protocol::Signature(0xab)),
         under: Some(u64::MAX),
         preceded_by: filter.kinds.clone(),
         not_preceded_by: Some([String::new(), "fault".into()].into()),

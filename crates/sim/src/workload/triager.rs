@@ -13,7 +13,8 @@ const KINDS: [&[&str]; 3] = [&["crash"], &["log"], &["fault", "metric", inputs::
 pub(super) async fn triage(stage: Arc<Stage>) {
     let (world, dice) = (&stage.cluster.world, &stage.cluster.world.dice);
     while stage.goes_on(stage.plan.think_ms / 2).await {
-        let _may_meet_damage = ask(&dice.pick(&stage.live_trees()), dice.pick(&KINDS)).await;
+        let tree = dice.pick(&stage.live_trees());
+        let _may_meet_damage = ask(&tree, dice.pick(&KINDS)).await;
         for table in world.stored(Object::BugTable).iter().filter(|_| dice.chance(0.1)) {
             match dice.chance(0.5) {
                 true => world.store.bucket.lock().delete(table),

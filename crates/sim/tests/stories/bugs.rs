@@ -175,7 +175,8 @@ fn a_table_goes_with_its_tree_even_if_it_lands_after_the_collection() {
         let (tree, mut pen) = with_tables(&world, 1).await;
         crash(&mut pen, 20, "lost write").await;
         fall_silent(&tree.cluster).await;
-        world.store.bucket.lock().delete(&world.stored(Object::BugTable).pop().unwrap());
+        let table = world.stored(Object::BugTable).pop().unwrap();
+        world.store.bucket.lock().delete(&table);
         let late = hold(&world, "query-0", |request| request.writes(Object::BugTable));
         let cluster = tree.cluster.clone();
         world.spawn(async move {
