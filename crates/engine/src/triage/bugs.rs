@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, try_join};
 use itertools::Itertools;
+use rootline_macros::boxed;
 use rootline_protocol::{Bug, Bugs, BugsQuery, MarkQuery, Result, Signature, Status, Trees, Trend};
 
 use super::{Findings, Grouping, Triage};
@@ -18,6 +19,7 @@ const GONE_FROM_CRASHES: u128 = 3;
 
 impl Triage {
     /// The other tree is counted by this one's rules. Its marks count too, since it may be of another project.
+    #[boxed]
     pub async fn bugs(
         self: &Arc<Self>,
         tree: Arc<Tree>,
@@ -42,12 +44,14 @@ impl Triage {
     }
 
     /// `scope` is where the caller may mark, and `readable` where it may read.
+    #[boxed]
     pub async fn mark(
         self: &Arc<Self>,
         tree: Arc<Tree>,
         signature: Signature,
         query: &MarkQuery,
-        (scope, readable): (&Trees, &Trees),
+        scope: &Trees,
+        readable: &Trees,
     ) -> Result<StoredMark> {
         query.validate()?;
         let (runtime, project) = (&tree.storage.runtime, Project::of(&tree).await?);

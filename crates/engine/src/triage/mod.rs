@@ -17,6 +17,7 @@ mod table;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use rootline_macros::boxed;
 use rootline_protocol::{EventFilter, Result, Rules, Selection};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -63,6 +64,7 @@ impl Triage {
     }
 
     /// They cover every append that was acknowledged before the call.
+    #[boxed]
     pub async fn findings(self: &Arc<Self>, tree: &Arc<Tree>, grouping: &Grouping) -> Result<Findings> {
         let snapshot = tree.snapshot(&Trace::default()).await?;
         let (table, snapshot) = self.table_within(tree, snapshot, grouping).await?;

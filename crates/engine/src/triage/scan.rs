@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Keys, Result, Signature};
 
 use super::Grouping;
@@ -17,6 +18,7 @@ const FILES_IN_FLIGHT: usize = 128;
 const MASKING_COST: usize = 16;
 const CURE: &str = "there are too many signatures, so add a rule that masks what varies in these crashes";
 
+#[boxed]
 pub async fn add(
     survey: &Arc<Survey>,
     grouping: &Grouping,

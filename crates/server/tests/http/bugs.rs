@@ -31,7 +31,7 @@ async fn teams() -> (Rig, String) {
 }
 
 async fn bug(rig: &Rig, token: &str, route: &str) -> Value {
-    json(rig.get(&format!("/v1/trees/{route}")).bearer_auth(token)).await["bugs"][0].take()
+    json(rig.get(&format!("/v1/trees/{route}")).bearer_auth(token)).await["bugs"][0].clone()
 }
 
 #[tokio::test(flavor = "multi_thread")]
