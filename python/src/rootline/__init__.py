@@ -56,12 +56,11 @@ from rootline.triage import Bug, Bugs, Mark, Project
 from rootline.writer import Writer
 
 __all__ = [
-    "Bug", "Bugs", "Mark", "Project",
-    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "CallbackFailed", "Client",
+    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Bug", "Bugs", "CallbackFailed", "Client",
     "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff", "Durable", "Event", "EventLike", "FinalError",
-    "Follower", "Forbidden", "Fork", "Group", "IncompleteReply", "LevelStatus", "MemberStatus", "Outcomes",
-    "Overloaded", "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage",
-    "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "TurningPoint",
-    "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent",
-    "UnknownTree", "Writer", "events", "since", "summary",
+    "Follower", "Forbidden", "Fork", "Group", "IncompleteReply", "LevelStatus", "Mark", "MemberStatus",
+    "Outcomes", "Overloaded", "PartitionStatus", "PathSummary", "Project", "RetryableError", "RootlineError",
+    "SearchPage", "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus",
+    "TurningPoint", "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode",
+    "UnknownParent", "UnknownTree", "Writer", "events", "since", "summary",
 ]  # fmt: skip
