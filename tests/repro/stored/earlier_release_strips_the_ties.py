@@ -11,7 +11,6 @@ a manifest drops them all: for a claim, for garbage, in a backup and in a restor
 Expected: `corrupt`.
 --control uses this release throughout."""
 
-# Open: An earlier release drops all the ties of a manifest that it writes for any reason, also in a backup.
 # Needs: PREVIOUS_ROOTLINE
 
 from rig_store import *

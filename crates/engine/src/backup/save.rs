@@ -4,13 +4,14 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use futures::future::ready;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectStore;
 use rootline_macros::boxed;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Code, Error, Result};
 
 use super::copier::{Copier, Destination, Origin};
-use super::files::{self, Listed};
+use super::files::{self, COPIES_IN_FLIGHT, Listed};
 use super::generations::{can_share_folder, delete_left_folders, folder};
 use super::image::{Image, PartitionImage};
 use super::inventory::replaced_files;
@@ -25,6 +26,7 @@ use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, PartitionKey};
 use crate::format::soundness::if_sound;
 use crate::lsm::Storage;
+use crate::verify::fences::{epoch_of, newest_lost};
 
 /// The backup then holds every append that was acknowledged before the call.
 #[boxed]
@@ -244,12 +246,31 @@ async fn copy_all(
         {
             keep_lost_fences(shelf, earlier, part, copier.to_tree).await?;
         }
+        // guard backups-need-every-fence: if false
+        if !has_every_fence(shelf, part, copier.to_tree).await? {
+            return Ok(None);
+        }
         let Some(files) = replaced_files(shelf, &part.under(copier.to_tree)).await? else {
             return Ok(None);
         };
         replaced.extend(files);
     }
     Ok(Some((image, replaced)))
+}
+
+/// False if the backup has lost one that was copied. If the tree has, that is an error: a copy would be damaged too.
+async fn has_every_fence(shelf: &Shelf, part: &PartitionImage, folder: u64) -> Result<bool> {
+    let copy = PartitionKey { tree: folder, ..part.key };
+    let read = async |number| {
+        let found = shelf.storage.store.examine(&shelf.locate(copy.slot(number).path()), epoch_of).await?;
+        Result::<_>::Ok(found.content.ok())
+    };
+    let epochs = stream::iter(part.merged_fences().into_keys()).map(read).buffered(COPIES_IN_FLIGHT);
+    let Some(epochs) = epochs.try_collect::<Vec<_>>().await?.into_iter().collect() else { return Ok(false) };
+    match newest_lost(part.key, part.manifest.epoch, epochs) {
+        Some(problem) => Err(Code::Corrupt.error(problem)),
+        None => Ok(true),
+    }
 }
 
 /// The backup may have the only copy of one that the tree has lost.

@@ -12,6 +12,7 @@ pub mod lifecycle;
 mod snapshot;
 mod ties;
 mod tree;
+mod untied;
 mod used_names;
 
 pub use damaged::incarnation_if_damaged;

@@ -89,12 +89,12 @@ pub struct Snapshot {
 }
 
 /// Consecutive nodes of one slot.
-struct Commit {
+pub(super) struct Commit {
     partition: usize,
     slot: u64,
     ids: Range<NodeId>,
     /// Their last parent in each other stream. Nothing is known of those in a slot that is out anyway.
-    parents: Vec<NodeId>,
+    pub parents: Vec<NodeId>,
 }
 
 impl Tree {
@@ -167,7 +167,7 @@ impl Tree {
     }
 }
 
-async fn commits_in(file: RegionFile, with_parents: bool) -> Result<Vec<Commit>> {
+pub(super) async fn commits_in(file: RegionFile, with_parents: bool) -> Result<Vec<Commit>> {
     let (partition, mut commits) = (usize::from(file.region.partition.key.number), Vec::new());
     for blocks in file.open().await? {
         if let (FileName::Slot(slot), false) = (blocks.file.name, with_parents) {

@@ -18,7 +18,7 @@ use crate::format::names;
 use crate::format::ties::{Tie, Ties};
 use crate::lsm::View;
 
-const LOOKUPS_IN_FLIGHT: usize = 128;
+pub(super) const LOOKUPS_IN_FLIGHT: usize = 128;
 
 impl Tree {
     /// Succeeds unless a node of these `views` that is in the `cut` lacks its parent.
@@ -27,8 +27,12 @@ impl Tree {
         let ends: FxHashMap<_, _> = views.iter().map(|view| (view.epoch().id, view.end())).collect();
         let holds = |tie: &Tie| tie.epoch != 0 && ends.get(&tie.epoch).is_some_and(|&end| tie.slot < end);
         let all = views.iter().flat_map(|view| view.ties_before(cut.end(view.key.number)));
-        let open: Ties = all.filter(|tie| !holds(tie)).collect();
+        let stored = all.collect_vec();
+        let missing = Box::pin(self.missing_ties(views, cut, trace)).await?;
+        self.confirm_ties(stored.into_iter().chain(missing).filter(|tie| !holds(tie)).collect(), trace).await
+    }
 
+    pub(super) async fn confirm_ties(&self, open: Ties, trace: &Trace) -> Result<()> {
         let (known, unchecked): (Vec<_>, Vec<_>) = {
             let found = self.found_parents.lock();
             open.iter().partition(|tie| found.contains(&tie.parent))

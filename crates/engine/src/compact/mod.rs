@@ -77,6 +77,10 @@ enum Chore {
         id: u64,
     },
     Packs(PartitionKey),
+    Ties {
+        tree: String,
+        key: PartitionKey,
+    },
     /// Finishes a drop, and collects dropped incarnations.
     Retire {
         tree: String,
@@ -271,6 +275,7 @@ impl Compactor {
                 result.map(drop)
             }
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
+            Chore::Ties { tree, key } => self.open(tree, key.tree).await?.rebuild_ties(key.number).await,
             Chore::Retire { tree } => self.retire(tree).await,
             Chore::RetireAgain { tree, key } => self.retire_again(tree.clone(), *key).await,
             Chore::Stragglers { tree, key } => {

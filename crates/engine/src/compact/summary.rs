@@ -12,7 +12,7 @@ use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::tally::{KindCount, KindCounts, Tally, are_few};
-use crate::format::ties::Ties;
+use crate::format::ties::{Ties, extended_to};
 use crate::lsm::kinds::count_in_slots;
 use crate::lsm::table::{Segment, Writer};
 use crate::lsm::{Slot, View};
@@ -31,6 +31,9 @@ pub struct LogSummary {
     epoch: Epoch,
     /// The manifest's with the slots'.
     ties: Ties,
+    /// The manifest's when the merge began. Rebuilt ones may join them meanwhile.
+    earlier_ties: Ties,
+    untied: Vec<u64>,
     /// The slots that are no fences.
     commits: Vec<u64>,
 }
@@ -44,16 +47,18 @@ impl LogSummary {
 
     pub async fn of(tree: &Tree, view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
         let (mut summary, mut counts) = (LogSummary::default(), KindCounts::first(usize::MAX));
-        for Slot { header, .. } in slots.iter().map(Arc::as_ref) {
+        for Slot { header, index, .. } in slots.iter().map(Arc::as_ref) {
             summary.nodes.add_nodes(&header.tally);
             summary.streams = summary.streams.max(header.streams);
             summary.epoch = header.epoch;
+            summary.untied.extend(index.lacks_ties.then_some(header.number));
             // guard fences-are-no-garbage: `== SlotKind::Commit` -> `!= SlotKind::Close`
             summary.commits.extend((header.kind == SlotKind::Commit).then_some(header.number));
         }
         let of_slots = slots.iter().flat_map(|slot| slot.header.ties.iter());
         let ties = of_slots.chain(view.manifest.ties.iter()).collect();
         summary.ties = timeout(TIES_PATIENCE, tree.fewer_ties(&ties)).await.unwrap_or(ties);
+        summary.earlier_ties.clone_from(&view.manifest.ties);
         counts.add_all(&view.manifest.tally.kinds);
         let kinds = count_in_slots(&writer.files.storage, view, slots, counts).await?.events;
         if are_few(&kinds) {
@@ -71,7 +76,9 @@ impl LogSummary {
         manifest.kinds.add_run(self.many_kinds.clone());
         manifest.streams = manifest.streams.max(self.streams);
         manifest.epoch = self.epoch;
-        manifest.ties.clone_from(&self.ties);
+        let rebuilt = manifest.ties.iter().filter(|tie| !self.earlier_ties.as_slice().contains(tie));
+        manifest.ties = self.ties.iter().chain(rebuilt).collect();
+        manifest.untied = self.untied.iter().copied().fold(manifest.untied.clone(), extended_to);
         manifest.jobs.discard_slots(self.commits.iter().copied());
     }
 }

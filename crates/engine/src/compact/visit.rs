@@ -238,6 +238,9 @@ impl Visit<'_> {
                 if manifest.may_have_packs {
                     compactor.request(Chore::Packs(partition.key));
                 }
+                if !manifest.untied.is_empty() {
+                    compactor.request(Chore::Ties { tree: tree.name.clone(), key: partition.key });
+                }
                 self.worker.collect(manifest);
                 let is_settled = is_idle && !self.has_news && policy::is_settled(&known, settings);
                 self.search.is_over(manifest, is_settled)

@@ -184,6 +184,9 @@ pub struct Index {
     /// Stored after the rest, if there is anything to say.
     #[serde(skip)]
     pub excerpts: Excerpts,
+    /// Of a slot with blocks whose writer did not say whether it has ties.
+    #[serde(skip)]
+    pub lacks_ties: bool,
 }
 
 impl Index {
@@ -199,13 +202,14 @@ impl Index {
             (None, []) => {}
             (None, _) => (index.excerpts, rest) = postcard::take_from_bytes(rest).ok()?,
         }
+        index.lacks_ties = index.slot.is_some() && !index.blocks.is_empty();
         if !rest.is_empty() {
             let mut lengths = Reader(rest);
             for block in &mut index.blocks {
                 block.keys_len = lengths.number()?;
             }
             if let Some(slot) = index.slot.as_mut().filter(|_| !lengths.0.is_empty()) {
-                slot.ties = postcard::from_bytes(lengths.0).ok()?;
+                (slot.ties, index.lacks_ties) = (postcard::from_bytes(lengths.0).ok()?, false);
             }
         }
         index.shift(end, end, end);
@@ -350,7 +354,7 @@ impl FileWriter {
             None => postcard::to_stdvec(&(&index, &index.excerpts)),
         };
         let mut encoded = encoded.expect("an index is plain data");
-        let ties = index.slot.as_ref().map(|slot| &slot.ties).filter(|ties| !ties.is_empty());
+        let ties = index.slot.as_ref().map(|slot| &slot.ties).filter(|_| !index.blocks.is_empty());
         if has_keys || ties.is_some() {
             index.blocks.iter().for_each(|block| encoded.number(block.keys_len));
         }

@@ -48,9 +48,12 @@ pub struct Manifest {
     pub may_have_packs: bool,
     /// Of the slot before the floor.
     pub epoch: Epoch,
-    /// Of the slots before the floor. They follow the rest if there are any, where releases that lack them pass them over.
+    /// Of the slots before the floor. These two follow the rest, where releases that lack them pass them over.
     #[serde(skip)]
     pub ties: Ties,
+    /// The slots whose ties are still to be rebuilt. An earlier release may have dropped any.
+    #[serde(skip)]
+    pub untied: Range<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,22 +183,23 @@ impl Record for Manifest {
     const VERSION: u16 = 4;
 
     fn encode(&self) -> Bytes {
-        match self.ties.is_empty() {
-            true => self.encode_as(Self::VERSION),
-            false => framed(Self::MAGIC, Self::VERSION, &(self, &self.ties)),
-        }
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.ties, &self.untied))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
-            [Some(fields), ..] => upgrade::manifest(fields),
-            [_, Some(fields), _] => upgrade::extended(fields, Epoch::default()),
-            [.., fields] => match postcard::take_from_bytes(fields?).ok()? {
-                (manifest, []) => Some(manifest),
-                (manifest, ties) => Some(Manifest { ties: postcard::from_bytes(ties).ok()?, ..manifest }),
-            },
+        let (mut manifest, mut rest): (Manifest, &[u8]) =
+            match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
+                [Some(fields), ..] => (upgrade::manifest(fields)?, &[]),
+                [_, Some(fields), _] => (upgrade::extended(fields, Epoch::default())?, &[]),
+                [.., fields] => postcard::take_from_bytes(fields?).ok()?,
+            };
+        if !rest.is_empty() {
+            (manifest.ties, rest) = postcard::take_from_bytes(rest).ok()?;
         }
+        manifest.untied =
+            if rest.is_empty() { 0..manifest.floor } else { postcard::from_bytes(rest).ok()? };
+        Some(manifest)
     }
 }
 

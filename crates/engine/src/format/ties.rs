@@ -4,6 +4,7 @@
 //! a tie for each epoch that the parents' log was seen in.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -49,4 +50,9 @@ impl FromIterator<Tie> for Ties {
         }
         Ties(youngest.into_values().collect())
     }
+}
+
+/// The least range with these untied `slots` and a later one.
+pub fn extended_to(slots: Range<u64>, slot: u64) -> Range<u64> {
+    (if slots.is_empty() { slot } else { slots.start })..slot + 1
 }

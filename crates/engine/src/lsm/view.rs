@@ -1,6 +1,6 @@
 //! One partition's committed files at one moment, as an immutable value.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use crate::format::manifest::{Manifest, Run, RunFile};
 use crate::format::names::{FileKey, PartitionKey};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
-use crate::format::ties::Tie;
+use crate::format::ties::{Tie, extended_to};
 use crate::lsm::Storage;
 use crate::store::{Fetched, Stored};
 
@@ -149,6 +149,15 @@ impl View {
     pub fn ties_before(&self, end: u64) -> impl Iterator<Item = Tie> {
         let slots = self.tail.iter().take_while(move |slot| slot.header.number < end);
         slots.flat_map(|slot| slot.header.ties.iter()).chain(self.manifest.ties.iter())
+    }
+
+    /// A range with all the slots before `end` whose ties are not known.
+    pub fn untied_before(&self, end: u64) -> Range<u64> {
+        let (mut slots, in_log) = (self.manifest.untied.clone(), self.tail.iter());
+        for slot in in_log.filter(|slot| slot.header.number < end && slot.index.lacks_ties) {
+            slots = extended_to(slots, slot.header.number);
+        }
+        slots.start..slots.end.min(end)
     }
 
     pub fn tallies(&self) -> impl Iterator<Item = &Tally> {

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, Index, SlotKind};
+use crate::format::names::PartitionKey;
 use crate::format::soundness::if_sound;
 use crate::jobs::collect::is_fence;
 use crate::lsm::Partition;
@@ -27,34 +28,38 @@ pub async fn problems(partition: &Arc<Partition>) -> Result<Vec<String>> {
         _ => Result::<Option<Outcome<Epoch>>>::Ok(None),
     };
     let mut fences = stream::iter(storage.store.list(&key.log()).await?).map(read).buffered(READS_IN_FLIGHT);
-    let (mut stored, mut damaged) = (FxHashMap::default(), Vec::new());
+    let (mut stored, mut damaged) = (Vec::new(), Vec::new());
     while let Some(fence) = fences.try_next().await? {
         match fence {
-            Some(Ok(epoch)) => drop(stored.insert(epoch.id, epoch)),
+            Some(Ok(epoch)) => stored.push(epoch),
             Some(Err(damage @ Fault::Damaged(_))) => damaged.push(damage.to_string()),
             Some(Err(Fault::Other(error))) => return Err(error),
             Some(Err(Fault::Missing(_))) | None => {}
         }
     }
-    if !damaged.is_empty() || last == Epoch::default() {
-        return Ok(damaged);
+    Ok(if damaged.is_empty() { Vec::from_iter(newest_lost(key, last, stored)) } else { damaged })
+}
+
+/// Names the newest epoch before the `last`, or that itself, whose fence is not among the `stored` ones.
+pub fn newest_lost(key: PartitionKey, last: Epoch, stored: Vec<Epoch>) -> Option<String> {
+    let mut stored: FxHashMap<_, _> = stored.into_iter().map(|epoch| (epoch.id, epoch)).collect();
+    if last != Epoch::default() && stored.remove(&last.id).is_none() {
+        return Some(Fault::Missing(key.slot(last.start).path().into()).to_string());
     }
-    let Some(mut epoch) = stored.remove(&last.id) else {
-        return Ok(vec![Fault::Missing(key.slot(last.start).path().into()).to_string()]);
-    };
+    let mut epoch = last;
     while epoch.follows != Epoch::default().id {
         let Some(earlier) = stored.remove(&epoch.follows) else {
-            return Ok(vec![format!(
+            return Some(format!(
                 "the fence before {} is missing; put it back",
                 key.slot(epoch.start).path()
-            )]);
+            ));
         };
         epoch = earlier;
     }
-    Ok(Vec::new())
+    None
 }
 
-fn epoch_of(slot: Bytes) -> Option<Epoch> {
+pub fn epoch_of(slot: Bytes) -> Option<Epoch> {
     Some(Index::decode(&if_sound(slot)?)?.slot?.epoch)
 }
 

@@ -2,7 +2,7 @@
 //! cluster, and writes nothing unless it is asked to repair.
 
 mod excerpts;
-mod fences;
+pub mod fences;
 mod levels;
 mod links;
 mod records;

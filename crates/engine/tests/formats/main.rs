@@ -4,6 +4,7 @@
 mod answers;
 mod cluster;
 mod model;
+mod ties;
 mod v1;
 mod v2;
 mod v3;

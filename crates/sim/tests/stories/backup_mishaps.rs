@@ -231,6 +231,44 @@ fn a_backup_keeps_a_fence_that_the_tree_has_lost() {
     });
 }
 
+/// Whichever fence it is, and whether the last snapshot is from before it or there is none.
+#[test]
+fn a_backup_fails_without_a_fence_until_that_is_put_back() {
+    for (lost, has_backup) in [(0, false), (1, false), (2, false), (1, true), (2, true)] {
+        stories(0..1, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            if has_backup {
+                back_up(&tree).await.unwrap();
+            }
+            let record = || world.store.bucket.lock().get("backups/main/snapshot").ok();
+            let before = record();
+            for _ in 0..2 {
+                cluster.restart("ingest-0").await;
+                pen.write(5).await;
+            }
+            fall_silent(&cluster).await;
+            let fence = world.stored(Object::Slot).remove(lost);
+            let bytes = world.store.bucket.lock().get(&fence).unwrap().1;
+            world.store.bucket.lock().delete(&fence);
+            *cluster.excuses_corrupt.lock() = true;
+            let error = back_up(&tree).await.unwrap_err();
+            assert!(error.code == Code::Corrupt && error.message.contains("is missing"), "{error}");
+            assert_eq!(record(), before);
+
+            world
+                .store
+                .bucket
+                .lock()
+                .put(&fence.into(), bytes, &Default::default(), world.unix_ms())
+                .unwrap();
+            *cluster.excuses_corrupt.lock() = false;
+            let (backup, acknowledged) = back_up(&tree).await.unwrap();
+            assert_restores(&tree, backup, acknowledged).await;
+        });
+    }
+}
+
 /// A tree with a backup, a token that this covers, and a newer backup that lacks files of the first.
 async fn two_backups(world: &Arc<World>) -> (Arc<Tree>, Follower, Bucket, Bucket) {
     let (tree, mut pens) = three_partitions(world, Duration::ZERO).await;
