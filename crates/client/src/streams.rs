@@ -1,6 +1,7 @@
 //! Opening a stream, appending to it and sealing it. A 200 counts only with a receipt for what was asked.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::Method;
@@ -10,6 +11,9 @@ use rootline_protocol::{Batch, Error, Format, NodeId, Result, decode_batch, enco
 use crate::Client;
 use crate::client::on_tree;
 use crate::transport::{Outcome, Reply, Request};
+
+/// Of one attempt. A longer silence would look like a node that has failed.
+const PARENT_WAIT: Duration = Duration::from_millis(1500);
 
 /// The batch is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +44,12 @@ pub(crate) struct Destination<'a> {
     pub tree: &'a str,
     /// A writer knows it from opening its stream.
     pub incarnation: Option<Incarnation>,
+    pub waits_for_parents: bool,
 }
 
 impl<'a> From<&'a str> for Destination<'a> {
     fn from(tree: &'a str) -> Self {
-        Destination { tree, incarnation: None }
+        Destination { tree, incarnation: None, waits_for_parents: false }
     }
 }
 
@@ -98,7 +103,8 @@ impl Client {
         retries_gaps: bool,
     ) -> Result<Appended> {
         let (format, body) = (batch.format, batch.body.clone());
-        let request = on_tree(Method::POST, to.tree, "/nodes")?;
+        let query = to.waits_for_parents.then(|| query_string::format_parent_wait(PARENT_WAIT));
+        let request = on_tree(Method::POST, to.tree, "/nodes")?.with_query(&query.unwrap_or_default());
         let request = Request {
             format,
             body,

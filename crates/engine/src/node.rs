@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -240,6 +241,13 @@ impl Node {
             owner: routed.owner,
             tree: routed.tree,
         })
+    }
+
+    /// Waits until the batch's parents in other streams are saved, for use before [`Self::append`].
+    #[boxed]
+    pub async fn await_parents(&self, tree: &str, batch: &Batch, wait: Duration) -> Result<()> {
+        let wait = |tree| self.0.ingest.await_parents(tree, batch, wait);
+        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), wait).await
     }
 
     /// Says that an append was refused before it got here, so that those behind it do not wait for it.

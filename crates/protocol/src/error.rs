@@ -21,6 +21,7 @@ pub enum Code {
     Corrupt,
     Overloaded,
     Unavailable,
+    ParentPending,
 }
 
 impl Code {
@@ -30,7 +31,7 @@ impl Code {
             Code::Unauthorized => 401,
             Code::Forbidden => 403,
             Code::UnknownTree | Code::UnknownNode => 404,
-            Code::Conflict | Code::SequenceGap => 409,
+            Code::Conflict | Code::SequenceGap | Code::ParentPending => 409,
             Code::TooLarge => 413,
             Code::UnknownParent => 422,
             Code::Overloaded => 429,
@@ -40,7 +41,7 @@ impl Code {
     }
 
     pub fn is_retryable(self) -> bool {
-        matches!(self, Code::SequenceGap | Code::Overloaded | Code::Unavailable)
+        matches!(self, Code::SequenceGap | Code::ParentPending | Code::Overloaded | Code::Unavailable)
     }
 
     /// An error with this code and no extra fields.
@@ -57,7 +58,7 @@ pub struct Error {
     pub message: String,
     /// With `sequence_gap`: the first id of the stream that is not saved.
     pub next_id: Option<NodeId>,
-    /// With `unknown_parent`: that parent.
+    /// With `unknown_parent` and `parent_pending`: that parent.
     pub parent: Option<NodeId>,
     /// With `overloaded` and `unavailable`.
     pub retry_after_ms: Option<u64>,

@@ -12,6 +12,8 @@ pub const KIND_BYTES: usize = 255;
 /// A tree's description lists the first so many by name. The tree may have any number.
 pub const LISTED_KINDS: usize = 65_536;
 pub const STREAM_BATCHES_IN_FLIGHT: usize = 16;
+/// A longer wait for parents ends then, so that the answer comes before a client gives the request up.
+pub const PARENT_WAIT: std::time::Duration = std::time::Duration::from_secs(20);
 pub const STREAM_IDS: u64 = 4_000_000_000;
 pub const PATH_NODES: u32 = 10_000_000;
 pub const PARTITIONS: u16 = 512;

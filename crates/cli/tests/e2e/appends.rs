@@ -1,6 +1,7 @@
 //! Streams and batches.
 
 use futures::future::join_all;
+use rootline_client::{Client, WriterOptions};
 use serde_json::json;
 
 use crate::support::{World, chain, event, node, on_each_store};
@@ -116,6 +117,47 @@ async fn a_batch_after_a_gap_is_refused_until_the_gap_is_filled() {
         http.append("t", &nodes[10..20]).await.assert_ok();
         http.append("t", &nodes[20..]).await.assert_ok();
         http.assert_path("t", first..first + 30).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_batch_may_wait_for_the_parent_that_another_writer_has_numbered() {
+    on_each_store(async |world| {
+        let http = world.http();
+        let (giver, taker) = (http.open("t").await, http.open("t").await);
+        let (parents, children) = (chain(giver..giver + 3, None), chain(taker..taker + 3, Some(giver + 2)));
+        let waiting = |ms: &str| {
+            let request = http.request("POST", &format!("/v1/trees/t/nodes?wait_for_parents_ms={ms}"));
+            http.send(request.json(&json!({ "nodes": children })))
+        };
+        http.append("t", &children).await.refused(422, "unknown_parent");
+        waiting("-1").await.refused(400, "bad_request");
+        assert_eq!(waiting("10").await.refused(409, "parent_pending")["parent"], (giver + 2).to_string());
+        let (child, parent) = tokio::join!(biased; waiting("20000"), http.append("t", &parents));
+        [child, parent].iter().for_each(|reply| reply.assert_ok());
+        http.assert_path("t", (giver..giver + 3).chain(taker..taker + 3)).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn two_writers_pass_a_state_back_and_forth_without_waiting() {
+    on_each_store(async |world| {
+        let client = Client::new(world.cluster.url()).unwrap();
+        client.create_tree("t", None).await.unwrap();
+        let options = WriterOptions { wait_for_parents: true, ..WriterOptions::default() };
+        let writer = || client.writer_with("t", options);
+        let (writers, mut path) = ([writer().await.unwrap(), writer().await.unwrap()], Vec::new());
+        for step in 0..24 {
+            path.push(writers[step / 2 % 2].append(path.last().copied(), None, &[]).await.unwrap());
+        }
+        for writer in &writers {
+            writer.flush().await.unwrap();
+        }
+        let found = world.http().path("t", path[23], "").await.ok();
+        let ids = found["nodes"].as_array().unwrap().iter().map(|node| node["id"].as_str().unwrap());
+        assert!(ids.eq(path.iter().map(u64::to_string)));
     })
     .await;
 }

@@ -110,7 +110,10 @@ impl Ledger {
         let id = self.next_id;
         let WriterOptions { batch_nodes, batch_bytes, .. } = self.options;
         let fits = |open: &Unsent| open.batch.len() < batch_nodes && open.bytes + bytes <= batch_bytes;
-        if !self.unsent.back().is_some_and(fits) {
+        // The parent may itself wait for a node of the open batch, which then could never be saved.
+        let may_wait = self.options.wait_for_parents
+            && parent.is_some_and(|parent| !(self.first_id..id).contains(&parent));
+        if may_wait || !self.unsent.back().is_some_and(fits) {
             let batch = Batch { first_id: id, ..Batch::default() };
             self.unsent.push_back(Unsent { batch, bytes: 0, opened: Instant::now() });
         }

@@ -29,6 +29,9 @@ pub struct WriterOptions {
     pub in_flight: usize,
     /// `append` waits while the nodes that are not yet durable take this much.
     pub buffer_bytes: usize,
+    /// Allows parents that other writers have not had saved yet. Each node with a parent in another stream then begins
+    /// a batch, so it suits writers that take few states over, and want them soon.
+    pub wait_for_parents: bool,
 }
 
 impl Default for WriterOptions {
@@ -39,6 +42,7 @@ impl Default for WriterOptions {
             linger: Duration::from_millis(50),
             in_flight: 8,
             buffer_bytes: 32 << 20,
+            wait_for_parents: false,
         }
     }
 }
@@ -57,6 +61,7 @@ struct Shared {
     client: Client,
     tree: String,
     incarnation: Incarnation,
+    waits_for_parents: bool,
     ledger: Mutex<Ledger>,
     /// Wakes the sender.
     news: Notify,
@@ -66,7 +71,11 @@ struct Shared {
 
 impl Shared {
     fn destination(&self) -> Destination<'_> {
-        Destination { tree: &self.tree, incarnation: Some(self.incarnation) }
+        Destination {
+            tree: &self.tree,
+            incarnation: Some(self.incarnation),
+            waits_for_parents: self.waits_for_parents,
+        }
     }
 
     /// Waits until the ids before `end` are durable, or the writer has failed.
@@ -103,7 +112,15 @@ impl Client {
         let first_id = ids.start;
         let ledger = Mutex::new(Ledger::new(first_id, options));
         let (news, progress) = (Notify::new(), Notify::new());
-        let shared = Arc::new(Shared { client, tree, incarnation, ledger, news, progress });
+        let shared = Arc::new(Shared {
+            client,
+            tree,
+            incarnation,
+            waits_for_parents: options.wait_for_parents,
+            ledger,
+            news,
+            progress,
+        });
         let most_in_flight = options.in_flight.clamp(1, limits::STREAM_BATCHES_IN_FLIGHT);
         tokio::spawn(Sender { shared: shared.clone(), most_in_flight }.run());
         Ok(Writer { shared, first_id })

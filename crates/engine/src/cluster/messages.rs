@@ -109,6 +109,11 @@ pub enum Command {
     AwaitTurn {
         first_id: NodeId,
     },
+    /// Changes nothing. It waits for these nodes of one partition to be saved.
+    AwaitSaved {
+        ids: Vec<NodeId>,
+        wait: Duration,
+    },
 }
 
 /// There is work in this partition, or (`None`) for the tree as a whole.

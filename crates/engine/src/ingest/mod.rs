@@ -8,6 +8,7 @@ mod build;
 mod end;
 mod footing;
 mod growth;
+mod hand_over;
 mod log;
 mod named;
 mod numbering;
@@ -129,6 +130,10 @@ impl Ingest {
                     let owner = self.owner(tree, partition).await?;
                     owner.prove(owner.await_turn(first_id).boxed().await).await
                 }
+                Command::AwaitSaved { ids, wait } => {
+                    let owner = self.owner(tree, partition).await?;
+                    owner.prove(owner.await_saved(ids, wait).boxed().await).await
+                }
             }
         };
         in_time(run).await
@@ -214,6 +219,7 @@ fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {
         }
         Command::Append(ref batch) => batch.first_id,
         Command::Seal { first_id } | Command::AwaitTurn { first_id } => first_id,
+        Command::AwaitSaved { ref ids, .. } => ids.first().copied().unwrap_or_default(),
     };
     tree.known_partition_of(first_id).ok_or_else(|| owner::unopened(first_id))
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, try_join, try_join3};
+use futures::future::{BoxFuture, join, try_join, try_join_all, try_join3};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
@@ -155,6 +155,18 @@ impl Owner {
     /// Succeeds once the stream has all the ids before this one, at least queued.
     pub async fn await_turn(&self, first_id: NodeId) -> Result<NodeId> {
         self.wait_for_turn(&self.stream(first_id), first_id, |_| Ok(())).await.map(|_| first_id)
+    }
+
+    /// Waits for nodes of this partition that a child in another stream has named. Returns how many they are.
+    pub async fn await_saved(&self, ids: Vec<NodeId>, wait: Duration) -> Result<u64> {
+        let (deadline, storage) = (Instant::now() + wait, &self.tree.storage);
+        let saved = async |id| self.stream(id).until_saved(&self.numbering, id, deadline).await;
+        let unsaved = ids.iter().copied().filter(|&id| storage.cached_parent(self.tree.id, id).is_none());
+        try_join_all(unsaved.map(saved).collect_vec()).await?;
+        // A stream counts what a failed log has queued as if it were saved.
+        self.is_working()
+            .then_some(ids.len() as u64)
+            .ok_or_else(|| Error::unavailable("the parent's commit has failed"))
     }
 
     /// Takes the outcome of a slow attempt at the same `change`, or else makes this `attempt`.

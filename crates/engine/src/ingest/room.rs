@@ -18,14 +18,19 @@ const BYTES_PER_EARLY_BATCH: u64 = 160 << 10;
 /// probably behind a refused one.
 pub const REORDERING: Duration = Duration::from_millis(250);
 
-/// The budget is this many times the memory for late batches.
+/// The budget is this many times the memory for late batches, and that for hand-overs.
 const BUDGET_PER_LATE: u64 = 8;
+
+/// What a request holds besides its batch: a connection's buffers, and its calls to the parents' owners.
+const WAITING_REQUEST_BYTES: u64 = 16 << 10;
 
 pub struct Room {
     budget: Budget,
     /// What an owner's batches wait for once it is too late to refuse them. Forwarded ones never hold it, or two
     /// nodes could wait for each other.
     late: Budget,
+    /// For batches that wait for their parents, which they must not keep out.
+    hand_overs: Budget,
     /// A refused batch strands those sent behind it. Were all to wait, they would fill the node, and keep out
     /// the retries that they wait for.
     early: Semaphore,
@@ -37,6 +42,7 @@ impl Room {
         let early = (budget.bytes().saturating_sub(24 << 20) / BYTES_PER_EARLY_BATCH) as usize;
         Room {
             late: Budget::new(budget.bytes() / BUDGET_PER_LATE),
+            hand_overs: Budget::new(budget.bytes() / BUDGET_PER_LATE),
             budget,
             early: Semaphore::new(early.max(rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT)),
             last_refusal: Mutex::default(),
@@ -68,6 +74,10 @@ impl Room {
             None if may_be_refused(since) => Err(too_many_appends()),
             None => Ok(budget.reserve(2 * memory_bytes(batch)).await),
         }
+    }
+
+    pub fn try_reserve_for_hand_over(&self, batch: &Batch) -> Option<Reservation> {
+        self.hand_overs.try_reserve(memory_bytes(batch) + WAITING_REQUEST_BYTES)
     }
 
     pub fn note_refusal(&self) {

@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use rootline_protocol::{NodeId, Result};
+use futures::future::OptionFuture;
+use rootline_protocol::{Code, Error, NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
 use super::log::Commit;
 use super::numbering::Numbering;
+use super::parents::block_of;
 use super::room::REORDERING;
 use crate::base::Trace;
 use crate::base::id;
@@ -55,6 +57,15 @@ impl Progress {
             None => numbering.first_id(id).await?.map(|first_id| (first_id, false)),
         };
         Ok(found.map(|(next_id, sealed)| Progress { next_id, sealed, pending: Vec::new() }))
+    }
+
+    /// For a node that is queued or saved. `None` if it is known to be saved.
+    fn commit_of(&self, id: NodeId) -> Option<Commit> {
+        let holds = |blocks: Arc<[PackedBlock]>| block_of(&blocks, id).is_some();
+        self.pending
+            .iter()
+            .find(|(_, blocks)| blocks.upgrade().is_some_and(holds))
+            .map(|(commit, _)| commit.clone())
     }
 
     /// In order.
@@ -114,6 +125,30 @@ impl Stream {
             if timeout_at(again, advanced).await.is_err() && again == deadline {
                 return Ok(Waited::Gap { next_id });
             }
+        }
+    }
+
+    /// Waits until the stream is saved past `id`. The `deadline` is for that node to arrive.
+    pub async fn until_saved(&self, numbering: &Numbering, id: NodeId, deadline: Instant) -> Result<()> {
+        let refusal =
+            |code: Code, why| Error { parent: Some(id), ..code.error(format!("parent {id} {why}")) };
+        loop {
+            let turn = self.turn(numbering, id).await?.filter(|turn| id < turn.next_id || !turn.sealed);
+            let turn = turn.ok_or_else(|| {
+                refusal(Code::UnknownParent, "is not in the tree, and its stream is not open")
+            })?;
+            if id < turn.next_id {
+                let commit = turn.commit_of(id);
+                drop(turn);
+                return OptionFuture::from(commit.map(async |commit| commit.wait().await))
+                    .await
+                    .unwrap_or(Ok(()));
+            }
+            let advanced = pin!(self.advanced.notified());
+            drop(turn);
+            timeout_at(deadline, advanced)
+                .await
+                .map_err(|_| refusal(Code::ParentPending, "is not saved yet"))?;
         }
     }
 

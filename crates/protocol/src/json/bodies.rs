@@ -101,7 +101,7 @@ pub struct ErrorDetail {
     /// With `sequence_gap`: the first id of the stream that is not saved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_id: Option<Id>,
-    /// With `unknown_parent`: that parent.
+    /// With `unknown_parent` and `parent_pending`: that parent.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parent: Option<Id>,
     /// With `overloaded` and `unavailable`: how long to wait.

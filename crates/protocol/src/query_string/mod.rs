@@ -9,6 +9,7 @@ mod union;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
@@ -45,6 +46,16 @@ pub fn parse_stream_name(query: &str) -> Result<Option<String>> {
 
 pub fn format_stream_name(name: &str) -> String {
     pair("name", name)
+}
+
+/// `wait_for_parents_ms=N`, which is optional.
+pub fn parse_parent_wait(query: &str) -> Result<Option<Duration>> {
+    let [wait] = parameters(query, ["wait_for_parents_ms"])?;
+    wait.read(|ms| Ok(Duration::from_millis(number(ms)?.into())))
+}
+
+pub fn format_parent_wait(wait: Duration) -> String {
+    format!("wait_for_parents_ms={}", wait.as_millis())
 }
 
 /// `ids=a,b`

@@ -47,7 +47,11 @@ pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
 ///
 /// 200 means durable. Sending saved nodes again is harmless.
 #[utoipa::path(
-    post, path = "/v1/trees/{tree}/nodes", tag = "appending", params(TreeName),
+    post, path = "/v1/trees/{tree}/nodes", tag = "appending",
+    params(
+        TreeName,
+        ("wait_for_parents_ms" = Option<u32>, Query, description = "How long the batch waits for parents that other writers have not had saved yet")
+    ),
     request_body(content(
         (AppendBody = "application/json"),
         (ArrowStream = "application/vnd.apache.arrow.stream")
@@ -62,7 +66,7 @@ pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
 )]
 pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Append)?, call.tree()?);
-    query_string::parse_nothing(call.query())?;
+    let wait = query_string::parse_parent_wait(call.query())?;
     if call
         .headers
         .get_all(CONTENT_ENCODING)
@@ -80,6 +84,9 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
         .await
         .inspect_err(|error| node.note_refusal(error))?;
     let ids = batch.first_id..batch.end_id();
+    if let Some(wait) = wait {
+        call.command(node.await_parents(tree, &batch, wait)).await?;
+    }
     let saved = call.command(node.append(tree, batch)).await?;
     Ok(([(headers::ROUTE, saved.owner), receipt(tree, saved.tree, ids)], Json(Done {})))
 }

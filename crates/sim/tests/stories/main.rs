@@ -16,6 +16,7 @@ mod damage;
 mod damaged_drops;
 mod fencing;
 mod freshness;
+mod hand_overs;
 mod hang_ups;
 mod histories;
 mod holes;

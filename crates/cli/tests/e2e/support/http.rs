@@ -113,7 +113,10 @@ impl Reply {
         assert_eq!(self.status, status, "{:.500}", self.text());
         let error = serde_json::from_slice::<Value>(&self.body).unwrap()["error"].take();
         assert_eq!(error["code"], code, "{error}");
-        assert_eq!(error["retryable"], ["sequence_gap", "overloaded", "unavailable"].contains(&code));
+        assert_eq!(
+            error["retryable"],
+            ["sequence_gap", "parent_pending", "overloaded", "unavailable"].contains(&code)
+        );
         assert!(!error["message"].as_str().unwrap().is_empty());
         error
     }
