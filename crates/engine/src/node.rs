@@ -271,9 +271,24 @@ impl Node {
         query: PathQuery,
         format: Format,
     ) -> Result<PathReply> {
-        let trace = Trace::default();
-        self.query(tree, Freshness::Refusals, &trace, |tree| {
-            path::path(&self.0.queries, tree, leaf, &query, format, &trace)
+        self.rest_of_path(tree, leaf, &[], query, format).await
+    }
+
+    /// For a caller that holds the paths to `held`. It starts at the deepest node that is on one of those.
+    #[boxed]
+    pub async fn rest_of_path(
+        &self,
+        tree: &str,
+        leaf: NodeId,
+        held: &[NodeId],
+        query: PathQuery,
+        format: Format,
+    ) -> Result<PathReply> {
+        let (queries, trace) = (&self.0.queries, Trace::default());
+        self.query(tree, Freshness::Refusals, &trace, |tree| async {
+            let shared = ancestor::deepest_held(queries, &tree, leaf, held, &trace).await?;
+            let from_depth = query.from_depth.max(shared.min(query.to_depth.or(shared)));
+            path::path(queries, tree, leaf, &PathQuery { from_depth, ..query.clone() }, format, &trace).await
         })
         .await
     }

@@ -7,7 +7,7 @@ use http::{HeaderMap, HeaderName, HeaderValue};
 
 use crate::error::bad_request;
 use crate::identity::Receipt;
-use crate::{Code, Error, Format, PathSummary, Result, StoreCost};
+use crate::{Code, Error, Format, NodeId, PathSummary, Result, StoreCost, limits, rules};
 
 pub const NODES: HeaderName = HeaderName::from_static("rootline-nodes");
 pub const ROWS: HeaderName = HeaderName::from_static("rootline-rows");
@@ -23,6 +23,15 @@ pub const RECEIPT: HeaderName = HeaderName::from_static("rootline-receipt");
 pub const CALLER: HeaderName = HeaderName::from_static("rootline-caller");
 /// On a request: a random number that a question shares with its copies.
 pub const QUESTION: HeaderName = HeaderName::from_static("rootline-question");
+/// On a request for a path: the leaves whose paths the caller holds already.
+pub const HELD: HeaderName = HeaderName::from_static("rootline-held");
+
+/// The ids in [`HELD`].
+pub fn held_leaves(headers: &HeaderMap) -> Result<Vec<NodeId>> {
+    let ids = || headers.get_all(HELD).iter().flat_map(|value| value.as_bytes().split(|&byte| byte == b','));
+    rules::at_most(ids().count(), limits::HELD_PATHS, "Rootline-Held", "ids")?;
+    ids().map(|id| rules::parse_id("Rootline-Held", String::from_utf8_lossy(id).trim())).collect()
+}
 
 impl PathSummary {
     /// # Panics

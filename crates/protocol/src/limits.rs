@@ -19,6 +19,7 @@ pub const PATH_NODES: u32 = 10_000_000;
 pub const PARTITIONS: u16 = 512;
 pub const SEARCH_PAGE_NODES: usize = 10_000;
 pub const COMMON_ANCESTOR_IDS: usize = 1000;
+pub const HELD_PATHS: usize = 8;
 pub const REGEX_BYTES: usize = 4096;
 /// Of a regular expression once it is compiled.
 pub const COMPILED_REGEX_BYTES: usize = 1 << 20;

@@ -8,8 +8,8 @@ from urllib.parse import urlsplit
 
 from rootline import tokens
 from rootline.batch import exact_text
-from rootline.decoding import Decoder
 from rootline.errors import BadRequest, RetryableError, UnknownTree
+from rootline.held import HeldPaths
 from rootline.reports import MemberStatus, from_json
 from rootline.transport import Reply, Request, Transport
 from rootline.tree import Tree
@@ -27,7 +27,7 @@ class Client:
         ca_file: PEM certificates to trust instead of the system's. Default: `ROOTLINE_CA_FILE`.
         caller: The name under which the server shares out its capacity.
         retry_for: Seconds for which a call is retried before its retryable error is raised.
-        cache_bytes: Memory for the decoded parts that paths share; 0 for none. Every query is still sent.
+        cache_bytes: Memory for recent paths, so that only the rest of a related one is fetched; 0 for none.
     """
 
     def __init__(
@@ -42,7 +42,7 @@ class Client:
     ) -> None:
         if cache_bytes < 0:
             raise BadRequest(f"cache_bytes is {cache_bytes}; use 0 for no cache")
-        self._decoder = Decoder(cache_bytes)
+        self._held = HeldPaths(cache_bytes)
         urls = _parse_urls((os.environ.get("ROOTLINE_URL") or DEFAULT_URL) if url is None else url)
         headers = {}
         if token := tokens.from_environment() if token is None else token.strip():
@@ -56,7 +56,7 @@ class Client:
 
     def tree(self, name: str) -> Tree:
         """A handle to a tree that exists already."""
-        return Tree(self._transport, self._decoder, name)
+        return Tree(self._transport, self._held, name)
 
     def create_tree(self, name: str, *, partitions: int | None = None) -> Tree:
         """Creates the tree unless it exists. `partitions` also grows a live tree."""

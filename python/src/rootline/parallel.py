@@ -44,6 +44,35 @@ def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) ->
         yield result
 
 
+def map_on_threads(call: Callable[[T], R], arguments: Iterable[T], threads: int) -> list[R]:
+    """This thread makes the arguments while others work on them, and then joins in. One starts no thread."""
+    waiting: host.queue.SimpleQueue[tuple[int, T] | None] = host.queue.SimpleQueue()
+    results, errors, helpers = dict[int, R](), list[Exception](), list[host.Thread]()
+
+    def work() -> None:
+        for number, argument in iter(waiting.get, None):
+            try:
+                results[number] = call(argument)
+            except Exception as error:
+                errors.append(error)
+
+    try:
+        for number, argument in enumerate(arguments):
+            waiting.put((number, argument))
+            if 0 < number < threads and not sys.is_finalizing():
+                helpers.append(host.Thread(work, READER_THREAD))
+                helpers[-1].start()
+    finally:
+        for _ in range(threads):
+            waiting.put(None)
+    work()
+    for helper in helpers:
+        helper.join()
+    if errors:
+        raise errors[0]
+    return [results[number] for number in range(len(results))]
+
+
 @atexit.register
 def _let_readers_finish() -> None:
     """Python aborts if it has to end a thread that is inside Arrow's code."""

@@ -1,17 +1,19 @@
 """A path query, and the check that its reply is whole."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Literal, get_args
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rootline import compact, tables
-from rootline.decoding import Decoder
+from rootline import tables
+from rootline.decoding import decode
 from rootline.errors import IncompleteReply, UnexpectedReply
 from rootline.filters import Parameters, exact_number
+from rootline.held import Held, HeldPaths
 from rootline.reports import PathSummary
-from rootline.transport import ARROW, Reply, Request
+from rootline.transport import ARROW, Reply, Request, Transport
 
 #: Which nodes of a reply carry their key.
 Keys = Literal["all", "matching", "none"]
@@ -41,15 +43,28 @@ class PathQuery:
     last: int | None
     keys: Keys = "all"
 
-    def request(self, tree_path: str) -> Request:
+    def fetch(self, transport: Transport, tree_path: str, held: HeldPaths) -> pa.Table:
         narrowed = narrowing(self.matching_only, self.from_depth, self.to_depth, self.last, self.keys)
         query = {**self.filter, **narrowed}
-        # The compact format saves only where most nodes of the reply have nothing to say.
-        has_bare_nodes = any(value is not None for value in self.filter.values()) and not self.matching_only
-        headers = {"Accept": f"{compact.MEDIA_TYPE}, {ARROW}" if has_bare_nodes else ARROW}
-        return Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, headers)
+        request = Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, {"Accept": ARROW})
+        if self.matching_only or any(
+            each is not None for each in (self.from_depth, self.to_depth, self.last)
+        ):
+            rest, summary, _ = transport.call(request, lambda reply: self._read(reply, []))
+            return tables.with_summary(rest, summary)
 
-    def read(self, reply: Reply, decoder: Decoder) -> pa.Table:
+        sort = replace(request, path=tree_path).target()
+        with held.offer(sort) as offered:
+            if offered:
+                leaves = ",".join(str(path.leaf) for path in offered)
+                request = replace(request, headers={**request.headers, "Rootline-Held": leaves})
+            rest, summary, base = transport.call(request, lambda reply: self._read(reply, offered))
+            nodes = pa.concat_tables([base.nodes[: summary.nodes - len(rest)], rest]) if base else rest
+            held.keep(sort, self.leaf, nodes, rest, base)
+        return tables.with_summary(nodes, summary)
+
+    def _read(self, reply: Reply, offered: Sequence[Held]) -> tuple[pa.Table, PathSummary, Held | None]:
+        """Also gives the held path that the reply continues, if it does not start where it was asked to."""
         try:
             rows, nodes, *cost = (
                 int(reply.headers[f"Rootline-{name}"])
@@ -60,15 +75,16 @@ class PathQuery:
             summary = PathSummary(nodes, snapshot, reads, bytes_read, rounds, is_partial)
         except (KeyError, ValueError) as cause:
             raise UnexpectedReply(f"{reply.url} sent a path without Rootline's headers ({cause})") from None
-        body = reply.body()
         try:
-            is_compact = reply.headers.get("Content-Type") == compact.MEDIA_TYPE
-            table = decoder.decode(iter([body]), is_compact=is_compact)
-        except (pa.ArrowException, OSError, KeyError) as cause:
-            raise IncompleteReply(f"the path from {reply.url} cannot be decoded: {cause}") from cause
-        if flaw := self._flaw(table, rows, nodes):
+            table = decode(reply.read_into)
+        except IncompleteReply as error:
+            raise IncompleteReply(f"the path from {reply.url} {error}") from error.__cause__
+        start = nodes - rows
+        bases = (path for path in offered if start > 0 and path.nodes.slice(start, 1) == table[:1])
+        base = next(bases, None) if rows else None
+        if flaw := (replace(self, from_depth=start) if base else self)._flaw(table, rows, nodes):
             raise IncompleteReply(f"the path from {reply.url} {flaw}")
-        return tables.with_summary(table, summary)
+        return table, summary, base
 
     def _flaw(self, table: pa.Table, rows: int, nodes: int) -> str | None:
         from_depth, to_depth, last = map(exact_number, (self.from_depth, self.to_depth, self.last))

@@ -71,6 +71,13 @@ class Reply:
     def body(self) -> bytes:
         return self.response.read()
 
+    def read_into(self, view: memoryview) -> int:
+        """Fewer bytes only at the end of a whole reply."""
+        count = self.response.readinto(view)
+        if count < len(view) and self.response.length:
+            raise http.IncompleteRead(b"", self.response.length)
+        return count
+
     def json(self) -> Any:
         body = self.body()
         try:

@@ -13,13 +13,13 @@ import pyarrow as pa
 
 from rootline import forest, limits, streams, tables, triage
 from rootline.batch import check_id, exact_text
-from rootline.decoding import Decoder
 from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
 from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of_selection
+from rootline.held import HeldPaths
 from rootline.keys import NodeName, plain, resolve
 from rootline.outbox import Outbox
 from rootline.pages import Follower, Pages
-from rootline.parallel import as_finished
+from rootline.parallel import map_on_threads
 from rootline.path import Keys, PathQuery, narrowing
 from rootline.reports import (
     CommonAncestor,
@@ -51,13 +51,13 @@ class Tree:
     Safe to share between threads and to pickle. Wherever a node is asked for, text is taken as its key.
     """
 
-    def __init__(self, transport: Transport, decoder: Decoder, name: str) -> None:
+    def __init__(self, transport: Transport, held: HeldPaths, name: str) -> None:
         if not re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,62}(--rootline-copies)?", name):
             rule = "1 to 63 of a-z, 0-9, _ and -, starting with a letter or a digit"
             raise BadRequest(f"{name!r} is not a tree's name: use {rule}")
         self.name = exact_text(name)
         self._transport = transport
-        self._decoder = decoder
+        self._held = held
         self._path = f"/v1/trees/{self.name}"
 
     def __repr__(self) -> str:
@@ -340,8 +340,7 @@ class Tree:
         ancestor = self.common_ancestor(leaves)
         start = 0 if ancestor is None else ancestor.depth + 1
         queries = [PathQuery(leaf, events, matching_only, start, None, None, keys) for leaf in leaves]
-        fetched = dict(as_finished(lambda side: (side, self._fetch(queries[side])), (0, 1), at_once=2))
-        sides = fetched[0], fetched[1]
+        sides = map_on_threads(self._fetch, queries, threads=2)
         self._warn(self._unknown_among(names, pa.concat_tables(sides)))
         return Diff(ancestor, *sides)
 
@@ -379,7 +378,7 @@ class Tree:
         )
 
     def _fetch(self, query: PathQuery) -> pa.Table:
-        return self._transport.call(query.request(self._path), lambda reply: query.read(reply, self._decoder))
+        return query.fetch(self._transport, self._path, self._held)
 
     def _unknown_among(self, kinds: list[str] | None, nodes: pa.Table) -> dict[str, list[str]]:
         absent = tables.kinds_not_in(nodes, kinds) if kinds else None

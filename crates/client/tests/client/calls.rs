@@ -85,6 +85,8 @@ async fn bad_settings_and_names_are_refused_before_anything_is_sent() {
         assert_eq!(Client::new(urls).err().map(|error| error.code), Some(Code::BadRequest), "{urls}");
     }
     let node = Mock::agreeable().await;
+    let options = Options { token: Some("secret\0".to_owned()), ..Options::default() };
+    assert!(!Client::with_options(&node.url, options).err().unwrap().to_string().contains("secret"));
     assert!(node.client().with_caller("a\r\nb: c").is_err());
     assert_eq!(node.client().drop_tree("a/../b").await.unwrap_err().code, Code::BadRequest);
     assert_eq!(node.client().find_key("t", &"k".repeat(70_000)).await.unwrap_err().code, Code::TooLarge);

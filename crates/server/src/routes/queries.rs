@@ -11,7 +11,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use rootline_engine::PathReply;
 use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds, unpack, unpacked_len};
-use rootline_protocol::{Format, PathQuery, Result, StoreCost, query_string};
+use rootline_protocol::{Format, PathQuery, Result, StoreCost, headers, query_string};
 
 use super::call::Call;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
@@ -28,7 +28,10 @@ pub(super) const ID_BYTES: usize = 32;
 /// What was asked for comes whole or not at all: a reply that fails after its 200 ends as a broken transfer.
 #[utoipa::path(
     get, path = "/v1/trees/{tree}/nodes/{id}/path", tag = "reading",
-    params(TreeName, ("id" = Id, Path), EventFilter, Narrowing),
+    params(
+        TreeName, ("id" = Id, Path), EventFilter, Narrowing,
+        ("Rootline-Held" = Option<String>, Header, description = "Leaves whose paths you hold, separated by commas")
+    ),
     responses((
         status = 200,
         content((PathBody = "application/json"), (ArrowStream = "application/vnd.apache.arrow.stream")),
@@ -44,8 +47,9 @@ pub(super) const ID_BYTES: usize = 32;
 )]
 pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let format = call.streamed_format()?;
-    let (reply, permit) = call.ask(PathQuery::parse, |query| node.path(tree, leaf, query, format)).await?;
+    let (format, held) = (call.streamed_format()?, headers::held_leaves(&call.headers)?);
+    let answer = |query| node.rest_of_path(tree, leaf, &held, query, format);
+    let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
     Ok(stream(reply, format, permit))
 }
 
@@ -56,7 +60,7 @@ fn stream(reply: PathReply, format: Format, permit: Permit) -> impl IntoResponse
         let _held = &permit;
         Frame::data(chunk)
     });
-    let headers = [(CONTENT_TYPE, format.media_type()), (VARY, "accept")];
+    let headers = [(CONTENT_TYPE, format.media_type()), (VARY, "accept, rootline-held")];
     let announced = reply.later_cost.is_some().then_some([(TRAILER, StoreCost::TRAILER)]);
     // They are sent only to a client that asks for them with `TE: trailers`.
     let trailers = iter(reply.later_cost).map(|cost| Ok(Frame::trailers(cost().to_headers())));

@@ -41,6 +41,35 @@ async fn a_path_larger_than_the_node_comes_whole_and_ends_with_its_cost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_path_starts_at_the_deepest_node_that_the_caller_holds() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let first = rig.open_stream().await;
+    // Ten nodes in a line, a branch from depth 3, and another root.
+    let mut batch = chain(first, 12, b"");
+    batch.parents[10..].copy_from_slice(&[Some(first + 3), None]);
+    json(rig.append(Format::Arrow, &batch)).await;
+    let ask = |held: &str, query: &str| rig.get(&(path_to(first + 9) + query)).header("Rootline-Held", held);
+
+    let cases: [(&[u64], _, _); 7] = [
+        (&[10], "", 3..10),
+        (&[10, 7, 11], "", 7..10),
+        (&[9], "", 9..10),
+        (&[11, 500], "", 0..10),
+        (&[10], "?from_depth=5", 5..10),
+        (&[7], "?to_depth=4", 4..5),
+        (&[10], "?last=2", 8..10),
+    ];
+    for (held, query, depths) in cases {
+        let held = held.iter().map(|offset| (first + offset).to_string()).collect::<Vec<_>>().join(", ");
+        let reply = json(ask(&held, query)).await;
+        let ids = reply["nodes"].as_array().unwrap().iter().map(|node| id(&node["id"]) - first);
+        assert!(ids.eq(depths), "{held} {query}: {reply}");
+    }
+    assert!(refused(ask("seven", ""), 400, "bad_request").await.contains("Rootline-Held"));
+    refused(ask("1,2,3,4,5,6,7,8,9", ""), 413, "too_large").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_tree_lives_its_whole_life_through_a_query_node() {
     let store = store();
     let ingest = Rig::start(config(Role::Ingest), &store).await;

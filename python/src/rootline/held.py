@@ -1,0 +1,79 @@
+"""The paths that a client holds, so that it fetches only the rest of the next one.
+
+A node never changes, and neither does its parent. So two paths that have one node in common are the same from
+the root down to it. The server finds the deepest such node and starts its reply there, and the client checks
+that it holds that very node.
+"""
+
+from collections.abc import Hashable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Self
+
+import pyarrow as pa
+
+from rootline.bell import Bell
+from rootline.host import time
+
+#: The server looks for a common ancestor with each path that is offered.
+OFFERED_PATHS = 4
+#: Less than this is fetched as quickly as it is looked up.
+WORTH_HOLDING_BYTES = 256 << 10
+#: How long the first path of a sort may hold up others, which probably share most of it.
+FIRST_WAIT_S = 2.0
+REMEMBERED_SORTS = 1024
+
+
+@dataclass(frozen=True, eq=False)
+class Held:
+    #: The tree and the filter. Only paths of one sort can stand in for one another.
+    sort: Hashable
+    leaf: int
+    nodes: pa.Table
+    size: int
+
+
+class HeldPaths:
+    """Takes no lock, which a fork could inherit. A race between threads only forgets a path."""
+
+    def __init__(self, most_bytes: int) -> None:
+        self._most_bytes = most_bytes
+        #: The most recently used first.
+        self._paths: list[Held] = []
+        #: For each sort, until when others wait for its first path.
+        self._first_until: dict[Hashable, float] = {}
+        self._bell = Bell()
+
+    def __reduce__(self) -> tuple[type[Self], tuple[int]]:
+        return type(self), (self._most_bytes,)
+
+    @contextmanager
+    def offer(self, sort: Hashable) -> Iterator[list[Held]]:
+        """In a burst, one thread fetches the trunk and the others only their own ends."""
+        if len(self._first_until) > REMEMBERED_SORTS:
+            self._first_until.clear()
+        mine = time.monotonic() + FIRST_WAIT_S
+        until = self._first_until.setdefault(sort, mine)
+        try:
+            if until is not mine and until and self._most_bytes:
+                self._bell.wait_for(lambda: not self._first_until.get(sort), until - time.monotonic())
+            yield [path for path in self._paths if path.sort == sort][:OFFERED_PATHS]
+        finally:
+            if until is mine:
+                self._first_until[sort] = 0
+                self._bell.ring()
+
+    def keep(self, sort: Hashable, leaf: int, nodes: pa.Table, rest: pa.Table, base: Held | None) -> None:
+        """`nodes` is the start of `base` and then `rest`."""
+        used = [base] if base else []
+        others = [path for path in self._paths if path is not base]
+        if rest.get_total_buffer_size() >= WORTH_HOLDING_BYTES:
+            if base and base.nodes[len(nodes) - len(rest) :].nbytes < WORTH_HOLDING_BYTES:
+                used = []
+            used.insert(0, Held(sort, leaf, nodes, nodes.get_total_buffer_size()))
+        room, kept = self._most_bytes, []
+        for path in used + others:
+            if path.size <= room:
+                room -= path.size
+                kept.append(path)
+        self._paths = kept
