@@ -1,5 +1,6 @@
 import os
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -81,3 +82,29 @@ def test_the_tutorials_queries_take_bodies_that_are_not_text(
 
 def test_the_manual_runs_from_top_to_bottom(cluster: Cluster) -> None:
     assert "disk full" in run(cluster, "-c", "\n".join(blocks("python.md", "python")))
+
+
+def test_the_guide_for_simulators_runs_in_python(cluster: Cluster, client: rootline.Client) -> None:
+    fuzz = """
+import os, signal
+test_one_input(b"text")
+try:
+    test_one_input(b"\\xff")
+except UnicodeDecodeError:
+    print("killed", flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+    with pytest.raises(subprocess.CalledProcessError) as ended:
+        run(cluster, "-c", "\n".join([*blocks("simulators.md", "python"), fuzz]))
+    assert re.fullmatch(
+        r"\d+ runs crashed with disk full, the shortest after \d faults\nkilled\n", ended.value.stdout
+    )
+    assert client.tree("disk").counts(["crash", "pass"]).total == 201
+    assert client.tree("fuzzing").describe().events_by_kind == {"crash": 1, "input": 2}
+
+
+@pytest.mark.skipif(not (shutil.which("jq") and shutil.which("curl")), reason="it needs curl and jq")
+def test_the_guide_for_simulators_runs_in_plain_http(cluster: Cluster) -> None:
+    script = ["bash", "-euo", "pipefail", "-c", *blocks("simulators.md", "sh")]
+    printed = subprocess.check_output(script, env={**os.environ, "ROOTLINE_URL": cluster.url}, timeout=120)
+    assert printed.endswith(b"wrote 30 blocks\n")

@@ -8,6 +8,7 @@ mod bugs;
 mod commands;
 mod copies;
 mod failures;
+mod guide;
 mod import;
 mod import_exports;
 mod import_files;
