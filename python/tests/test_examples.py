@@ -1,3 +1,4 @@
+import json
 import os
 import re
 import shutil
@@ -108,3 +109,20 @@ def test_the_guide_for_simulators_runs_in_plain_http(cluster: Cluster) -> None:
     script = ["bash", "-euo", "pipefail", "-c", *blocks("simulators.md", "sh")]
     printed = subprocess.check_output(script, env={**os.environ, "ROOTLINE_URL": cluster.url}, timeout=120)
     assert printed.endswith(b"wrote 30 blocks\n")
+
+
+def test_the_benchmark_reads_and_checks_paths_through_this_client() -> None:
+    options = "--nodes 120k --depth 9000 --writer-changes 20 --writers 12 --rate 4000 --queriers 6 --warmup 0"
+    options += " --seconds 4 --settle 0 --ingest 1 --query 1 --compact 1 --python-processes 2 --json"
+    command = [
+        str(program()),
+        "bench",
+        *options.split(),
+        "--phases",
+        "mixed,burst-mixed",
+        "--python",
+        sys.executable,
+    ]
+    phases = json.loads(subprocess.check_output(command, timeout=300))["phases"]
+    figures = {phase["phase"]: phase["figures"] for phase in phases}
+    assert figures["burst-mixed"]["query_ms"]["count"] == 6

@@ -83,6 +83,12 @@ pub struct Args {
     /// Ask for faults too wherever logs are asked for
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) logs_and_faults: bool,
+    /// Read Arrow paths through the Python client that is installed in this interpreter
+    #[arg(long, value_name = "PROGRAM", help_heading = TRAFFIC)]
+    pub(crate) python: Option<PathBuf>,
+    /// The Python processes that share the queriers, as threads
+    #[arg(long, default_value = "8", value_parser = clap::value_parser!(u16).range(1..), help_heading = TRAFFIC)]
+    pub(crate) python_processes: u16,
     /// Send batches with ZSTD buffers, for a slow network
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) compress: bool,

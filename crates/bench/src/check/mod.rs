@@ -18,9 +18,10 @@ use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{NodeId, PathSummary, Rows, reply};
 
 pub use backlog::wrong_path;
+pub use pieces::{Body, KnownBatch};
 
 use self::backlog::{Backlog, Unchecked};
-use self::pieces::{Body, Content, Intake, Pieces};
+use self::pieces::{Content, Pieces};
 use crate::tree::{Kinds, Node, Tree};
 
 #[derive(Default)]
@@ -40,9 +41,9 @@ struct Stretch {
 
 impl Checker {
     /// Takes the answer for the whole path to `leaf`. It is right only once [`Backlog::finish`] says so.
-    pub fn submit(&self, tree: &Arc<Tree>, leaf: Node, summary: &PathSummary, body: Intake) -> Result<()> {
+    pub fn submit(&self, tree: &Arc<Tree>, leaf: Node, summary: &PathSummary, body: Body) -> Result<()> {
         ensure!(summary.rows == summary.nodes, "the headers say {} of {} nodes", summary.rows, summary.nodes);
-        self.backlog.push(Unchecked { tree: tree.clone(), leaf, nodes: summary.nodes, body: body.finish()? });
+        self.backlog.push(Unchecked { tree: tree.clone(), leaf, nodes: summary.nodes, body });
         Ok(())
     }
 }

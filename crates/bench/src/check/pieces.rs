@@ -42,7 +42,29 @@ pub struct Body {
     new_bytes: usize,
 }
 
+/// An Arrow record batch that its sender knows to recur, so that it need not be hashed.
+pub struct KnownBatch(Arc<Piece>);
+
+impl KnownBatch {
+    pub fn new(message: Bytes) -> Self {
+        KnownBatch(Arc::new(Mutex::new(Content::Unverified(message))))
+    }
+}
+
 impl Body {
+    pub fn of_batches<'a>(
+        kinds: Kinds,
+        batches: impl Iterator<Item = &'a KnownBatch>,
+        new_bytes: usize,
+    ) -> Self {
+        Body {
+            kinds,
+            format: Format::Arrow,
+            pieces: batches.map(|batch| batch.0.clone()).collect(),
+            new_bytes,
+        }
+    }
+
     /// The memory that checking this body frees.
     pub(super) fn held_bytes(&self) -> usize {
         self.new_bytes + self.pieces.capacity() * size_of::<Arc<Piece>>()

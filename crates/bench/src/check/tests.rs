@@ -87,7 +87,7 @@ impl Case {
         let mut intake = checker.pieces.intake(asked.kinds, asked.format);
         intake.extend(body.chunks(chunk_bytes).map(|chunk| body.slice_ref(chunk)));
         let summary = PathSummary { nodes, rows: nodes, ..PathSummary::default() };
-        let taken = checker.submit(&self.tree, asked.leaf, &summary, intake);
+        let taken = intake.finish().and_then(|body| checker.submit(&self.tree, asked.leaf, &summary, body));
         self.pieces.replace(checker.pieces);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         taken.and_then(|()| runtime.block_on(checker.backlog.finish()))
@@ -131,7 +131,7 @@ async fn one_wrong_answer_among_many_that_wait_together_fails_the_backlog() {
         intake.extend([encode(Format::Arrow, &path)]);
         let nodes = path.len() as u64;
         let summary = PathSummary { nodes, rows: nodes, ..PathSummary::default() };
-        checker.submit(&tree, leaf, &summary, intake).unwrap();
+        checker.submit(&tree, leaf, &summary, intake.finish().unwrap()).unwrap();
     };
     (0..10).for_each(|_| submit(|_| {}));
     checker.backlog.finish().await.unwrap();

@@ -23,7 +23,7 @@ use crate::Args;
 use crate::check::Checker;
 use crate::report::{Monitor, PhaseReport};
 use crate::target::Target;
-use crate::traffic::{Pace, Queriers};
+use crate::traffic::{Pace, Python, Queriers};
 use crate::tree::{Kinds, Tree};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -208,6 +208,13 @@ impl Bench<'_> {
             Kinds::Common if self.args.logs_and_faults => (Kinds::Several, share),
             _ => (kinds, share),
         };
-        Queriers::new(&self.target.tree, &self.checker, mix.iter().map(as_asked).collect(), format)
+        let python = self.args.python.clone().filter(|_| format == Format::Arrow).map(|program| Python {
+            program,
+            processes: self.args.python_processes.into(),
+            urls: self.target.query_urls.clone(),
+            token: self.args.token.clone(),
+            ca_file: self.args.ca_file.clone(),
+        });
+        Queriers::new(&self.target.tree, &self.checker, mix.iter().map(as_asked).collect(), format, python)
     }
 }

@@ -10,7 +10,8 @@ use rootline_protocol::{Format, StoreCost};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::{Leaf, LeafClass, Leaves, run_all};
+use super::python::Readers;
+use super::{Leaf, LeafClass, Leaves, Python, run_all};
 use crate::check::{Checker, wrong_path};
 use crate::report::QueryTally;
 use crate::tree::Kinds;
@@ -43,11 +44,19 @@ pub struct Queriers {
     mix: Vec<(Kinds, u32)>,
     format: Format,
     checker: Arc<Checker>,
+    /// Reads in the Rust clients' place.
+    python: Option<Python>,
 }
 
 impl Queriers {
-    pub fn new(name: &str, checker: &Arc<Checker>, mix: Vec<(Kinds, u32)>, format: Format) -> Arc<Self> {
-        Arc::new(Queriers { name: name.into(), mix, format, checker: checker.clone() })
+    pub fn new(
+        name: &str,
+        checker: &Arc<Checker>,
+        mix: Vec<(Kinds, u32)>,
+        format: Format,
+        python: Option<Python>,
+    ) -> Arc<Self> {
+        Arc::new(Queriers { name: name.into(), mix, format, checker: checker.clone(), python })
     }
 
     /// Each client asks again as soon as it has an answer, until `stop`.
@@ -59,12 +68,14 @@ impl Queriers {
         start: Instant,
         stop: &CancellationToken,
     ) -> Result<()> {
+        let readers = self.readers(clients.len()).await?;
         let queriers = clients.into_iter().map(|client| {
+            let readers = readers.clone();
             let (this, leaves, tally, stop) = (self.clone(), leaves.clone(), tally.clone(), stop.clone());
             async move {
                 while !stop.is_cancelled() {
                     let (class, leaf) = leaves.pick();
-                    let answer = this.ask(&client, leaf, start).await?;
+                    let answer = this.ask(&client, readers.as_deref(), leaf, start).await?;
                     let waiting = Instant::now();
                     this.checker.backlog.room().await?;
                     let held_s = waiting.elapsed().as_secs_f64();
@@ -81,37 +92,57 @@ impl Queriers {
         self: &Arc<Self>,
         asks: impl IntoIterator<Item = (Client, Leaf)>,
     ) -> Result<Vec<Answer>> {
+        let asks = Vec::from_iter(asks);
+        let readers = self.readers(asks.len()).await?;
         let start = Instant::now();
         let asks = asks.into_iter().map(|(client, leaf)| {
-            let this = self.clone();
+            let (this, readers) = (self.clone(), readers.clone());
             async move {
-                let answer = this.ask(&client, leaf, start).await?;
+                let answer = this.ask(&client, readers.as_deref(), leaf, start).await?;
                 Ok(Answer { start_s: 0.0, latency_ms: answer.end_s() * 1e3, ..answer })
             }
         });
         run_all(asks).await
     }
 
-    async fn ask(&self, client: &Client, Leaf { tree, node }: Leaf, start: Instant) -> Result<Answer> {
+    async fn readers(&self, queriers: usize) -> Result<Option<Arc<Readers>>> {
+        let Some(python) = &self.python else { return Ok(None) };
+        Ok(Some(Arc::new(python.start(&self.name, queriers).await?)))
+    }
+
+    async fn ask(
+        &self,
+        client: &Client,
+        readers: Option<&Readers>,
+        Leaf { tree, node }: Leaf,
+        start: Instant,
+    ) -> Result<Answer> {
         let &(kinds, _) = self.mix.choose_weighted(&mut rand::rng(), |&(_, share)| share)?;
         let (id, query) = (tree.id(node), kinds.path_query());
         let intake = || self.checker.pieces.intake(kinds, self.format);
+        let no_path = || format!("no path to node {id}, which is acknowledged");
         let asked = Instant::now();
-        let reply = client.path_raw_into(&self.name, id, &query, self.format, intake).await;
-        let latency = asked.elapsed();
-        let reply = reply.with_context(|| format!("no path to node {id}, which is acknowledged"))?;
-        let answer = Answer {
+        let ((answered, summary, body), retries, reply_bytes) = match readers {
+            Some(readers) => (readers.path(id, kinds).await.with_context(no_path)?, 0, 0),
+            None => {
+                let reply = client.path_raw_into(&self.name, id, &query, self.format, intake).await;
+                let (answered, reply) = (Instant::now(), reply.with_context(no_path)?);
+                let reply_bytes = reply.chunks.received_bytes;
+                let body = reply.chunks.finish().with_context(|| wrong_path(&tree, node))?;
+                ((answered, reply.summary, body), reply.retries, reply_bytes)
+            }
+        };
+        self.checker.submit(&tree, node, &summary, body).with_context(|| wrong_path(&tree, node))?;
+        Ok(Answer {
             class: LeafClass::Unseen,
             kinds,
             start_s: (asked - start).as_secs_f64(),
-            latency_ms: latency.as_secs_f64() * 1e3,
+            latency_ms: (answered - asked).as_secs_f64() * 1e3,
             held_s: 0.0,
-            retries: reply.retries,
-            depth: reply.summary.nodes.saturating_sub(1),
-            reply_bytes: reply.chunks.received_bytes,
-            cost: reply.summary.cost,
-        };
-        let taken = self.checker.submit(&tree, node, &reply.summary, reply.chunks);
-        taken.with_context(|| wrong_path(&tree, node)).map(|()| answer)
+            retries,
+            depth: summary.nodes.saturating_sub(1),
+            reply_bytes,
+            cost: summary.cost,
+        })
     }
 }
