@@ -3,6 +3,7 @@ import random
 
 import pyarrow as pa
 import pytest
+from proxy import Proxy
 
 import rootline
 from rootline import decoding
@@ -66,3 +67,10 @@ def test_a_small_table_keeps_no_large_buffer() -> None:
     before, body = pa.total_allocated_bytes(), sink.getvalue().to_pybytes()
     tables = [decode(body) for _ in range(100)]
     assert pa.total_allocated_bytes() - before < 5000 * len(tables)
+
+
+def test_a_node_sends_the_schema_that_needs_no_cast(tree: rootline.Tree, proxy: Proxy) -> None:
+    with tree.writer() as w:
+        leaf = w.append(None, [("log", "boot")])
+    assert rootline.Client(proxy.url).tree(tree.name).path(leaf).schema == rootline.NODE_SCHEMA
+    assert pa.ipc.open_stream(proxy.calls[0].forward().body).schema == decoding.SENT_SCHEMA

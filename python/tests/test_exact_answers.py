@@ -103,6 +103,16 @@ def test_pandas_takes_a_changed_column_as_from_any_table(tree: Tree, name: str) 
             pandas.testing.assert_series_equal(changed.to_pandas()[name], plain[name])
 
 
+def test_a_lone_column_keeps_every_digit_with_the_option_that_the_limits_name(tree: Tree) -> None:
+    with tree.writer() as w:
+        root = w.append(None)
+        leaf = w.append(root, [("log", "", 2**62 + 1), ("log", "")])
+    nodes = tree.paths([leaf])
+    assert list(nodes["parent"].to_pandas(integer_object_nulls=True)) == [None, root]
+    events = nodes["events"].to_pandas(integer_object_nulls=True)[1]
+    assert [event["time"] for event in events] == [2**62 + 1, None]
+
+
 def test_a_file_keeps_its_flat_numbers_in_pandas_without_the_client(tree: Tree, tmp_path: Path) -> None:
     with tree.writer() as w:
         root = w.append(None, [("log", "")])

@@ -100,7 +100,7 @@ except UnicodeDecodeError:
     assert re.fullmatch(
         r"\d+ runs crashed with disk full, the shortest after \d faults\nkilled\n", ended.value.stdout
     )
-    assert client.tree("disk").counts(["crash", "pass"]).total == 201
+    assert client.tree("disk").counts(["crash", "pass"]).total == 202
     assert client.tree("fuzzing").describe().events_by_kind == {"crash": 1, "input": 2}
 
 

@@ -118,3 +118,28 @@ def test_a_key_that_the_writer_forgot_before_it_was_saved_is_found(
         ids = [w.append(None, key=f"k{number}") for number in range(7)]
         children = [w.append(f"k{number}") for number in range(7)]
     assert [tree.path(child)["id"][0].as_py() for child in children] == ids
+
+
+def test_two_writers_pass_a_state_back_and_forth_without_waiting(tree: Tree) -> None:
+    ids = list[int]()
+    with tree.writer(wait_for_parents=True) as a, tree.writer(wait_for_parents=True) as b:
+        for w in [a, a, b, b, b] * 20:
+            ids.append(w.append(ids[-1] if ids else None))
+    assert tree.path(ids[-1])["id"].to_pylist() == ids
+
+
+def test_a_parent_that_does_not_come_is_pending_until_its_stream_is_sealed(
+    tree: Tree, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("rootline.streams.PARENT_WAIT_MS", 10)
+    with tree.writer() as dead:
+        w = tree.writer(wait_for_parents=True)
+        w.append(dead.first_id)
+        while not w._outbox._senders.last_setback:
+            with pytest.raises(rootline.RetryableError):
+                w.wait_durable(timeout=0.1)
+        with pytest.raises(rootline.ParentPending):
+            w.wait_durable(timeout=0)
+        tree.seal(dead.first_id)
+        with pytest.raises(rootline.UnknownParent):
+            w.close()

@@ -8,12 +8,14 @@ shorter streams, which each begin with the schema. A cut in a wrong place can on
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import lru_cache
 
 import pyarrow as pa
 
 from rootline.errors import IncompleteReply
 from rootline.parallel import map_on_threads
-from rootline.tables import NODE_SCHEMA
+from rootline.tables import EVENTS, NODE_SCHEMA
 
 PREFIX_BYTES = 8
 #: Where a flatbuffer's table of fields has the fourth, which in Arrow's `Message` is `bodyLength`.
@@ -28,6 +30,16 @@ MOST_THREADS = 5
 ONE_THREAD = pa.ipc.IpcReadOptions(use_threads=False)
 
 
+_KIND, _TIME, _BODY = EVENTS.value_type
+_EVENT = pa.struct([_KIND.with_nullable(False), _TIME, _BODY.with_nullable(False)])
+#: `NODE_SCHEMA`, with nulls ruled out where there can be none.
+SENT_SCHEMA = pa.schema([
+    pa.field("depth", pa.uint32(), False),
+    pa.field("id", pa.uint64(), False),
+    pa.field("key", pa.string()),
+    pa.field("events", pa.list_(pa.field("item", _EVENT, False)), False),
+])  # fmt: skip
+
 #: Fills the view, and gives fewer bytes only at the stream's end.
 ReadInto = Callable[[memoryview], int]
 
@@ -40,7 +52,7 @@ def decode(read_into: ReadInto) -> pa.Table:
 def _decode(part: pa.Buffer) -> pa.Table:
     try:
         table = pa.ipc.open_stream(part, options=ONE_THREAD).read_all()
-        return table.select(NODE_SCHEMA.names).cast(NODE_SCHEMA)
+        return table if table.schema == NODE_SCHEMA else table.select(NODE_SCHEMA.names).cast(NODE_SCHEMA)
     except (pa.ArrowException, OSError, KeyError, ValueError) as cause:
         raise IncompleteReply(f"cannot be decoded: {cause}") from cause
 
@@ -56,7 +68,7 @@ def _parts(read_into: ReadInto) -> Iterator[pa.Buffer]:
         prefix = read(PREFIX_BYTES)
         return prefix + read(min(_number(prefix, 4, 4), HEADER_BYTES))
 
-    schema, next_head = head(), head()
+    schema, next_head = _loosened(head()), head()
     while True:
         part = pa.allocate_buffer(len(schema) + max(PART_BYTES, _length(next_head)), resizable=True)
         with memoryview(part).cast("B") as view:
@@ -70,6 +82,15 @@ def _parts(read_into: ReadInto) -> Iterator[pa.Buffer]:
         yield part
         if not next_head:
             return
+
+
+@lru_cache(maxsize=8)
+def _loosened(schema: bytes) -> bytes:
+    """The server's record batches also fit `NODE_SCHEMA`, so they need no cast."""
+    with suppress(pa.ArrowException, OSError):  # Decoding will say so.
+        if pa.ipc.open_stream(schema).schema == SENT_SCHEMA:
+            return NODE_SCHEMA.serialize().to_pybytes()
+    return schema
 
 
 def _length(head: bytes) -> int:

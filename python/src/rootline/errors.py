@@ -51,6 +51,13 @@ class SequenceGap(RetryableError):
     next_id: int | None = None
 
 
+class ParentPending(RetryableError):
+    """A parent in another stream is not saved yet."""
+
+    code = "parent_pending"
+    parent: int | None = None
+
+
 class IncompleteReply(RetryableError):
     """A reply was not the whole of what was asked for, so none of it is returned."""
 
@@ -151,7 +158,7 @@ def from_reply(url: str, status: int, headers: Mapping[str, str], body: bytes) -
         error.retry_after = (fields.get("retry_after_ms") or 0) / 1000 or _retry_after(headers)
     if isinstance(error, SequenceGap) and fields.get("next_id"):
         error.next_id = int(fields["next_id"])
-    if isinstance(error, UnknownParent) and fields.get("parent"):
+    if isinstance(error, UnknownParent | ParentPending) and fields.get("parent"):
         error.parent = int(fields["parent"])
     return error
 

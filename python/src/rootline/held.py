@@ -19,6 +19,8 @@ from rootline.host import time
 OFFERED_PATHS = 4
 #: Less than this is fetched as quickly as it is looked up.
 WORTH_HOLDING_BYTES = 256 << 10
+#: A path's end comes in many small record batches, which would pile up in a path that is extended often.
+JOINED_BYTES = 2 << 20
 #: How long the first path of a sort may hold up others, which probably share most of it.
 FIRST_WAIT_S = 2.0
 REMEMBERED_SORTS = 1024
@@ -63,16 +65,26 @@ class HeldPaths:
                 self._first_until[sort] = 0
                 self._bell.ring()
 
-    def keep(self, sort: Hashable, leaf: int, nodes: pa.Table, rest: pa.Table, base: Held | None) -> None:
-        """`nodes` is the start of `base` and then `rest`."""
-        used = [base] if base else []
-        others = [path for path in self._paths if path is not base]
-        if rest.get_total_buffer_size() >= WORTH_HOLDING_BYTES:
-            if base and base.nodes[len(nodes) - len(rest) :].nbytes < WORTH_HOLDING_BYTES:
+    def join(self, sort: Hashable, leaf: int, base: Held | None, rest: pa.Table) -> pa.Table:
+        """The whole path, which is held from now on if `rest` adds enough to `base`."""
+        rest_bytes, used = rest.get_total_buffer_size(), [base] if base else []
+        is_worth_holding = rest_bytes >= (WORTH_HOLDING_BYTES // 8 if base else WORTH_HOLDING_BYTES)
+        nodes = rest
+        if base:
+            shared = rest["depth"][0].as_py()
+            if is_worth_holding and rest_bytes < JOINED_BYTES:
+                rest = rest.combine_chunks()
+            nodes = pa.concat_tables([base.nodes[:shared], rest])
+            if is_worth_holding and base.nodes[shared:].nbytes < WORTH_HOLDING_BYTES:
                 used = []
+        if is_worth_holding:
             used.insert(0, Held(sort, leaf, nodes, nodes.get_total_buffer_size()))
+        self._keep(used + [path for path in self._paths if path is not base])
+        return nodes
+
+    def _keep(self, paths: list[Held]) -> None:
         room, kept = self._most_bytes, []
-        for path in used + others:
+        for path in paths:
             if path.size <= room:
                 room -= path.size
                 kept.append(path)

@@ -71,6 +71,10 @@ class Outbox:
         if exits.is_ending():
             exits.refuse_late_callback(self._callback_wait_s)
         senders, stream_end = self._senders, self.first_id + limits.STREAM_IDS
+        # Such a parent may itself wait for a node of the open batch, which could then never be saved.
+        may_wait = (
+            self._stream.waits_for_parents and parent is not None and not self.first_id <= parent < stream_end
+        )
         while True:
             batch, slot, used = senders.tail()
             node = batch.first_id + slot
@@ -82,7 +86,7 @@ class Outbox:
                 raise BadRequest(f"the parent {parent} has not been appended yet")
             if not slot:
                 senders.opened_at = time.monotonic()
-            elif slot == limits.BATCH_NODES or used + size > senders.batch_bytes:
+            elif may_wait or slot == limits.BATCH_NODES or used + size > senders.batch_bytes:
                 self._make_room(batch, node)
                 continue
             content = (used + size, parent, key, *events)

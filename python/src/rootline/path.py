@@ -59,9 +59,7 @@ class PathQuery:
                 leaves = ",".join(str(path.leaf) for path in offered)
                 request = replace(request, headers={**request.headers, "Rootline-Held": leaves})
             rest, summary, base = transport.call(request, lambda reply: self._read(reply, offered))
-            nodes = pa.concat_tables([base.nodes[: summary.nodes - len(rest)], rest]) if base else rest
-            held.keep(sort, self.leaf, nodes, rest, base)
-        return tables.with_summary(nodes, summary)
+            return tables.with_summary(held.join(sort, self.leaf, base, rest), summary)
 
     def _read(self, reply: Reply, offered: Sequence[Held]) -> tuple[pa.Table, PathSummary, Held | None]:
         """Also gives the held path that the reply continues, if it does not start where it was asked to."""
@@ -98,11 +96,13 @@ class PathQuery:
             return f"has {rows:,} rows where {max(0, end - start):,} were asked for"
         if rows == 0:
             return None
-        # Rising depths inside the range, and as many as the range holds, leave no room for a gap.
-        depths = table["depth"].combine_chunks()
-        if pc.any(pc.less_equal(depths[1:], depths[:-1])).as_py():
+        depths = table["depth"]
+        if not self.matching_only:
+            if not depths.equals(pa.chunked_array([pa.arange(start, end).cast(pa.uint32(), safe=False)])):
+                return "has other depths than were asked for"
+        elif pc.any(pc.less_equal(depths[1:], depths[:-1])).as_py():
             return "is out of order"
-        if depths[0].as_py() < start or depths[-1].as_py() >= end:
+        elif depths[0].as_py() < start or depths[-1].as_py() >= end:
             return "has depths that were not asked for"
         if depths[-1].as_py() == nodes - 1 and table["id"][-1].as_py() != self.leaf:
             return "ends at another node"

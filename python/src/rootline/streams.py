@@ -8,13 +8,15 @@ from rootline.transport import ARROW, Reply, Request, Transport
 
 #: Ten times a slow acknowledgement, and short enough to leave a frozen node within 5 s.
 SILENCE_S = 3.0
+#: Of one attempt, which must still be acknowledged within that silence.
+PARENT_WAIT_MS = int(SILENCE_S * 1000 / 2)
 
 
 class Stream:
     """A new stream, bound to the incarnation of the tree that it was opened in."""
 
-    def __init__(self, transport: Transport, tree: str) -> None:
-        self.transport, self.tree = transport, tree
+    def __init__(self, transport: Transport, tree: str, waits_for_parents: bool) -> None:
+        self.transport, self.tree, self.waits_for_parents = transport, tree, waits_for_parents
         self._route: str | None = None
 
         def read(reply: Reply) -> tuple[str, range]:
@@ -33,7 +35,8 @@ class Stream:
             self._route = self.transport.take_hint(self.tree, reply)
 
         path = f"/v1/trees/{self.tree}/nodes"
-        request = Request("POST", path, {}, {"Content-Type": ARROW}, batch.body, SILENCE_S)
+        query = {"wait_for_parents_ms": PARENT_WAIT_MS if self.waits_for_parents else None}
+        request = Request("POST", path, query, {"Content-Type": ARROW}, batch.body, SILENCE_S)
         self.transport.call(request, read, route=self._route, try_again=try_again)
 
 

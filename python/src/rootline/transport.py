@@ -166,7 +166,7 @@ class Transport:
             except errors.RetryableError as error:
                 # Another node would only forward an append to the same busy owner.
                 is_at_owner = isinstance(error, errors.Overloaded) and url == route
-                if not (is_at_owner or isinstance(error, errors.SequenceGap)):
+                if not (is_at_owner or isinstance(error, errors.SequenceGap | errors.ParentPending)):
                     self._failed_at[url] = time.monotonic()
                 if isinstance(error, errors.Unavailable):
                     self._connections().hints.forget(url)

@@ -58,15 +58,25 @@ class Tree:
         self.name = exact_text(name)
         self._transport = transport
         self._held = held
+        self._seen_kinds: set[str] = set()
         self._path = f"/v1/trees/{self.name}"
 
     def __repr__(self) -> str:
         return f"Tree({self.name!r})"
 
-    def writer(self, *, batch_bytes: int = 2 << 20, in_flight: int = 8, linger: float = 0.05) -> Writer:
+    def writer(
+        self,
+        *,
+        batch_bytes: int = 2 << 20,
+        in_flight: int = 8,
+        linger: float = 0.05,
+        wait_for_parents: bool = False,
+    ) -> Writer:
         """Opens a new stream. It holds at most `in_flight + 1` batches of `batch_bytes`.
 
         A batch is sent when it is full, when it is `linger` seconds old, or when someone waits for it.
+        `wait_for_parents` allows parents that other writers have not had saved yet. Each node with a parent
+        in another stream then begins a batch, so it suits writers that take few states over.
         """
         if not 1 <= in_flight <= limits.STREAM_BATCHES_IN_FLIGHT:
             raise BadRequest(f"in_flight is from 1 to {limits.STREAM_BATCHES_IN_FLIGHT}")
@@ -74,7 +84,7 @@ class Tree:
             raise BadRequest(f"batch_bytes is from 1 to {limits.BATCH_BYTES // 2:,}")
         if math.isnan(linger):
             raise BadRequest("linger is a number of seconds")
-        stream = streams.Stream(self._transport, self.name)
+        stream = streams.Stream(self._transport, self.name, wait_for_parents)
         return Writer(Outbox(stream, batch_bytes, in_flight, linger), self.node)
 
     def seal(self, first_id: SupportsIndex) -> int:
@@ -381,7 +391,10 @@ class Tree:
         return query.fetch(self._transport, self._path, self._held)
 
     def _unknown_among(self, kinds: list[str] | None, nodes: pa.Table) -> dict[str, list[str]]:
-        absent = tables.kinds_not_in(nodes, kinds) if kinds else None
+        if not (unseen := set(kinds or ()) - self._seen_kinds):
+            return {}
+        absent = tables.kinds_not_in(nodes, unseen)
+        self._seen_kinds |= unseen - absent
         return self.unknown_kinds(absent) if absent else {}
 
     def _warn(self, unknown: Mapping[str, list[str]]) -> None:

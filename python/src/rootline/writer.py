@@ -39,7 +39,8 @@ class Writer:
     ) -> int:
         """Adds a node and returns its id, which this writer can use as a parent at once.
 
-        `parent` is an id, a key, or `None` for a root. One from another writer must be durable already.
+        `parent` is an id, a key, or `None` for a root. One from another writer must be durable already,
+        unless this writer was opened with `wait_for_parents`.
         If this raises, the node was not added, unless a signal handler raised: then it may be, and whole.
         """
         if parent is not None:
