@@ -135,6 +135,7 @@ impl fmt::Display for Figures<'_> {
         for fault in &self.faults {
             let harm = match &fault.harm {
                 Harm::Store(faults) => format!("{faults} at"),
+                Harm::Links { name, rules } => format!("{name} ({:?}) at", rules[0].effect).to_lowercase(),
                 harm => format!("{harm:?}").to_lowercase(),
             };
             write!(f, "  {:>5.1}-{:<5.1} s  {harm} ", seconds(fault.start), seconds(fault.end))?;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Batch, Id};
+use crate::faults::Rule;
 use crate::questions::{Answer, Paging, Question};
 use crate::rows::{Row, Stretch};
 
@@ -32,6 +33,12 @@ pub enum Entry {
     /// A process ended though nothing had signalled it, or did not obey a signal.
     Crashed {
         at: Micros,
+        what: String,
+    },
+    /// What an operator's command or a look at the lags has shown.
+    Audit {
+        at: Micros,
+        held: bool,
         what: String,
     },
     /// No fault is injected after this.
@@ -306,6 +313,12 @@ pub enum Harm {
     Overload,
     /// Killed, and started again with a clock that is wrong by this many seconds. It stays wrong.
     Skew(i64),
+    /// Killed and started again every second or two.
+    RestartLoop,
+    Links {
+        name: String,
+        rules: Vec<Rule>,
+    },
     /// The body of a `PUT /_faults`.
     Store(serde_json::Value),
 }

@@ -9,6 +9,7 @@
 //!                    check, figures
 //! ```
 
+mod audit;
 mod check;
 mod content;
 mod faults;

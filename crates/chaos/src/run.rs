@@ -4,12 +4,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::future::try_join_all;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rootline_local::{Cluster, Config, Role};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
+use crate::audit::Auditor;
 use crate::content::LARGE_EVENTS;
-use crate::faults::{Injector, Proxy};
+use crate::faults::{Family, Injector, Network};
 use crate::history::{Entry, Recorder};
 use crate::http::Api;
 use crate::workload::{Load, Workload};
@@ -46,6 +49,12 @@ pub struct LocalArgs {
     /// Holds the data and logs [default: a temporary folder, kept only if the run fails]
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// The families of faults to deal from
+    #[arg(long, value_delimiter = ',', default_value = "basic,groups,links", value_name = "FAMILIES")]
+    faults: Vec<Family>,
+    /// Takes backups during the faults, and reads what they restore
+    #[arg(long)]
+    backups: bool,
     /// How many faults may be going on at once
     #[arg(long, default_value_t = 2, value_name = "N")]
     overlap: usize,
@@ -66,9 +75,10 @@ impl RunArgs {
     pub async fn against_local_cluster(&self, seed: u64, dir: &Path) -> anyhow::Result<()> {
         let LocalArgs { overlap, ingest, query, compact, ref store_profile, ref memory, .. } = self.local;
         let (store_profile, memory) = (store_profile.clone(), Some(memory.clone()));
-        let proxies = try_join_all((0..ingest + query + compact).map(|_| Proxy::start())).await?;
+        let network = Network::start(ingest + query + compact).await?;
         let config = Config {
-            fronts: proxies.iter().map(|proxy| proxy.front.clone()).collect(),
+            fronts: network.fronts(),
+            store_port: Some(network.store_port.number),
             ingest,
             query,
             compact,
@@ -79,29 +89,56 @@ impl RunArgs {
         let cluster = Cluster::start(config).await?;
         let urls = [cluster.urls(Role::Ingest), cluster.urls(Role::Query)].concat();
         let recorder = Arc::new(Recorder::create(&self.history)?);
-        let injector = Injector::new(cluster, proxies, self.local.store_profile.clone(), recorder.clone());
-        let faults = injector.inject(seed, Duration::from_secs(self.seconds), overlap);
+        let bucket = cluster.bucket();
+        let injector = Injector::new(cluster, network, self.local.store_profile.clone(), recorder.clone());
+        let work = async {
+            let (api, mut workload, tree) = self.start(seed, &urls, recorder.clone()).await?;
+            let auditor = Auditor { tree: &tree, bucket, dir, recorder: recorder.clone() };
+            let (copy, healed) = (workload.copy_reader(), CancellationToken::new());
+            let faults = async {
+                let _until_healed = healed.drop_guard_ref();
+                injector.inject(seed, &self.local.faults, Duration::from_secs(self.seconds), overlap).await
+            };
+            let backups = async {
+                if self.local.backups {
+                    auditor.back_up(copy, StdRng::seed_from_u64(seed), &healed).await
+                } else {
+                    Ok(())
+                }
+            };
+            let load = async {
+                faults.await?;
+                read_back(&api, workload).await;
+                Ok(())
+            };
+            tokio::try_join!(load, backups)?;
+            // Nobody builds levels without a compact node.
+            if compact > 0 {
+                auditor.check_tree(&urls[0]).await?;
+            }
+            recorder.finish()
+        };
         tokio::select! {
-            result = self.record(seed, &urls, recorder, faults) => result,
+            result = work => result,
             result = injector.watch() => result,
         }
     }
 
     pub async fn against_urls(&self, seed: u64) -> anyhow::Result<()> {
-        let faults = async {
-            sleep(Duration::from_secs(self.seconds)).await;
-            Ok(())
-        };
-        self.record(seed, &self.url, Arc::new(Recorder::create(&self.history)?), faults).await
+        let recorder = Arc::new(Recorder::create(&self.history)?);
+        let (api, workload, _) = self.start(seed, &self.url, recorder.clone()).await?;
+        sleep(Duration::from_secs(self.seconds)).await;
+        read_back(&api, workload).await;
+        recorder.finish()
     }
 
-    async fn record(
+    /// Also gives the main tree's name.
+    async fn start(
         &self,
         seed: u64,
         urls: &[String],
         recorder: Arc<Recorder>,
-        faults: impl Future<Output = anyhow::Result<()>>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<(Arc<Api>, Workload, String)> {
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis();
         recorder.record(&Entry::Began { seed, unix_ms });
         let api = Api::new(urls, self.token.clone(), recorder.clone())?;
@@ -113,18 +150,19 @@ impl RunArgs {
             self.seconds,
             self.history.display()
         );
-        let mut workload = Workload::start(api.clone(), tree, &self.load, seed).await?;
-        faults.await?;
-
-        recorder.record(&Entry::Healed { at: recorder.now() });
-        eprintln!("The faults are over; reading everything back");
-        within(RESUME_TIME, &api, workload.resume()).await;
-        if !api.give_up.is_cancelled() {
-            within(READ_BACK_TIME, &api, workload.read_back()).await;
-        }
-        api.settle().await;
-        recorder.finish()
+        let workload = Workload::start(api.clone(), tree.clone(), &self.load, seed).await?;
+        Ok((api, workload, tree))
     }
+}
+
+async fn read_back(api: &Api, mut workload: Workload) {
+    api.recorder.record(&Entry::Healed { at: api.recorder.now() });
+    eprintln!("The faults are over; reading everything back");
+    within(RESUME_TIME, api, workload.resume()).await;
+    if !api.give_up.is_cancelled() {
+        within(READ_BACK_TIME, api, workload.read_back()).await;
+    }
+    api.settle().await;
 }
 
 /// Once the time is up, the work's calls give up, and each says so in the history.

@@ -32,6 +32,8 @@ pub struct Config {
     pub node_env: BTreeMap<String, String>,
     /// Proxies of the caller's, one for each of the first nodes.
     pub fronts: Vec<Front>,
+    /// Where the stand-in store listens, if the caller has chosen that for its proxies.
+    pub store_port: Option<u16>,
 }
 
 /// A node listens on `node_port`, and is known by a `url` that leads there.
@@ -39,6 +41,8 @@ pub struct Config {
 pub struct Front {
     pub url: String,
     pub node_port: u16,
+    /// Its way to the stand-in store.
+    pub store_endpoint: String,
 }
 
 #[derive(Clone, Debug)]
@@ -48,6 +52,18 @@ pub struct Bucket {
     pub endpoint: String,
     pub access_key: String,
     pub secret_key: String,
+}
+
+impl Bucket {
+    /// The environment with which `rootline` uses this bucket's keys, and looks for no others.
+    pub fn credentials(&self) -> BTreeMap<String, String> {
+        BTreeMap::from([
+            ("AWS_ACCESS_KEY_ID".into(), self.access_key.clone()),
+            ("AWS_SECRET_ACCESS_KEY".into(), self.secret_key.clone()),
+            ("AWS_REGION".into(), "us-east-1".into()),
+            ("ROOTLINE_CREDENTIALS".into(), "static".into()),
+        ])
+    }
 }
 
 impl Config {
@@ -66,6 +82,7 @@ impl Config {
             node_args: Vec::new(),
             node_env: BTreeMap::new(),
             fronts: Vec::new(),
+            store_port: None,
         }
     }
 
@@ -77,13 +94,15 @@ impl Config {
         let ports = Port::several(self.port, nodes + usize::from(self.bucket.is_none()))?;
         let mut processes = Vec::new();
         if self.bucket.is_none() {
-            processes.push(self.store(ports[nodes].number)?);
+            processes.push(self.store(self.store_port.unwrap_or(ports[nodes].number))?);
         }
         let roles = counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
         for (number, (role, port)) in roles.zip(&ports).enumerate() {
             let front = self.fronts.get(number);
             let mut node = self.node(role, front.map_or(port.number, |front| front.node_port), &processes)?;
-            if let Some(Front { url, .. }) = front {
+            if let Some(Front { url, store_endpoint, .. }) = front {
+                let store = node.command.iter_mut().find(|word| **word == processes[0].url);
+                *store.context("a proxy needs the stand-in store")? = store_endpoint.clone();
                 node.command.extend(["--advertise".into(), url.clone()]);
                 node.url = url.clone();
             }
@@ -113,14 +132,9 @@ impl Config {
         let mut node = self.process(role, port, &args)?;
         node.command.extend(self.memory.iter().flat_map(|memory| ["--memory".into(), memory.clone()]));
         node.command.extend(self.node_args.iter().cloned());
-        node.env = BTreeMap::from([
-            ("AWS_ACCESS_KEY_ID".into(), bucket.access_key.clone()),
-            ("AWS_SECRET_ACCESS_KEY".into(), bucket.secret_key.clone()),
-            ("AWS_REGION".into(), "us-east-1".into()),
-            ("ROOTLINE_CREDENTIALS".into(), "static".into()),
-            // The nodes share one cgroup, so none may take its limit for its own.
-            ("ROOTLINE_MEMORY".into(), "4GiB".into()),
-        ]);
+        node.env = bucket.credentials();
+        // The nodes share one cgroup, so none may take its limit for its own.
+        node.env.insert("ROOTLINE_MEMORY".into(), "4GiB".into());
         if self.bucket.is_none() {
             // The stand-in store shares a local disk, so garbage stays no longer than queries need it.
             node.env.insert("ROOTLINE_REPLICA_LAG".into(), "12".into());

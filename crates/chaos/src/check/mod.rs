@@ -41,6 +41,9 @@ pub fn check(history: &[Entry]) -> Findings {
             }
             Entry::Crashed { at, what } => report(&mut findings, Promise::NoCrashes, *at, what),
             Entry::GaveUp { at, what } => report(&mut findings, Promise::Resumes, *at, what),
+            Entry::Audit { held, what, .. } => {
+                findings.require(Promise::Sound, *held, format_args!("line {number}"), || what.clone());
+            }
             Entry::Healed { at } => healed = *at,
             Entry::Began { .. } | Entry::Finished { .. } => {}
         }

@@ -57,6 +57,7 @@ promises! {
     Drops          "drops"           "appends to a dropped tree stop at once, reads within 10 s"
     Errors         "errors"          "every error is the contract's, has a cause and says if it is retryable"
     Resumes        "resumes"         "every node serves again once the faults stop"
+    Sound          "sound"           "backups restore, background work catches up, and `verify` finds nothing"
     NoCrashes      "no-crashes"      "a process ends when it is told to, and only then"
 }
 

@@ -1,8 +1,11 @@
 //! Carries out a plan of faults on a local cluster, and notices processes that die by themselves.
 
 mod flood;
+mod links;
+mod network;
 mod plan;
 mod proxy;
+mod senders;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +20,11 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::history::{Entry, Fault, Harm, Recorder, Victim};
-use plan::Planned;
+pub use links::Rule;
+pub use network::Network;
+pub use plan::Family;
+use plan::{Aim, Planned};
 use proxy::Cut;
-pub use proxy::Proxy;
 
 const POLL: Duration = Duration::from_millis(20);
 const SLOW_PERIOD: Duration = Duration::from_millis(50);
@@ -33,28 +38,30 @@ pub struct Injector {
     processes: Vec<Process>,
     /// Held while a process is meant to be down, frozen or faulty.
     suffering: Vec<tokio::sync::Mutex<()>>,
-    proxies: Vec<Proxy>,
+    network: Network,
     store_profile: String,
     recorder: Arc<Recorder>,
 }
 
 impl Injector {
-    pub fn new(
-        cluster: Cluster,
-        proxies: Vec<Proxy>,
-        store_profile: String,
-        recorder: Arc<Recorder>,
-    ) -> Self {
+    pub fn new(cluster: Cluster, network: Network, store_profile: String, recorder: Arc<Recorder>) -> Self {
         let processes = cluster.processes().to_vec();
+        network.senders.set_pids(processes.iter().map(|process| process.pid).collect());
         let suffering = processes.iter().map(|_| Default::default()).collect();
-        Self { cluster: Mutex::new(cluster), processes, suffering, proxies, store_profile, recorder }
+        Self { cluster: Mutex::new(cluster), processes, suffering, network, store_profile, recorder }
     }
 
     /// Returns once the last fault is undone.
-    pub async fn inject(&self, seed: u64, run: Duration, lanes: usize) -> anyhow::Result<()> {
+    pub async fn inject(
+        &self,
+        seed: u64,
+        families: &[Family],
+        run: Duration,
+        lanes: usize,
+    ) -> anyhow::Result<()> {
         let roles: Vec<_> = self.processes.iter().map(|process| process.role).collect();
         let began = Instant::now();
-        let plan = plan::draw(&roles, run, lanes, &mut StdRng::seed_from_u64(seed));
+        let plan = plan::draw(&roles, families, run, lanes, &mut StdRng::seed_from_u64(seed));
         try_join_all(plan.into_iter().map(|fault| self.strike(began, fault))).await?;
         sleep_until(began + run).await;
         Ok(())
@@ -73,14 +80,26 @@ impl Injector {
     }
 
     async fn strike(&self, began: Instant, fault: Planned) -> anyhow::Result<()> {
-        let Planned { at, lasts, harm, victims } = fault;
+        let Planned { at, lasts, harm, mut victims, aim } = fault;
         sleep_until(began + at).await;
         let mut held = Vec::new();
         for &victim in &victims {
             held.push(self.suffering[victim].lock().await);
         }
+        // A coordinator that suffers another fault is spared this one.
+        if aim != Aim::Victims
+            && let Some(coordinator) = self.coordinator()
+            && let Some(lock) = self.suffering[coordinator].try_lock().ok()
+        {
+            victims.retain(|_| aim == Aim::CoordinatorToo);
+            victims.push(coordinator);
+            held.push(lock);
+        }
         let start = self.recorder.now();
+        let link_rules = if let Harm::Links { rules, .. } = &harm { &rules[..] } else { &[] };
+        let links = self.network.links.apply(link_rules, &victims, self.processes.len());
         try_join_all(victims.iter().map(|&victim| self.harm(victim, &harm, lasts))).await?;
+        drop(links);
         let name = |&index: &usize| Victim {
             role: self.processes[index].role.name().into(),
             url: self.processes[index].url.clone(),
@@ -111,11 +130,24 @@ impl Injector {
                 self.stutter(victim, SLOW_PERIOD - running, running, over).await
             }
             Harm::Unreachable | Harm::OneWayCut => {
-                let proxy = self.proxies.iter().find(|proxy| proxy.front.url == self.processes[victim].url);
-                let proxy = proxy.context("only a node can be cut off")?;
+                let proxy = self.network.front(victim).context("only a node can be cut off")?;
                 proxy.set_cut(Some(if *harm == Harm::Unreachable { Cut::Requests } else { Cut::Replies }));
                 sleep_until(over).await;
                 proxy.set_cut(None);
+                Ok(())
+            }
+            Harm::Links { .. } => {
+                sleep_until(over).await;
+                Ok(())
+            }
+            Harm::RestartLoop => {
+                while Instant::now() < over {
+                    signal(Signal::SIGKILL)?;
+                    self.until_ended(victim).await;
+                    self.restart(victim).await?;
+                    sleep(Duration::from_millis(rand::random_range(200..2_500))).await;
+                    self.restart_if_crashed(victim)?;
+                }
                 Ok(())
             }
             Harm::Overload => flood::flood(&self.processes[victim].url, over).await,
@@ -159,7 +191,7 @@ impl Injector {
 
     /// Waits only for the store: a node may be unable to serve until another fault ends.
     async fn restart(&self, index: usize) -> anyhow::Result<()> {
-        self.cluster.lock().respawn(index)?;
+        self.respawn(index)?;
         let process = &self.processes[index];
         let serving = async {
             while process.role == Role::Store && !process.is_serving().await {
@@ -174,7 +206,24 @@ impl Injector {
             return Ok(());
         }
         self.report(index, "ended by itself");
-        self.cluster.lock().respawn(index)
+        self.respawn(index)
+    }
+
+    fn respawn(&self, index: usize) -> anyhow::Result<()> {
+        let mut cluster = self.cluster.lock();
+        cluster.respawn(index)?;
+        self.network.senders.set_pids(cluster.processes().iter().map(|process| process.pid).collect());
+        Ok(())
+    }
+
+    /// The one that any node's log has named last. Each line begins with its time.
+    fn coordinator(&self) -> Option<usize> {
+        let last_change = |index| {
+            let log = std::fs::read_to_string(self.cluster.lock().log(index)).ok()?;
+            log.lines().rfind(|line| line.contains("the coordinator changed")).map(str::to_owned)
+        };
+        let newest = (0..self.processes.len()).filter_map(last_change).max()?;
+        self.processes.iter().position(|process| newest.contains(&format!("\"{}\"", process.url)))
     }
 
     fn report(&self, index: usize, deed: &str) {
@@ -184,7 +233,9 @@ impl Injector {
     }
 
     async fn set_store_faults(&self, store: usize, mut faults: Value) -> anyhow::Result<()> {
-        faults["profile"] = self.store_profile.as_str().into();
+        if faults["profile"].is_null() {
+            faults["profile"] = self.store_profile.as_str().into();
+        }
         let client =
             reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(STORE_PATIENCE).build()?;
         let reply = client.put(format!("{}/_faults", self.processes[store].url)).json(&faults).send().await;

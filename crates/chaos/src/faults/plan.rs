@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rootline_local::Role;
 use serde_json::json;
 
+use super::links::{self, Rule, STORE};
 use crate::history::Harm;
 
 /// The first fault waits until there is something to lose.
@@ -21,27 +22,62 @@ pub struct Planned {
     pub harm: Harm,
     /// Indexes of processes, ascending.
     pub victims: Vec<usize>,
+    pub aim: Aim,
+}
+
+/// Who coordinates is known only when the fault strikes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Aim {
+    Victims,
+    CoordinatorInstead,
+    CoordinatorToo,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Family {
+    /// Of one process at a time, and of the store
+    Basic,
+    /// Of the coordinator and of several nodes at once, and restart loops
+    Groups,
+    /// Of the links between nodes and to the store
+    Links,
+    /// Freezes and cuts that outlast a member's seat
+    Long,
+}
+
+struct Card {
+    family: Family,
+    harm: Harm,
+    victims: Vec<usize>,
+    aim: Aim,
 }
 
 /// Deals faults from a shuffled deck to `lanes` lanes that run side by side. No fault comes twice
 /// before each has come once, and no process suffers two at a time.
-pub fn draw(roles: &[Role], run: Duration, lanes: usize, rng: &mut StdRng) -> Vec<Planned> {
+pub fn draw(
+    roles: &[Role],
+    families: &[Family],
+    run: Duration,
+    lanes: usize,
+    rng: &mut StdRng,
+) -> Vec<Planned> {
     let run_ms = run.as_millis() as u64;
     let mut lane_free = vec![WARM_UP_MS; lanes];
     let mut process_free = vec![0; roles.len()];
     let (mut deck, mut plan) = (Vec::new(), Vec::new());
     while let Some(lane) = lane_free.iter_mut().min().filter(|free| **free < run_ms) {
         if deck.is_empty() {
-            deck = shuffled_deck(roles, rng);
+            deck = shuffled_deck(roles, families, rng);
         }
         let at = *lane;
-        let Some(card) = deck.iter().position(|(_, victims)| victims.iter().all(|&v| process_free[v] <= at))
+        let Some(card) =
+            deck.iter().position(|card: &Card| card.victims.iter().all(|&v| process_free[v] <= at))
         else {
             *lane += 500;
             continue;
         };
-        let (harm, victims) = deck.remove(card);
-        let lasts = length_ms(&harm, roles[victims[0]], rng).min(run_ms - at);
+        let Card { family, harm, victims, aim } = deck.remove(card);
+        let lasts = length_ms(family, &harm, roles[victims[0]], rng).min(run_ms - at);
         *lane = at + lasts + rng.random_range(1_000..3_000);
         victims.iter().for_each(|&victim| process_free[victim] = *lane);
         plan.push(Planned {
@@ -49,13 +85,97 @@ pub fn draw(roles: &[Role], run: Duration, lanes: usize, rng: &mut StdRng) -> Ve
             lasts: Duration::from_millis(lasts),
             harm,
             victims,
+            aim,
         });
     }
     plan
 }
 
-fn shuffled_deck(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
-    let all = |role| (0..roles.len()).filter(|&index| roles[index] == role).collect::<Vec<_>>();
+fn shuffled_deck(roles: &[Role], families: &[Family], rng: &mut StdRng) -> Vec<Card> {
+    let mut deck = Vec::new();
+    for &family in families {
+        let cards = match family {
+            Family::Basic => {
+                basic(roles, rng).into_iter().map(|(harm, victims)| (harm, victims, Aim::Victims)).collect()
+            }
+            Family::Groups => groups(roles, rng),
+            Family::Links => on_links(roles, rng),
+            Family::Long => long(roles, rng),
+        };
+        deck.extend(cards.into_iter().map(|(harm, victims, aim)| Card { family, harm, victims, aim }));
+    }
+    deck.retain(|card| !card.victims.is_empty());
+    deck.shuffle(rng);
+    deck
+}
+
+fn with_role(roles: &[Role], role: Role) -> Vec<usize> {
+    (0..roles.len()).filter(|&index| roles[index] == role).collect()
+}
+
+/// So many of the nodes, ascending.
+fn some_nodes(roles: &[Role], count: usize, rng: &mut StdRng) -> Vec<usize> {
+    let mut nodes = (0..roles.len()).filter(|&index| index != STORE).choose_multiple(rng, count);
+    nodes.sort();
+    nodes
+}
+
+fn groups(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)> {
+    let mut cards = Vec::new();
+    for harm in [Harm::Kill, Harm::Freeze, Harm::Terminate, Harm::RestartLoop] {
+        let role = *[Role::Ingest, Role::Query, Role::Compact].choose(rng).expect("there are some");
+        cards.push((harm.clone(), some_nodes(roles, 1, rng), Aim::CoordinatorInstead));
+        cards.push((harm.clone(), some_nodes(roles, 2, rng), Aim::CoordinatorToo));
+        cards.push((harm, with_role(roles, role), Aim::Victims));
+    }
+    let owner = with_role(roles, Role::Ingest).choose(rng).copied();
+    cards.push((Harm::RestartLoop, owner.into_iter().collect(), Aim::Victims));
+    cards
+}
+
+fn on_links(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)> {
+    let mut cards = Vec::new();
+    for fault in links::around_victims(rng) {
+        let owner = with_role(roles, Role::Ingest).choose(rng).copied().into_iter().collect();
+        let (victims, aim) = match rng.random_range(0..10) {
+            0..3 => (some_nodes(roles, (roles.len() - 1) / 2, rng), Aim::Victims),
+            3..5 => (owner, Aim::CoordinatorInstead),
+            5..7 => (some_nodes(roles, 1, rng), Aim::Victims),
+            _ => (owner, Aim::Victims),
+        };
+        cards.push((link_fault(fault), victims, aim));
+    }
+    cards.extend(
+        links::everywhere(rng).into_iter().map(|fault| (link_fault(fault), vec![STORE], Aim::Victims)),
+    );
+    for faults in [json!({"profile": "one-write-a-second"}), json!({"list_page": 2})] {
+        cards.push((Harm::Store(faults), vec![STORE], Aim::Victims));
+    }
+    cards
+}
+
+fn long(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)> {
+    let mut one = |role| with_role(roles, role).choose(rng).copied();
+    let frozen: Vec<_> = one(Role::Ingest).into_iter().chain(one(Role::Compact)).collect();
+    let mut cards =
+        vec![(Harm::Freeze, frozen.clone(), Aim::Victims), (Harm::Freeze, frozen, Aim::CoordinatorToo)];
+    for fault in links::lasting() {
+        let owner = with_role(roles, Role::Ingest).choose(rng).copied().into_iter().collect();
+        cards.push((
+            link_fault(fault),
+            owner,
+            if rng.random() { Aim::Victims } else { Aim::CoordinatorInstead },
+        ));
+    }
+    cards
+}
+
+fn link_fault((name, rules): (&str, Vec<Rule>)) -> Harm {
+    Harm::Links { name: name.into(), rules }
+}
+
+fn basic(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
+    let all = |role| with_role(roles, role);
     let mut deck = vec![(Harm::Kill, (0..roles.len()).collect()), (Harm::Kill, all(Role::Ingest))];
     for role in [Role::Store, Role::Ingest, Role::Ingest, Role::Query, Role::Compact] {
         for harm in [Harm::Kill, Harm::Freeze, Harm::Terminate] {
@@ -87,15 +207,15 @@ fn shuffled_deck(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
         json!({"links": {"*": percent(10..100) * 1e6}}),
     ];
     deck.extend(store_faults.map(|faults| (Harm::Store(faults), all(Role::Store))));
-    deck.retain(|(_, victims)| !victims.is_empty());
-    deck.shuffle(rng);
     deck
 }
 
 /// Most node faults outlast the 5 s allowed for takeover. Some freezes and held writes also outlast the
 /// collection of the files and log slots that were current when they began.
-fn length_ms(harm: &Harm, role: Role, rng: &mut StdRng) -> u64 {
+fn length_ms(family: Family, harm: &Harm, role: Role, rng: &mut StdRng) -> u64 {
     let range = match (harm, role, rng.random_range(0..4)) {
+        _ if family == Family::Long => 65_000..75_000,
+        (Harm::Links { .. }, _, _) => 1_000..18_000,
         (Harm::Store(faults), _, 0 | 1) if faults.get("hold").is_some() => 20_000..28_000,
         (Harm::Store(faults), _, 0 | 1) if faults.get("links").is_some() => 10_000..20_000,
         (Harm::Skew(_), _, _) => 100..500,
@@ -118,13 +238,26 @@ mod tests {
         [Role::Store, Role::Query, Role::Ingest, Role::Ingest, Role::Compact, Role::Compact];
 
     fn plan(seed: u64) -> Vec<Planned> {
-        draw(&ROLES, Duration::from_secs(200), 3, &mut StdRng::seed_from_u64(seed))
+        draw(&ROLES, &[Family::Basic], Duration::from_secs(200), 3, &mut StdRng::seed_from_u64(seed))
     }
 
     #[test]
     fn a_seed_gives_one_plan() {
         assert_eq!(plan(1), plan(1));
         assert_ne!(plan(1), plan(2));
+    }
+
+    #[test]
+    fn the_other_families_reach_the_coordinator_the_links_and_past_a_seat() {
+        let families = [Family::Groups, Family::Links, Family::Long];
+        let plan = draw(&ROLES, &families, Duration::from_secs(900), 2, &mut StdRng::seed_from_u64(1));
+        assert!(
+            plan.iter().any(|fault| fault.harm == Harm::RestartLoop && fault.aim == Aim::CoordinatorInstead)
+        );
+        assert!(
+            plan.iter().any(|fault| matches!(fault.harm, Harm::Links { .. }) && fault.victims == [STORE])
+        );
+        assert!(plan.iter().any(|fault| fault.harm == Harm::Freeze && fault.lasts > Duration::from_secs(60)));
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod json;
 mod request;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -67,11 +68,27 @@ pub struct Api {
     /// Each stream's last `Rootline-Route`, as an index into `urls`.
     routes: Mutex<HashMap<(String, Id), usize>>,
     attempts: TaskTracker,
+    /// Of a restored copy: the time within which its backup was taken, at which all its answers are recorded.
+    taken: Option<Range<Micros>>,
 }
 
 impl Api {
     pub fn new(urls: &[String], token: Option<String>, recorder: Arc<Recorder>) -> anyhow::Result<Arc<Self>> {
+        Self::with_time(urls, token, None, recorder)
+    }
+
+    pub fn of_copy(url: &str, taken: Range<Micros>, recorder: Arc<Recorder>) -> anyhow::Result<Arc<Self>> {
+        Self::with_time(&[url.into()], None, Some(taken), recorder)
+    }
+
+    fn with_time(
+        urls: &[String],
+        token: Option<String>,
+        taken: Option<Range<Micros>>,
+        recorder: Arc<Recorder>,
+    ) -> anyhow::Result<Arc<Self>> {
         Ok(Arc::new(Self {
+            taken,
             recorder,
             give_up: CancellationToken::new(),
             client: reqwest::Client::builder().no_proxy().build()?,
@@ -81,6 +98,15 @@ impl Api {
             routes: Mutex::default(),
             attempts: TaskTracker::new(),
         }))
+    }
+
+    /// The time to record for a call that starts now.
+    pub fn start_time(&self) -> Micros {
+        self.taken.as_ref().map_or_else(|| self.recorder.now(), |taken| taken.start)
+    }
+
+    pub fn end_time(&self) -> Micros {
+        self.taken.as_ref().map_or_else(|| self.recorder.now(), |taken| taken.end)
     }
 
     pub fn node_count(&self) -> usize {
@@ -128,7 +154,7 @@ impl Api {
         step: usize,
     ) -> Result<Reply, Outcome> {
         let patience = if request.stream().is_some() { APPEND_PATIENCE } else { OTHER_PATIENCE };
-        let first_try = Some(self.recorder.now());
+        let first_try = Some(self.start_time());
         let mut attempts = FuturesUnordered::new();
         let mut next_attempt = Instant::now();
         let mut last = Outcome::Unknown(Problem::Transport("no reply".into()));
@@ -175,13 +201,13 @@ impl Api {
         if let Some(token) = &self.token {
             http = http.bearer_auth(token);
         }
-        let start = self.recorder.now();
+        let start = self.start_time();
         let received = async {
             let response = http.timeout(timeout).send().await?;
             reqwest::Result::Ok((response.status(), response.headers().clone(), response.bytes().await?))
         };
         let received = received.await;
-        let end = self.recorder.now();
+        let end = self.end_time();
         let outcome = match received {
             Ok((status, headers, body)) => {
                 self.note_route(&request, &headers);

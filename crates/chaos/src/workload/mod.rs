@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::history::Call;
 use crate::http::{Api, Request};
 use board::Board;
+pub use readback::CopyReader;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct Load {
@@ -71,6 +72,10 @@ impl Workload {
         clients.extend((0..load.surveyors).map(|_| tokio::spawn(main.fork().survey())));
         clients.extend((0..load.surveyors).map(|number| tokio::spawn(main.fork().follow(number))));
         Ok(Self { main, clients })
+    }
+
+    pub fn copy_reader(&mut self) -> CopyReader {
+        CopyReader(self.main.fork())
     }
 
     /// Lets each client finish the call that it is retrying, then uses every node once more.

@@ -1,5 +1,7 @@
 //! After healing: every node must serve again, and the whole tree is read back.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
@@ -7,11 +9,25 @@ use rand::seq::IndexedRandom;
 use super::Client;
 use super::surveyor::SORTS;
 use crate::history::{Call, Filter, PathQuery};
-use crate::http::Request;
+use crate::http::{Api, Request};
 
 const AT_ONCE: usize = 24;
 const SAMPLED_PATHS: usize = 300;
 const PAGE: usize = 10_000;
+
+/// Reads restored copies of the main tree.
+pub struct CopyReader(pub(super) Client);
+
+impl CopyReader {
+    /// Asks for the totals, every event, and an export.
+    pub async fn read(&mut self, api: Arc<Api>) {
+        let client = &mut self.0;
+        client.api = api;
+        client.api.insist(client.request(Call::Describe)).await.ok();
+        client.search(Filter::default(), Some(PAGE), usize::MAX).await;
+        client.survey_once(SORTS - 1, true).await;
+    }
+}
 
 impl Client {
     /// Appends through each node in turn, and reads the result from it.

@@ -51,7 +51,7 @@ impl Client {
 
     /// Follows the cursor to the end, or for so many pages.
     pub async fn search(&self, filter: Filter, limit: Option<usize>, pages: usize) {
-        let mut search = Search { filter, limit, cursor: None, since: self.api.recorder.now(), after: None };
+        let mut search = Search { filter, limit, cursor: None, since: self.api.start_time(), after: None };
         for _ in 0..pages {
             let reply = self.api.insist(self.request(Call::Search(search.clone()))).await;
             let Ok(Reply::Page(page)) = reply else { return };

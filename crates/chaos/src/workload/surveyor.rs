@@ -119,7 +119,7 @@ impl Client {
         since: Option<String>,
         follower: Option<usize>,
     ) -> Option<Nodes> {
-        let (start, mut all) = (self.api.recorder.now(), Nodes::default());
+        let (start, mut all) = (self.api.start_time(), Nodes::default());
         for page in 0.. {
             // Pages grow, so that a long answer ends.
             let limit = Some(10_000.min(limit << (page / 2).min(14)));
@@ -135,7 +135,7 @@ impl Client {
     }
 
     async fn export_in_parts(&mut self, under: Option<Id>) -> Option<()> {
-        let start = self.api.recorder.now();
+        let start = self.api.start_time();
         let Answer::Plan { nodes, parts } = self.answer(Question::Plan { under }, Paging::default()).await?
         else {
             return None;
@@ -155,7 +155,7 @@ impl Client {
     fn record_gathered(&self, start: Micros, question: Question, follower: Option<usize>, nodes: Nodes) {
         self.api.recorder.record(&Entry::Op(Op {
             start,
-            end: self.api.recorder.now(),
+            end: self.api.end_time(),
             first_try: None,
             url: "several".into(),
             tree: self.board.tree.clone(),
