@@ -52,7 +52,7 @@ costs takeovers, and fences keep the answers right.
   and one owner killed together among 100 nodes, appends waited 5.6 s.
 - *Eight rosters are soon enough to stop the second node at an address.* Behind a load balancer the two displaced each other
   meanwhile, and one became the coordinator and suspended a sound third node. Now a node without a seat calls its own address.
-- `tokio::sync::watch` for the roster broke the replay of seeds, as docs/simulation.md had warned.
+- `tokio::sync::watch` for the roster broke the replay of seeds, as docs/testing.md had warned.
 
 ## Results
 

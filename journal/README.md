@@ -1,0 +1,111 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it was when they were written; [docs/](../docs) describes it today.
+[bugs/](bugs) has a note for each bug that was traced. The code of designs that lost is in [rivals/](rivals), and in the other folders here.
+
+## The index and the levels
+
+- [The index: towers, trails and anchors](index.md)
+- [The baseline: the engine before packs](baseline.md)
+- [Packs](packs.md)
+- [Packs against heavy paths](packs-against-heavy-paths.md)
+- [Levels in place of packs](levels.md)
+- [Levels against windows and cells](levels-against-windows.md)
+- [The write path: one merge, and a copy only where it shortens a path](write-path.md)
+- [Pull against push, in the lowest level](pull-against-push.md)
+- [Errands: spreading one tree's packing](errands.md)
+- [Sharing the levels among uneven machines](sharing-the-levels.md)
+- [Jobs count decoded bytes](jobs-count-decoded-bytes.md)
+- [Checking and repairing the levels](repair.md)
+
+## Appends and the log
+
+- [The commit protocol](commit-protocol.md)
+- [Ids](ids.md)
+- [Finding parents](finding-parents.md)
+- [Acknowledgements beside queries](acknowledgements.md)
+- [The CPU that every batch pays](ingest-cpu.md)
+- [An ingest node in 256 MiB](ingest-memory.md)
+- [Reading untrusted Arrow](arrow-input.md)
+- [Who may acknowledge a batch](receipts-and-hints.md)
+
+## Compaction and age
+
+- [Compaction: tiered against levelled](compaction.md)
+- [A tree that ages](ageing.md)
+- [Names that never come back, and one gate for deletes](names-and-deletes.md)
+
+## Path queries
+
+- [Keys apart](keys.md)
+- [Keys' index rows](key-rows.md)
+- [What a rare-kind query costs its node](rare-kind-queries.md)
+- [Streaming paths, and admitting queries by cost](streaming-and-admission.md)
+- [Work that outlives its request](abandoned-work.md)
+
+## Questions across a tree, and triage
+
+- [Questions across the tree](across-the-tree.md)
+- [When does a path show where a bug became likely?](turning-point.md)
+- [Triage from the clients](triage-clients.md)
+- [The page as a tool for triage](web-triage.md)
+- [Showing a 400,000-node path in a browser](web-path-list.md)
+
+## The store
+
+- [One scheme for the store's traffic](store-traffic.md)
+- [Throttling, and one write a second to a name](throttling.md)
+- [What requests cost](requests.md)
+- [A doubt is not an absence](doubt.md)
+
+## Losses in the store, and backups
+
+- [A store that goes back in time](restores.md)
+- [Strays and holes](strays-and-holes.md)
+- [Backups while appends go on](backups.md)
+- [One backup folder, several histories](backups-of-several-histories.md)
+
+## The cluster
+
+- [Liveness between nodes](liveness.md)
+- [Who is a member](who-is-a-member.md)
+- [Spreading partitions by load, on machines that share hosts](balancing.md)
+- [Admission: what a node takes on, and from whom](admission.md)
+- [Overload: what answered slowness with more load](overload.md)
+- [When a node should go on, say that it is not ready, or exit](failing-loudly.md)
+- [Many nodes, streams and trees on one machine](many-nodes.md)
+- [Scaling out](scaling.md)
+
+## Clients
+
+- [Decoding paths in the clients](client-decoding.md)
+- [When the client retries](client-retries.md)
+- [The Python writer](python-writer.md)
+- [The Python writer's callers hold no lock](python-writer-without-locks.md)
+- [Writers that are not closed, and handing nodes over](writers-that-are-not-closed.md)
+- [The Python client as a guest in a simulation](python-as-a-guest.md)
+- [64-bit numbers in pandas](exact-numbers-in-pandas.md)
+- [Importing an edge list](import.md)
+- [Copying paths into a tree that has some of them](copying-twice.md)
+
+## Building and testing
+
+- [The build](build.md)
+- [The simulation](simulation.md)
+- [Guards are marked in the source](guard-marks.md)
+- [Checking a real cluster from outside](fault-checker.md)
+- [Failing seeds, and checks that had been fitted](fitted-checks.md)
+- [Changed tests, and whether they are as strict](changed-tests.md)
+- [100,000 new seeds on 0.7.0](seeds-of-0.7.0.md)
+- [Where the documents disagreed](disagreements.md)
+- [The stand-in store: layout on disk, threads and HTTP version](standin-store.md)
+- [The benchmark's trees and its checker](benchmark-design.md)
+
+## Measurements
+
+- [Rootline beside ClickHouse and LMDB](peers.md)
+- [The figures of 0.2.0](performance-0.2.0.md)
+- [The levels against 0.2.0, run by run](levels-against-0.2.0.md)
+- [The new write path against 0.3.0, run by run](against-0.3.0.md)
+- [What the fixes since 0.4.0 cost, run by run](cost-of-the-fixes.md)
+- [What 0.7.0 costs, run by run](cost-of-0.7.0.md)
