@@ -143,3 +143,14 @@ by its story and often its message. Not removed: `link-order`, `copies-budget`, 
 ## Not covered
 Restores and backups on real processes, several machines, tokens, TLS, limits and the cost headers. No metric shows that a chain was copied as a dense one: the load
 had that shape, and three levels were built.
+
+## Link faults, restart loops and backups
+
+Only the recorder had these, and CI does not run it. The checker's proxies now read each request's head, so a rule can choose requests by sender, method and object, and lose, delay or repeat them.
+Calls between nodes do not name their sender in HTTP, so the proxy finds the process at a connection's other end in `/proc`, and only while a rule needs that.
+A restored backup is read like any tree, and its answers are recorded with the backup's start and end. So the usual checks judge it, with no rule of their own.
+
+Of the first five runs, one failed, and the checker was at fault. A query node forwarded a batch, which was saved, and the reply was held. Meanwhile the tree was dropped and created again, so the node's next try got 400: the stream was not opened in this tree.
+The checker took that for proof that the batch was never saved. It already excused `unknown_tree` in the same place, and now excuses this 400 too, but only if a drop and a create may both lie within the call.
+
+Still only in the recorder: lost objects and a store that goes back (`loss.py`), the bounds on recovery times and on memory, named streams and receipts, and the count of leftover objects.

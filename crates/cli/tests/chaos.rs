@@ -1,4 +1,4 @@
-//! One short run of `rootline chaos`, small enough for two cores.
+//! Two short runs of `rootline chaos`.
 
 use std::process::{Command, Output};
 
@@ -33,4 +33,16 @@ fn the_promises_hold_through_faults_and_a_doctored_record_fails() {
 
     let (check, report) = rootline(&dir, "chaos check doctored.jsonl");
     assert!(!check.status.success() && report.contains("is absent, but line"), "{report}");
+}
+
+#[test]
+fn the_promises_hold_through_link_faults_and_restart_loops_and_in_backups() {
+    let dir = tempfile::tempdir().unwrap();
+    let args = "chaos --seed 2 --faults groups,links --backups --seconds 60 --writers 10 --readers 4";
+    let (run, report) = rootline(&dir, args);
+    assert!(run.status.success(), "{report}");
+    let history = std::fs::read_to_string(dir.path().join("chaos-history.jsonl")).unwrap();
+    for reached in [r#""harm":{"links""#, r#""harm":"restart_loop""#, r#""what":"restore: "#] {
+        assert!(history.contains(reached), "{reached}\n{report}");
+    }
 }

@@ -79,7 +79,9 @@ impl<'a> Tree<'a> {
     pub fn new(mut lines: Vec<Line<'a>>, findings: &mut Findings) -> Self {
         lines.sort_by_key(|line| line.end);
         let mut tree = Self::default();
-        lines.iter().for_each(|&line| tree.note(line, findings));
+        let (lives, others): (Vec<Line>, Vec<Line>) =
+            lines.iter().partition(|line| matches!(line.call, Call::Create { .. } | Call::Drop));
+        lives.into_iter().chain(others).for_each(|line| tree.note(line, findings));
         for (&first, stream) in &tree.streams {
             let owner = tree.nodes.get(&first).map_or(first, |node| node.stream);
             findings.require(Promise::UniqueIds, owner == first, stream.opened, || {
@@ -113,7 +115,12 @@ impl<'a> Tree<'a> {
                     }
                 }
             }
-            (Call::Append(batch), _) => self.note_batch(line, batch, possible && batch.twist.is_none()),
+            (Call::Append(batch), outcome) => {
+                // The same goes for one that finds the next tree of that name, which lacks its stream.
+                let outlived_its_tree = outcome.is_refused_as("bad_request")
+                    && self.may_be_replaced_between(line.start, line.end);
+                self.note_batch(line, batch, (possible || outlived_its_tree) && batch.twist.is_none());
+            }
             _ => {}
         }
     }

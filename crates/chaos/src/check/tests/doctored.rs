@@ -80,6 +80,8 @@ const LIES: &[(Promise, &str, Plot)] = &[
         s.call(twisted(109..112), refused(refusal(409, "conflict"))).call(path(111), whole(100..112))
     }),
     (StreamOrder, "saved after a gap", |s| s.call(chain(112..115, Some(109)), DONE)),
+    (StreamOrder, "saved, and denied by the same tree", |s| s.late_denial(|s| s)),
+    (Sound, "verify finds damage", |s| s.note(Entry::Audit { at: 0, held: false, what: "damaged".into() })),
     (StreamOrder, "unopened stream", |s| s.call(chain(300..301, None), DONE)),
     (StreamOrder, "gap names a later id", |s| s.call(chain(110..112, Some(109)), gap(110))),
     (KnownParents, "made-up parent", |s| s.call(chain(110..112, Some(999)), DONE)),

@@ -110,6 +110,11 @@ fn a_cursor_may_be_refused_by_the_next_tree_of_its_name() {
 }
 
 #[test]
+fn a_saved_batch_may_be_refused_by_the_next_tree_of_its_name() {
+    allowed(|s| s.late_denial(|s| s.call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE)));
+}
+
+#[test]
 fn a_drop_without_a_reply_may_strike_after_a_later_create() {
     allowed(|s| {
         s.call(Call::Drop, timed_out())

@@ -53,6 +53,17 @@ impl Story {
         self
     }
 
+    /// A batch is saved without a reply, as the acknowledgement of the next one shows. Its own reply comes after
+    /// `meanwhile`, and says that its stream was never opened.
+    pub fn late_denial(&mut self, meanwhile: fn(&mut Self) -> &mut Self) -> &mut Self {
+        let start = self.now;
+        meanwhile(self.call(chain(115..120, Some(114)), DONE));
+        self.call(chain(110..115, Some(109)), refused(refusal(400, "bad_request")));
+        let Some(Entry::Op(denied)) = self.entries.last_mut() else { panic!("no call") };
+        denied.start = start;
+        self
+    }
+
     pub fn wait(&mut self, time: Micros) -> &mut Self {
         self.now += time;
         self
