@@ -27,6 +27,10 @@ pub enum Question {
         by_body: bool,
         limit: Option<usize>,
     },
+    /// Its bugs are added up, and checked as the count of that kind.
+    Bugs {
+        kind: String,
+    },
     Outcomes {
         leaf: Id,
         filter: Filter,
@@ -59,6 +63,7 @@ impl Question {
             Self::Children { .. } => "children",
             Self::Search { .. } => "select",
             Self::Counts { .. } => "counts",
+            Self::Bugs { .. } => "bugs",
             Self::Outcomes { .. } => "outcomes",
             Self::Paths { .. } => "paths",
             Self::Export { .. } => "export",
@@ -75,6 +80,7 @@ impl Question {
                 Vec::from_iter(selection.under)
             }
             Self::Outcomes { leaf, selection, .. } => selection.under.into_iter().chain([*leaf]).collect(),
+            Self::Bugs { .. } => Vec::new(),
             Self::Paths { leaves, .. } => leaves.clone(),
             Self::Export { under } | Self::Plan { under } | Self::Part { under, .. } => {
                 Vec::from_iter(*under)

@@ -66,22 +66,7 @@ pub async fn set_rules(tree: &Tree, scope: &Trees, rules: &[Rule]) -> Result<()>
 }
 
 pub async fn set_mark(tree: &Tree, mark: &StoredMark) -> Result<()> {
-    let is_of_bug = |other: &StoredMark| other.signature == mark.signature;
-    let replace = |record: &mut ProjectRecord| {
-        // An attempt whose reply was lost has made it, and another mark may have followed.
-        if record.marks.contains(mark) {
-            return;
-        }
-        let is_covered = |earlier: &StoredMark| mark.scope.is_all() || earlier.scope == mark.scope;
-        record
-            .marks
-            .retain(|earlier| !(is_of_bug(earlier) && earlier.tree == mark.tree && is_covered(earlier)));
-        // One that says nothing is kept only to override others.
-        if mark.status != Status::None || mark.link.is_some() || record.marks.iter().any(is_of_bug) {
-            record.marks.push(mark.clone());
-        }
-    };
-    change(tree, replace).await
+    change(tree, |record| record.add_mark(mark)).await
 }
 
 async fn change(tree: &Tree, change: impl Fn(&mut ProjectRecord)) -> Result<()> {
@@ -90,7 +75,9 @@ async fn change(tree: &Tree, change: impl Fn(&mut ProjectRecord)) -> Result<()> 
         change(record);
         if record.encode().len() > limits::PROJECT_BYTES {
             let most = limits::PROJECT_BYTES >> 20;
-            let message = format!("the project {name} has {most} MiB of marks; set some to the status none");
+            let message = format!(
+                "the project {name} has {most} MiB of marks; remove some links, or begin another project"
+            );
             return Err(Code::TooLarge.error(message));
         }
         Ok(())

@@ -5,7 +5,9 @@ use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use reqwest::Url;
-use rootline_engine::{Copied, Records, back_up_with_records, restore_with_records};
+use rootline_engine::{
+    Copied, Records, back_up_project, back_up_with_records, restore_project, restore_with_records,
+};
 use rootline_macros::boxed;
 use rootline_protocol::copies_tree;
 
@@ -50,7 +52,11 @@ impl BackupArgs {
 #[boxed]
 pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
-    match back_up_with_records(environment, backups, &args.tree).await {
+    let back_up = async {
+        let done = back_up_with_records(environment.clone(), backups.clone(), &args.tree).await?;
+        back_up_project(environment, backups, &args.tree).await.map(|()| done)
+    };
+    match back_up.await {
         Ok((copied, records)) => report_both("backed up", &args.tree, Some(copied), records),
         Err(failure) => Err(args.backups().explain(failure).await),
     }
@@ -60,7 +66,13 @@ pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
 pub async fn run_restore(args: BackupArgs) -> anyhow::Result<()> {
     let backups = args.backups().open().await?;
     args.store.claim().await?;
-    match restore_with_records(args.store.environment().await?, backups, &args.tree).await {
+    let environment = args.store.environment().await?;
+    let restore = async {
+        // First, since a restore that has published its tree cannot be run again.
+        restore_project(environment.clone(), backups.clone(), &args.tree).await?;
+        restore_with_records(environment, backups, &args.tree).await
+    };
+    match restore.await {
         Ok((copied, records)) => report_both("restored", &args.tree, copied, records),
         Err(failure) => Err(args.store.explain(failure).await),
     }

@@ -86,6 +86,10 @@ impl<'a> Judge<'a> {
             (Question::Counts { filter, selection, by_body, limit }, Answer::Counts(counts)) => {
                 self.counts(line, (filter, selection), *by_body, *limit, counts);
             }
+            (Question::Bugs { kind }, Answer::Counts(counts)) => {
+                let filter = Filter { kinds: Some(vec![kind.clone()]), ..Filter::default() };
+                self.counts(line, (&filter, &Default::default()), false, None, counts);
+            }
             (Question::Outcomes { leaf, filter, selection }, Answer::Forks(forks)) => {
                 self.outcomes(line, *leaf, (filter, selection), forks);
             }

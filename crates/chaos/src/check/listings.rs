@@ -47,9 +47,10 @@ fn scope<'a>(forest: &Forest<'a>, question: &Question, got: &Nodes) -> (Promise,
         Question::Export { under } => {
             (Promise::Exports, with_events(&mut forest.subtree(*under), &Filter::default()))
         }
-        Question::Counts { .. } | Question::Outcomes { .. } | Question::Plan { .. } => {
-            (Promise::Errors, Scope::new())
-        }
+        Question::Counts { .. }
+        | Question::Bugs { .. }
+        | Question::Outcomes { .. }
+        | Question::Plan { .. } => (Promise::Errors, Scope::new()),
     }
 }
 

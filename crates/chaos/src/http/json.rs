@@ -139,6 +139,14 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
         newest: Decimal,
     }
     #[derive(Deserialize)]
+    struct JsonBug {
+        count: u64,
+        shallowest: Decimal,
+        shallowest_depth: u32,
+        newest: Decimal,
+        newest_ms: u64,
+    }
+    #[derive(Deserialize)]
     struct JsonFork {
         depth: u32,
         id: Decimal,
@@ -160,6 +168,21 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
                 total_groups: field(body, "total_groups")?,
                 groups,
             })
+        }
+        Question::Bugs { ref kind } => {
+            let bugs: Vec<JsonBug> = field(body, "bugs")?;
+            let shallowest = bugs.iter().map(|bug| (bug.shallowest_depth, bug.shallowest.0)).min();
+            let newest = bugs.iter().max_by_key(|bug| bug.newest_ms).map(|bug| bug.newest.0);
+            let (kind, count) = (kind.clone(), bugs.iter().map(|bug| bug.count).sum());
+            let all = shallowest.zip(newest).map(|(shallowest, newest)| Group {
+                kind,
+                body: None,
+                count,
+                shallowest,
+                newest,
+            });
+            let (total, groups) = (field(body, "total")?, Vec::from_iter(all));
+            Answer::Counts(Counts { total, total_groups: groups.len() as u64, groups })
         }
         Question::Outcomes { .. } => {
             let fork = |JsonFork { depth, id, counts }| Fork { depth, id: id.0, counts };

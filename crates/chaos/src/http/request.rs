@@ -61,6 +61,7 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
                     let query = query.text("group_by", by_body.then_some("body")).text("limit", *limit);
                     get("/counts", query.filter(filter).selection(selection))
                 }
+                Question::Bugs { kind } => get("/bugs", query.text("kinds", Some(kind))),
                 Question::Outcomes { leaf, filter, selection } => {
                     get(&format!("/nodes/{leaf}/outcomes"), query.filter(filter).selection(selection))
                 }

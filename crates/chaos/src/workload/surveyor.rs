@@ -14,7 +14,7 @@ use crate::questions::{Answer, Nodes, Paging, Question, Selection};
 /// A surveyor moves on after this long, so that a frozen node does not hold it.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// The sorts of question that [`Client::survey_once`] asks. Exports are the last two.
-pub const SORTS: u32 = 8;
+pub const SORTS: u32 = 9;
 /// An export of the whole tree is as heavy as the rest of the load.
 const WHOLE_EXPORT_ODDS: u32 = 12;
 
@@ -64,7 +64,8 @@ impl Client {
                 let query = PathQuery { filter, matching_only: self.rng.random(), ..PathQuery::default() };
                 return self.ask_once(self.request(Call::Path { leaf: subject, query }), is_last).await;
             }
-            6 => Question::Export { under },
+            6 => Question::Bugs { kind: KINDS[self.rng.random_range(3..KINDS.len())].into() },
+            7 => Question::Export { under },
             _ => return self.export_in_parts(under).await.unwrap_or_default(),
         };
         let request = self.ask(question, Paging::default());

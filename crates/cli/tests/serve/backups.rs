@@ -37,6 +37,34 @@ async fn a_backup_of_a_running_cluster_is_restored_onto_striped_stores() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn marks_and_rules_go_with_a_backup_and_a_restore_undoes_no_later_mark() {
+    use rootline_protocol::{MarkQuery, Rule, Signature, Status};
+    let (first, backups, second) = &(store().await, store().await, store().await);
+    let words = |verb| format!("{verb} t --backups s3://bucket/kept --backups-endpoint {}", backups.url());
+    let (node, rules) = (Node::spawn(&mut serve(&[first])).await, vec![Rule::Mask("bob".into())]);
+    node.save_path(3).await;
+    let client = Client::new(&node.url).unwrap();
+    client.set_rules("t", rules.clone()).await.unwrap();
+    for (bug, status) in [(1, Status::Known), (2, Status::Known), (2, Status::Fixed)] {
+        client.mark("t", Signature(bug), &MarkQuery::new(status)).await.unwrap();
+        success(&mut rootline(&words("backup"), &[first])).await;
+    }
+    let saved = client.project("t").await.unwrap();
+
+    success(&mut rootline(&words("restore"), &[second])).await;
+    let node = Node::spawn(&mut serve(&[second])).await;
+    let client = Client::new(&node.url).unwrap();
+    assert_eq!(
+        (client.project("t").await.unwrap(), saved.rules.len(), saved.marks.len()),
+        (saved.clone(), 1, 2)
+    );
+
+    client.mark("t", Signature(1), &MarkQuery::new(Status::None)).await.unwrap();
+    failure(&mut rootline(&words("restore"), &[second])).await;
+    assert_eq!(client.project("t").await.unwrap().marks, saved.marks[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_locked_bucket_takes_a_backup_and_one_that_refuses_writes_fails_it_for_good() {
     let (store, backups) = (&store().await, Guarded::start().await);
     let words = format!("backup t --backups s3://bucket/kept --backups-endpoint {}", backups.url);

@@ -20,6 +20,7 @@ mod files;
 mod generations;
 mod image;
 mod inventory;
+mod project;
 mod records;
 mod restore;
 mod save;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use object_store::prefix::PrefixStore;
+pub use project::{back_up_project, restore_project};
 pub use records::{Records, back_up_with_records, restore_with_records};
 pub use restore::restore;
 use rootline_protocol::{Code, Error, Result, Role, validate_tree_name};

@@ -1,5 +1,8 @@
 //! What users have said about a project's bugs. It is not derived, and outlives the project's trees.
 
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
 use rootline_protocol::{Rule, Signature, Status, Trees};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +29,38 @@ pub struct StoredMark {
     pub marked_ms: u64,
     /// A fixed bug has returned if it has a crash that was committed later than this.
     pub fixed_after_ms: u64,
+}
+
+impl ProjectRecord {
+    /// Puts it last, in the place of those that nobody can see any more.
+    pub fn add_mark(&mut self, mark: &StoredMark) {
+        // An attempt whose reply was lost has added it, and another mark may have followed.
+        if !self.marks.contains(mark) {
+            self.marks.retain(|earlier| !mark.hides(earlier));
+            self.marks.push(mark.clone());
+        }
+    }
+
+    /// Adds those of another copy of this record, each at its time.
+    pub fn add_marks(&mut self, others: &[StoredMark]) {
+        let mut by_bug = BTreeMap::<_, Vec<_>>::new();
+        for mark in std::mem::take(&mut self.marks)
+            .iter()
+            .merge_by(others, |own, other| own.marked_ms <= other.marked_ms)
+        {
+            let earlier = by_bug.entry(mark.signature).or_default();
+            earlier.retain(|earlier| !mark.hides(earlier));
+            earlier.push(mark.clone());
+        }
+        self.marks = by_bug.into_values().kmerge_by(|a, b| a.marked_ms < b.marked_ms).collect();
+    }
+}
+
+impl StoredMark {
+    fn hides(&self, earlier: &StoredMark) -> bool {
+        (self.signature, &self.tree) == (earlier.signature, &earlier.tree)
+            && (self.scope.is_all() || self.scope == earlier.scope)
+    }
 }
 
 impl Record for ProjectRecord {

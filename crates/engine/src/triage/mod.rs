@@ -66,20 +66,16 @@ impl Triage {
     /// They cover every append that was acknowledged before the call.
     #[boxed]
     pub async fn findings(self: &Arc<Self>, tree: &Arc<Tree>, grouping: &Grouping) -> Result<Findings> {
-        let snapshot = tree.snapshot(&Trace::default()).await?;
+        let (snapshot, filter) = (tree.snapshot(&Trace::default()).await?, grouping.filter());
+        // No survey is kept while the table is made, which needs a place of its own.
+        let survey = || Survey::new(&self.queries, tree.clone(), &filter);
+        let unknown_kinds = survey().unknown_kinds(&snapshot.views, &filter, &Selection::default()).await?;
+        if unknown_kinds.len() == grouping.kinds.len() {
+            return Ok(Findings { summary: Summary::default(), nodes: snapshot.nodes, unknown_kinds });
+        }
         let (table, snapshot) = self.table_within(tree, snapshot, grouping).await?;
-        let (survey, after) = (
-            Survey::new(&self.queries, tree.clone(), &grouping.filter()),
-            Cut::from_ends(table.ends.clone()),
-        );
-        let (filter, selection) = (grouping.filter(), Selection::default());
-        let unknown_kinds = survey.unknown_kinds(&snapshot.views, &filter, &selection).await?;
-        let summary = match unknown_kinds.len() == grouping.kinds.len() {
-            true => Summary::default(),
-            false => {
-                scan::add(&survey, grouping, &table.summary, snapshot.cut.regions_since(&after, tree)).await?
-            }
-        };
+        let later = snapshot.cut.regions_since(&Cut::from_ends(table.ends.clone()), tree);
+        let summary = scan::add(&survey(), grouping, &table.summary, later).await?;
         Ok(Findings { summary, nodes: snapshot.nodes, unknown_kinds })
     }
 }

@@ -23,7 +23,7 @@ use crate::format::record::Record;
 use crate::jobs::Outbox;
 use crate::lsm::View;
 use crate::project;
-use crate::query::across::{Survey, events_of};
+use crate::query::across::Survey;
 use crate::store::Examined;
 
 /// Finding and masking a crash costs about as much as passing over this many nodes.
@@ -200,12 +200,8 @@ async fn is_within(tree: &Tree, table: &BugTable, cut: &Cut) -> Result<bool> {
     Ok(tree.history(ends, &Trace::default()).await? == Some(History(table.history)))
 }
 
-/// What a scan of the merged slots costs, in nodes. A tree with no crash needs none.
+/// What a scan of the merged slots costs, in nodes.
 fn weight(views: &[Arc<View>], grouping: &Grouping) -> u64 {
-    if events_of(views, Some(&grouping.kinds)) == 0 && views.iter().all(|view| view.tallies_have_all_kinds())
-    {
-        return 0;
-    }
     let tallies = views.iter().map(|view| &view.manifest.tally);
     let crashes =
         tallies.clone().flat_map(|tally| grouping.kinds.iter().filter_map(|kind| tally.kinds.get(kind)));

@@ -43,7 +43,7 @@ fn push_word(masked: &mut String, word: &str, after: &str) {
     if is_code(masked, word) {
         return masked.push_str(word);
     }
-    if is_value(word) || is_part_of_value(masked, word, after) {
+    if is_value(word) || is_named_value(masked, word) || is_part_of_value(masked, word, after) {
         // Its sign.
         if masked
             .strip_suffix(['-', '+'])
@@ -88,18 +88,28 @@ fn is_value(word: &str) -> bool {
     }
     let changes =
         |class: fn(&u8) -> bool| bytes.windows(2).filter(|pair| class(&pair[0]) != class(&pair[1])).count();
-    let (digit_changes, case_changes) = (changes(u8::is_ascii_digit), changes(u8::is_ascii_lowercase));
+    let has_syllables = || bytes.windows(4).any(|letters| letters.iter().all(u8::is_ascii_lowercase));
     // A name has one number at most, and words of several letters.
-    bytes.len() >= 5 && digit_changes >= 3
-        || bytes.len() >= 8
-            && (2 * case_changes >= bytes.len()
-                || digit_changes == 2 && case_changes != 3 && !has_long_word(bytes))
+    match changes(u8::is_ascii_digit) {
+        3.. => bytes.len() >= 5,
+        2 if bytes.len() >= 8 && !has_syllables() => true,
+        _ => bytes.len() >= 16 && 2 * changes(u8::is_ascii_lowercase) > bytes.len(),
+    }
 }
 
-fn has_long_word(bytes: &[u8]) -> bool {
-    bytes
-        .chunk_by(|_, next| next.is_ascii_lowercase())
-        .any(|word| word.len() >= 5 && word[0].is_ascii_uppercase())
+/// Told by the word before it: an id with a digit, a short hexadecimal number, or the letter of a machine.
+fn is_named_value(before: &str, word: &str) -> bool {
+    let name =
+        before.trim_end_matches([' ', ':', '=', '"', '\'', '#']).rsplit(|last| !is_of_word(last)).next();
+    let is_named =
+        |names: &[&str]| name.is_some_and(|name| names.iter().any(|known| known.eq_ignore_ascii_case(name)));
+    before.ends_with('=')
+        && word.bytes().all(|byte| byte.is_ascii_hexdigit())
+        && word.len() <= 3
+        && word != "add"
+        || word.len() == 1 && is_named(&["node", "replica", "peer", "server", "host", "shard", "client"])
+        || word.contains(|letter: char| letter.is_ascii_digit())
+            && is_named(&["id", "seed", "session", "request", "txn", "token"])
 }
 
 /// A month in a date, or a short hexadecimal number beside others, as in a dump, a UUID or a network address.

@@ -79,15 +79,26 @@ fn the_cost_of_a_question_does_not_grow_with_the_tree() {
 }
 
 #[test]
-fn a_small_tree_and_one_without_crashes_cost_no_request_for_a_table() {
+fn a_small_tree_costs_no_request_for_a_table() {
     story(|world| async move {
-        let (small, mut pen) = with_tables(&world, 2).await;
+        let (tree, mut pen) = with_tables(&world, 2).await;
         crash(&mut pen, 3, "lost write").await;
-        let calm = Tree::create(&small.cluster, "calm", 1).await;
-        Pen::open(&calm, "query-0").await.write_alike(3500, None, b"").await;
-        fall_silent(&small.cluster).await;
-        assert_eq!((counts(&small).await, counts(&calm).await), (vec![("lost write".into(), 3)], vec![]));
+        fall_silent(&tree.cluster).await;
+        assert_eq!(counts(&tree).await, [("lost write".into(), 3)]);
         assert!(!world.store.history.lock().iter().any(|request| request.concerns(Object::BugTable)));
+    });
+}
+
+#[test]
+fn the_first_crash_of_a_large_tree_needs_no_scan() {
+    story(|world| async move {
+        let (tree, mut pen) = with_tables(&world, 1).await;
+        pen.write_alike(3500, None, b"").await;
+        fall_silent(&tree.cluster).await;
+        tree.cluster.kill("compact-0");
+        crash(&mut pen, 1, "lost write").await;
+        assert_eq!(reads_of(&cold_requests(&tree).await, Object::Data), 0);
+        assert_eq!(counts(&tree).await, [("lost write".into(), 1)]);
     });
 }
 
