@@ -53,7 +53,7 @@ async fn write(client: Client, tree: String, nodes: u64) -> Result<BTreeMap<Stri
                 Some(("crash", body))
             } else {
                 let faults = ["kill", "pause", "partition", "disk_full", "clock_jump"];
-                (mix(id) % 200 == 0).then(|| ("fault", faults[(mix(!id) % 5) as usize].to_owned()))
+                mix(id).is_multiple_of(200).then(|| ("fault", faults[(mix(!id) % 5) as usize].to_owned()))
             };
             let event = event.as_ref().map(|(kind, body)| Event { kind, time: None, body: body.as_bytes() });
             batch.payloads.push(None, event);

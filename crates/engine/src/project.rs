@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rootline_protocol::{Code, Result, Rule, Rules, Signature, Status, Trees, limits};
+use rootline_protocol::{Code, Result, Rule, Rules, Signature, Trees, limits};
 
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;

@@ -7,14 +7,18 @@ pub fn first_own(trace: &str) -> Option<&str> {
     trace.lines().filter_map(function).find(|function| is_own(function))
 }
 
-/// `None` unless the line is a frame.
+/// `None` unless the line is a frame. The name may be empty.
 pub fn function(line: &str) -> Option<&str> {
     let is_indented = line.starts_with([' ', '\t']);
     let line = line.trim();
     if let Some(frame) = line.strip_prefix("at ").filter(|_| is_indented) {
         // Java, JavaScript and C#. A slash ends the name of a Java module.
         let name = before_arguments(frame.trim_start_matches("async "));
-        return name.rsplit('/').next();
+        // JavaScript names a plain function after whatever called it.
+        let name =
+            ["Object.", "Timeout.", "Immediate."].iter().fold(name, |name, by| name.trim_start_matches(by));
+        let is_of_node_js = frame.starts_with("node:") || frame.contains("(node:");
+        return if is_of_node_js { Some("") } else { name.rsplit('/').next() };
     }
     // Sanitizers and debuggers; then Rust.
     let numbered = pattern!(r"(?-u)^(#[0-9]+ +(0x[0-9a-f]+ +)?(in )?|[0-9]+: +(0x[0-9a-f]+ - )?)");
@@ -36,7 +40,7 @@ fn before_arguments(frame: &str) -> &str {
 /// False for the functions of runtimes, standard libraries and the helpers that only raise an error.
 pub fn is_own(function: &str) -> bool {
     let others = pattern!(
-        r"^(<?(std|core|alloc|anyhow|backtrace)::|rust_begin_unwind|__|<|"
+        r"^(<?(std|core|alloc|anyhow|backtrace)::|rust_begin_unwind|__|<[^: ]*( as |>$)|"
         r"(runtime|testing|sync|reflect|log|internal)[./]|go\.uber\.org/zap|github\.com/(stretchr|sirupsen)/|"
         r"(java|javax|jdk|sun|kotlin|scala|System|org\.junit|org\.assertj|com\.google\.common)\.|"
         r"(malloc|calloc|realloc|free|operator|mem[a-z]{3,4}|strn?(cpy|cat|cmp|len|dup)|raise|abort|pthread_[a-z_]+)$)"

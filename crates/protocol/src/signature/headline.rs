@@ -37,7 +37,8 @@ fn rust(report: &str) -> Option<String> {
     let (file, message) = (place.split(':').next()?, first_line(message));
     let file = file.rmatch_indices('/').nth(1).map_or(file, |(slash, _)| &file[slash + 1..]);
     let is_standard = pattern!(
-        "^(called `|index out of|attempt to |range (start|end) |explicit panic|not (yet )?implemented$|"
+        "^(called `|index out of|no entry found|(RefCell )?already (mutably )?borrowed|"
+        "attempt to |range (start|end) |explicit panic|not (yet )?implemented$|"
         "internal error: entered unreachable code$|assertion `left .. right` failed$)"
     );
     let backtrace = rest.split_once("stack backtrace:").filter(|_| is_standard.is_match(message));
@@ -61,6 +62,7 @@ fn python(report: &str) -> Option<String> {
             None => located(message, function),
         })
     };
+    let report = without_group_frame(report);
     let mut tracebacks = report.split("Traceback (most recent call last):").skip(1);
     let first = tracebacks.next()?;
     match tracebacks.last() {
@@ -68,6 +70,14 @@ fn python(report: &str) -> Option<String> {
             Some(format!("{}, from {}", exception(last)?, exception(first)?))
         }
         last => exception(last.unwrap_or(first)),
+    }
+}
+
+/// The tracebacks of an exception group are drawn in a frame.
+fn without_group_frame(report: &str) -> Cow<'_, str> {
+    match report.contains("Exception Group Traceback") {
+        true => pattern!(r"(?m)^ +[|+] | \([0-9]+ sub-exceptions?\)").replace_all(report, ""),
+        false => report.into(),
     }
 }
 
@@ -103,7 +113,7 @@ fn other(report: &str) -> String {
     let above_trace = &lines[..lines.iter().skip(1).position(is_frame).map_or(lines.len(), |at| at + 1)];
 
     let exception = pattern!(
-        r"^(Exception in thread |Unhandled exception|Uncaught |[A-Za-z0-9_.$]+(Exception|Error)(:|$))"
+        r"^(Exception in thread |Unhandled exception|Uncaught |[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[))"
     );
     let failure =
         pattern!(r"(?i-u)assert|error|fatal|violat|fail|panic|exception|invariant|crash|abort|fault|bug");
