@@ -95,7 +95,7 @@ with open(sys.argv[1], "w") as out, tempfile.TemporaryDirectory() as folder:
         for bug in range(bugs):
             for seed in range(20):
                 report = subprocess.run(
-                    [*command.split(), str(bug), str(seed)], capture_output=True, text=True
+                    [*command.split(), str(bug), str(seed)], check=False, capture_output=True, text=True
                 )
                 row = {
                     "key": f"{name}-{bug}/{seed}",
