@@ -1,4 +1,3 @@
-# ruff: noqa: E501
 """Crashes small programs in six languages, and writes their reports as a tree: `real_reports.py OUT.jsonl`.
 
 A node's key names its true bug. Each program takes a bug's number and a seed, and reaches the bug by one of two callers.
