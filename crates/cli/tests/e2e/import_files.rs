@@ -88,7 +88,7 @@ async fn every_spelling_of_a_file_is_the_same_tree() {
 
     let delimited = |delimiter| CSV.replace(',', delimiter).replace(&format!("é{delimiter}"), "é,");
     let (top, bottom) = CSV.split_at(CSV.find("0,,log").unwrap());
-    let spellings: [(&str, Vec<u8>); 22] = [
+    let spellings: [(&str, Vec<u8>); 23] = [
         ("Windows", format!("\u{feff}{}", CSV.replace('\n', "\r\n")).into()),
         ("old Mac", CSV.replace('\n', "\r").into()),
         ("a blank last line without its end", format!("{CSV} ").into()),
@@ -102,6 +102,7 @@ async fn every_spelling_of_a_file_is_the_same_tree() {
         ("joined files", format!("{top}key,parent_key,kind,time,body\n{bottom}").into()),
         ("a data frame's numbers", CSV.replace(",7,", ",7.0,").replace(",,boot", ",NaN,boot").into()),
         ("short and long rows", CSV.replace("1,0,,,", "1,0").replace("boot", "boot,,").into()),
+        ("a delimiter after each line", CSV.replace('\n', ",\n").into()),
         ("gzip in two members", [gzip(top.as_bytes()), gzip(bottom.as_bytes())].concat()),
         (
             "gzip with padding",

@@ -168,7 +168,7 @@ fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options)
     Ok(row_numbers)
 }
 
-/// Checks that columns only count the rows, from 0 or from 1. Any other numbers may be data, such as times.
+/// Checks that columns are empty or only count the rows, from 0 or from 1. Any other numbers may be data, such as times.
 #[derive(Default)]
 pub struct RowNumbers(BTreeMap<String, u64>);
 
@@ -176,6 +176,7 @@ impl RowNumbers {
     pub fn check(&mut self, name: &str, cell: &str) -> Result<()> {
         let number: Option<u64> = cell.trim().parse().ok();
         match (self.0.get_mut(name), number) {
+            _ if cell.trim().is_empty() => {}
             (Some(last), Some(number)) if number == *last + 1 => *last = number,
             (None, Some(first @ (0 | 1))) => _ = self.0.insert(name.into(), first),
             _ => bail!(would_be_lost(&[name])),

@@ -45,7 +45,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
         let (name, mut row_numbers) = (builder.schema().field(index).name(), RowNumbers::default());
         for batch in alone.with_projection(ProjectionMask::roots(schema, [index])).build().context(DAMAGED)? {
             let array = batch.context(DAMAGED)?.column(0).clone();
-            ensure!(array.data_type().is_integer(), would_be_lost(&[name]));
+            ensure!(array.data_type().is_integer() || array.data_type().is_null(), would_be_lost(&[name]));
             let cells = cast(&array, &DataType::Utf8)?;
             cells
                 .as_string::<i32>()
