@@ -1,6 +1,6 @@
 //! Asks a tree about millions of keys or ids, in batches.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
@@ -48,16 +48,25 @@ pub struct Matches {
     origin: Incarnation,
     /// In order.
     nodes: Vec<(KeyHash, NodeId)>,
+    /// Where each of some equal ranges of hashes begins, and the last one ends. That spares most of a search.
+    starts: Vec<usize>,
 }
 
 impl Matches {
+    fn new(origin: Incarnation, nodes: Vec<(KeyHash, NodeId)>) -> Matches {
+        let (ranges, mut starts) = (nodes.len() / 4 + 1, Vec::new());
+        for (place, (hash, _)) in nodes.iter().enumerate() {
+            starts.resize(range_of(hash, ranges) + 1, place);
+        }
+        starts.resize(ranges + 1, nodes.len());
+        Matches { origin, nodes, starts }
+    }
+
     pub fn of(&self, key: &str) -> impl ExactSizeIterator<Item = NodeId> {
         let hash = hash(self.origin, key);
-        let from_first = &self.nodes[self.nodes.partition_point(|(other, _)| *other < hash)..];
-        // Most keys have one node or none, and are spared a second search.
-        let near =
-            if from_first.get(1).is_some_and(|(other, _)| *other == hash) { from_first.len() } else { 1 };
-        let near = &from_first[..near.min(from_first.len())];
+        let range = range_of(&hash, self.starts.len() - 1);
+        let near = &self.nodes[self.starts[range]..self.starts[range + 1]];
+        let near = &near[near.partition_point(|(other, _)| *other < hash)..];
         near[..near.partition_point(|(other, _)| *other == hash)].iter().map(|&(_, id)| id)
     }
 
@@ -70,6 +79,10 @@ impl Matches {
         ids.sort_unstable();
         ids
     }
+}
+
+fn range_of(hash: &KeyHash, ranges: usize) -> usize {
+    (((u128::from_be_bytes(*hash) >> 64) * ranges as u128) >> 64) as usize
 }
 
 impl Lookup {
@@ -92,15 +105,16 @@ impl Lookup {
         Keys { origin: self.origin, sorter: Sorter::new(), count: 0 }
     }
 
-    /// Fails with `too_large` if the keys of one batch name very many nodes.
+    /// Fails with `too_large` if the keys name far more nodes than they are, which might not fit in memory.
     pub async fn find(&self, keys: Keys, progress: &Progress) -> Result<Matches> {
         progress.begin("Looking up", keys.count);
+        let most = 2 * keys.count as usize + limits::KEY_MATCHES;
         let mut sorted = block_in_place(|| keys.sorter.finish())?.read()?;
         let batches = std::iter::from_fn(|| next_batch(&mut sorted).transpose());
         let ask = |(hashes, keys): (Vec<KeyHash>, Vec<String>)| {
             let (client, tree) = (self.client.fork(), self.tree.clone());
-            let asked = tokio::spawn(async move { client.find_keys(&tree, keys).await });
-            async { Ok((hashes, asked.await??)) }
+            let asked = tokio::spawn(async move { find_in_halves(&client, &tree, &keys).await });
+            async { anyhow::Ok((hashes, asked.await??)) }
         };
         let (mut answers, mut nodes) =
             (stream::iter(batches).map_ok(ask).try_buffered(REQUESTS_IN_FLIGHT), Vec::new());
@@ -109,8 +123,9 @@ impl Lookup {
             for (hash, ids) in hashes.into_iter().zip(found) {
                 nodes.extend(ids.into_iter().map(|id| (hash, id)));
             }
+            ensure_few(nodes.len(), most)?;
         }
-        Ok(Matches { origin: self.origin, nodes })
+        Ok(Matches::new(self.origin, nodes))
     }
 
     /// A sink for each batch of these nodes. In the order of their ids, a batch lies in few blocks.
@@ -127,6 +142,28 @@ impl Lookup {
         };
         stream::iter(ids.chunks(limits::LOOKUP_NAMES)).map(ask).buffer_unordered(REQUESTS_IN_FLIGHT)
     }
+}
+
+/// In a very large tree, a whole batch may be more work than a node does for one request.
+async fn find_in_halves(client: &Client, tree: &str, mut keys: &[String]) -> Result<Vec<Vec<NodeId>>> {
+    let (mut found, mut at_once, mut nodes) = (Vec::new(), keys.len(), 0);
+    while !keys.is_empty() {
+        let (asked, rest) = keys.split_at(at_once.min(keys.len()));
+        match client.find_keys(tree, asked.to_vec()).await {
+            Err(error) if error.code == Code::TooLarge && asked.len() > 1 => at_once = asked.len() / 2,
+            ids => {
+                found.extend(ids?.into_iter().inspect(|ids| nodes += ids.len()));
+                keys = rest;
+            }
+        }
+        ensure_few(nodes, limits::KEY_MATCHES)?;
+    }
+    Ok(found)
+}
+
+fn ensure_few(nodes: usize, most: usize) -> Result<()> {
+    ensure!(nodes <= most, Code::TooLarge.error(format!("over {most} nodes of the tree have these keys")));
+    Ok(())
 }
 
 /// Each key once.

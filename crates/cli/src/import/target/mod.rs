@@ -68,26 +68,45 @@ pub struct Added {
     pub shared_key: Option<String>,
 }
 
+#[derive(Default)]
+struct Turn {
+    number: u32,
+    /// The tree, once all earlier turns have ended.
+    saved: Option<Lookup>,
+}
+
 impl Target<'_> {
     /// Creates the tree if need be.
     pub async fn add(&self, source: Source<'_>) -> Result<Added> {
-        let records = Records::open(self.client, self.tree).await?;
-        let (mut patience, mut known_turns) = (FIRST_PATIENCE, 0);
+        let Target { client, tree, .. } = *self;
+        Records::tree_of(tree)?;
+        client.create_tree(tree, None).await?;
+        let open_stream = async || anyhow::Ok(client.open_stream(tree).await?);
+        let (records, mut first_id, saved) =
+            tokio::try_join!(Records::open(client, tree), open_stream(), Lookup::open(client, tree))?;
+        // An empty tree has most likely had no turn. If it has, the first record is taken.
+        let mut turn =
+            if saved.is_none() { Turn::default() } else { self.await_turn(&records, FIRST_PATIENCE).await? };
+        let mut patience = FIRST_PATIENCE;
         loop {
-            let turn = records.count().await?;
-            ensure!(turn >= known_turns, "the tree {} has lost records of earlier turns", records.tree);
-            let needed = if let Source::Tree(_) = source { turn } else { turn.min(1) };
-            let earlier = records.read(turn - needed..turn).await?;
-            if let Some((first_id, nodes)) = earlier.last().and_then(|last| last.stream) {
-                self.settle(first_id, nodes, patience).await?;
-            }
-            match self.take_turn(source, earlier, (&records, turn)).await {
-                Err(error) if has_code(&error, Code::Conflict) => {
-                    (patience, known_turns) = (LONGEST_PATIENCE.min(patience * 2), turn + 1);
-                }
+            let lost = turn.number;
+            match self.take_turn(source, turn, &records, first_id).await {
+                Err(error) if has_code(&error, Code::Conflict) => {}
                 added => return added,
             }
+            (turn, first_id) = tokio::try_join!(self.await_turn(&records, patience), open_stream())?;
+            ensure!(turn.number > lost, "the tree {} has lost records of earlier turns", records.tree);
+            patience = LONGEST_PATIENCE.min(patience * 2);
         }
+    }
+
+    async fn await_turn(&self, records: &Records<'_>, patience: Duration) -> Result<Turn> {
+        let number = records.count().await?;
+        let last = records.read(number.saturating_sub(1)..number).await?;
+        if let Some((first_id, nodes)) = last.first().and_then(|last| last.stream) {
+            self.settle(first_id, nodes, patience).await?;
+        }
+        Ok(Turn { number, saved: Lookup::open(self.client, self.tree).await? })
     }
 
     /// Returns once an earlier turn's stream can take no more nodes.
@@ -114,13 +133,15 @@ impl Target<'_> {
     async fn take_turn(
         &self,
         source: Source<'_>,
-        earlier: Vec<Record>,
-        (records, turn): (&Records<'_>, u32),
+        turn: Turn,
+        records: &Records<'_>,
+        first_id: NodeId,
     ) -> Result<Added> {
-        let (plan, paths) =
-            (source.plan(), if let Source::Tree(paths) = source { Some(paths) } else { None });
-        let copy = paths.map(|paths| (paths, Origins::of(paths.source, earlier)));
-        let Overlap { saved, clash } = match Lookup::open(self.client, self.tree).await? {
+        let (plan, mut copy) = (source.plan(), None);
+        if let Source::Tree(paths) = source {
+            copy = Some((paths, Origins::of(paths.source, records.read(0..turn.number).await?)));
+        }
+        let Overlap { saved, clash } = match turn.saved {
             Some(tree) => {
                 let candidates = candidates::find(&tree, plan, self.progress).await?;
                 let copied = copy.as_ref().map(|(paths, origins)| (&paths.ids[..], origins));
@@ -133,7 +154,6 @@ impl Target<'_> {
         }
 
         let nodes = plan.nodes - saved.len() as u32;
-        let first_id = if nodes > 0 { self.client.open_stream(self.tree).await? } else { 0 };
         let ids = number(plan.nodes, saved, first_id);
         let mut record = Record::new((nodes > 0).then_some((first_id, nodes)));
         if let Some((paths, origins)) = &copy {
@@ -141,7 +161,7 @@ impl Target<'_> {
             record.note_origins(paths.source, pairs.filter(|&(id, _)| origins.get(id).is_none()));
         }
         if !record.is_empty() {
-            records.write(turn, &record).await?;
+            records.write(turn.number, &record).await?;
         }
         let events = self.send(plan, &ids, first_id..first_id + u64::from(nodes)).await?;
         Ok(Added { ids, nodes, events, shared_key: clash.map(|clash| clash.key) })

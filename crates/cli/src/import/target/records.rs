@@ -88,13 +88,16 @@ pub struct Records<'a> {
 }
 
 impl<'a> Records<'a> {
+    /// The target must exist. The records' tree is created if need be.
     pub async fn open(client: &'a Client, target: &str) -> Result<Records<'a>> {
-        let tree =
-            copies_tree(target).with_context(|| format!("{target} is kept for the records of copies"))?;
-        client.create_tree(target, None).await?;
-        let name = client.origin(target).await?.to_string();
-        client.create_tree(&tree, None).await?;
+        let tree = Records::tree_of(target)?;
+        let (origin, ()) = tokio::try_join!(client.origin(target), client.create_tree(&tree, None))?;
+        let name = origin.to_string();
         Ok(Records { client, first_id: client.open_named_stream(&tree, &name).await?, tree, name })
+    }
+
+    pub fn tree_of(target: &str) -> Result<String> {
+        copies_tree(target).with_context(|| format!("{target} is kept for the records of copies"))
     }
 
     /// At least this many turns have been taken.
