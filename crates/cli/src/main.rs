@@ -146,6 +146,10 @@ fn main() -> ExitCode {
         // It needs no more, and each thread's stack counts against a limit on memory.
         runtime.worker_threads(2);
     }
+    if let Command::Path(_) = &command {
+        // It reads one reply. Each further thread would cost more to start than it gains.
+        runtime.worker_threads(1).max_blocking_threads(8);
+    }
     let runtime = rootline_local::take_own_session()
         .and_then(|()| runtime.enable_all().build())
         .map_err(anyhow::Error::from);

@@ -8,7 +8,7 @@ use arrow_array::RecordBatch;
 use clap::ValueEnum;
 use rootline_protocol::{Format, Rows, json, reply};
 
-use super::parallel::in_order;
+use super::parallel::Threads;
 
 const PART_NODES: usize = 16_384;
 const PART_BYTES: usize = 8 << 20;
@@ -60,8 +60,9 @@ pub fn write_json_nodes(out: &mut dyn Write, pieces: &[Rows]) -> io::Result<()> 
 
 /// What stands between the brackets.
 pub fn write_json_items(out: &mut dyn Write, pieces: &[Rows]) -> io::Result<()> {
+    let threads = Threads::for_nodes(pieces);
     let (pieces, mut separator) = (Vec::from_iter(pieces.iter().filter(|rows| !rows.is_empty())), None);
-    in_order(
+    threads.in_order(
         &pieces,
         |rows| reply::encode_part(Format::Json, rows),
         |items| {

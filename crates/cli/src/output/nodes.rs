@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::Result;
 use rootline_protocol::{Format, Rows, reply};
 
-use super::parallel::in_order;
+use super::parallel::Threads;
 use super::{Draft, EventLines, NodeFormat, Shape, csv, export, parquet};
 
 pub struct NodeWriter {
@@ -45,7 +45,7 @@ impl NodeWriter {
         pieces.retain(|rows| !rows.is_empty());
         let NodeWriter { out, shape, is_terminal, .. } = self;
         let is_first = !std::mem::replace(&mut self.has_begun, true);
-        let had_nodes = self.has_nodes;
+        let (had_nodes, threads) = (self.has_nodes, Threads::for_nodes(&pieces));
         self.has_nodes |= !pieces.is_empty();
         match self.format {
             NodeFormat::Text => {
@@ -59,12 +59,18 @@ impl NodeWriter {
                 }
                 export::write_json_items(out, &pieces)?;
             }
-            NodeFormat::Jsonl => in_order(&pieces, export::json_lines, |text| out.write_all(&text))?,
+            NodeFormat::Jsonl => {
+                threads.in_order(&pieces, export::json_lines, |text| out.write_all(&text))?
+            }
             NodeFormat::Csv => {
                 if is_first {
                     out.write_all(csv::heading(*shape, csv::has_backslash(&pieces)).as_bytes())?;
                 }
-                in_order(&pieces, |rows| csv::rows(rows, *shape, *is_terminal), |text| out.write_all(&text))?;
+                threads.in_order(
+                    &pieces,
+                    |rows| csv::rows(rows, *shape, *is_terminal),
+                    |text| out.write_all(&text),
+                )?;
             }
             NodeFormat::Parquet => self.held.extend(pieces),
         }

@@ -1,31 +1,52 @@
-//! Formats pieces on all cores.
+//! Formats pieces on several cores.
 
 use std::sync::mpsc::sync_channel;
 use std::thread;
 
-/// One thread's writes cannot keep up with more.
-const MOST_THREADS: usize = 16;
+use rootline_protocol::Rows;
 
-/// Gives `take` what `make` makes of each item, in order. Each thread is at most two items ahead.
-pub fn in_order<Item: Sync, Made: Send, Error>(
-    items: &[Item],
-    make: impl Fn(&Item) -> Made + Sync,
-    mut take: impl FnMut(Made) -> Result<(), Error>,
-) -> Result<(), Error> {
-    if items.len() < 2 {
-        return items.iter().map(make).try_for_each(take);
+/// Starting a thread and its heap takes about as long as formatting a third of this.
+const BYTES_A_THREAD: usize = 1 << 20;
+/// One thread's writes cannot keep up with more.
+const MOST_THREADS: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct Threads(usize);
+
+impl Threads {
+    /// As many as these nodes are worth.
+    pub fn for_nodes(pieces: &[Rows]) -> Threads {
+        let worth = pieces.iter().map(Rows::memory_bytes).sum::<usize>() / BYTES_A_THREAD;
+        Threads(worth.min(MOST_THREADS).min(thread::available_parallelism().map_or(1, usize::from)))
     }
-    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS).min(items.len());
-    thread::scope(|scope| {
-        let start = |first: usize| {
-            let ((sender, receiver), make) = (sync_channel(1), &make);
-            scope.spawn(move || {
-                items[first..].iter().step_by(threads).try_for_each(|item| sender.send(make(item))).ok()
-            });
-            receiver
-        };
-        let receivers = Vec::from_iter((0..threads).map(start));
-        // A thread that has panicked ends this early, and the scope then panics too.
-        receivers.iter().cycle().take(items.len()).map_while(|made| made.recv().ok()).try_for_each(&mut take)
-    })
+
+    /// Gives `take` what `make` makes of each item, in order. Each thread is at most two items ahead.
+    pub fn in_order<'a, Item: Sync, Made: Send, Error>(
+        self,
+        items: &'a [Item],
+        make: impl Fn(&'a Item) -> Made + Sync,
+        mut take: impl FnMut(Made) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let threads = self.0.min(items.len());
+        if threads < 2 {
+            return items.iter().map(make).try_for_each(take);
+        }
+        thread::scope(|scope| {
+            let start = |first: usize| {
+                let ((sender, receiver), make) = (sync_channel(1), &make);
+                scope.spawn(move || {
+                    items[first..].iter().step_by(threads).try_for_each(|item| sender.send(make(item))).ok()
+                });
+                receiver
+            };
+            let receivers = Vec::from_iter((0..threads).map(start));
+            // A thread that has panicked ends this early, and the scope then panics too.
+            receivers
+                .iter()
+                .cycle()
+                .take(items.len())
+                .map_while(|made| made.recv().ok())
+                .try_for_each(&mut take)
+        })
+    }
 }

@@ -17,7 +17,7 @@ use parquet::schema::types::ColumnPath;
 use rootline_protocol::Rows;
 
 use super::export::{Shape, parts};
-use super::parallel::in_order;
+use super::parallel::Threads;
 use super::times::{Times, as_decimals};
 
 /// Readers share a file out among their threads by row groups.
@@ -178,7 +178,11 @@ pub fn write_parquet(out: impl Write + Send, pieces: &[Rows], shape: Shape) -> R
         pieces.iter().try_for_each(|rows| groups.write(rows))?;
         groups.close_group().map(|()| groups)
     };
-    in_order(&Vec::from_iter(pieces.split_inclusive(is_last)), encode, |groups| file.append(groups?))?;
+    Threads::for_nodes(pieces).in_order(
+        &Vec::from_iter(pieces.split_inclusive(is_last)),
+        encode,
+        |groups| file.append(groups?),
+    )?;
     file.finish().map(drop)
 }
 

@@ -9,7 +9,7 @@ use anstyle::{AnsiColor, Style};
 use rootline_protocol::Rows;
 
 use super::Escaped;
-use super::parallel::in_order;
+use super::parallel::Threads;
 
 /// A longer kind or key pushes its own line out, not every line.
 const WIDEST_COLUMN: usize = 40;
@@ -38,7 +38,7 @@ impl EventLines {
             let (names, time, kind) = (String::from_utf8_lossy(&names), layout.time, layout.kind);
             writeln!(out, "{bold}{names}  {:>time$}  {:kind$}  body{bold:#}", "time", "kind")?;
         }
-        in_order(pieces, |rows| layout.lines(rows), |text| out.write_all(&text))
+        Threads::for_nodes(pieces).in_order(pieces, |rows| layout.lines(rows), |text| out.write_all(&text))
     }
 
     pub fn style(self, style: Style) -> Style {
@@ -98,8 +98,8 @@ impl<'a> Extremes<'a> {
 impl<'a> Layout<'a> {
     fn new(pieces: &'a [Rows], lines: EventLines) -> Self {
         let mut all = Extremes::default();
-        let Ok(()) = in_order(
-            &Vec::from_iter(pieces),
+        let Ok(()) = Threads::for_nodes(pieces).in_order(
+            pieces,
             |rows| Extremes::of(rows, lines.ids),
             |of_piece| {
                 all.add(of_piece);

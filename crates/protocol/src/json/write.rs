@@ -82,6 +82,10 @@ impl Json {
             self.raw(b"\"").bytes.extend(text.bytes().map(pack));
             return self.raw(b"\"");
         }
+        // Without a branch for each byte, this is several times as fast as escaping.
+        if text.bytes().fold(true, |is_plain, byte| is_plain & !matches!(byte, ..b' ' | b'"' | b'\\')) {
+            return self.raw(b"\"").raw(text.as_bytes()).raw(b"\"");
+        }
         serde_json::to_writer(&mut self.bytes, text).expect("writing to memory");
         self
     }
