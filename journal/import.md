@@ -7,6 +7,8 @@ memory, and make no duplicates when it is run again. The second run may be on an
 the input is no answer.
 
 ## Finding the earlier run
+This section describes 0.7.0. [A node's key has since replaced the hash](importing-what-is-new.md).
+
 The order of the nodes is a function of the forest alone, and they all go into one stream. A node's id is then the
 stream's first id plus its position, and the first id is the only thing that a second run must find.
 

@@ -16,3 +16,5 @@ so to refuse one is to refuse the other. The script `csv_cut_in_its_last_cell_is
 **Tests.** `what_may_be_cut_rounded_or_misnamed_is_refused_and_its_sound_twin_is_not`; the script `cut_csv_row_becomes_a_root`.
 
 **On the way.** Refusing every short row would refuse files that leave out empty cells at the end, which 0.4.0 read right.
+
+**Since then.** The doubt is [refused](../refusing-the-doubt.md), and a test in `crates/cli/tests/e2e` has replaced the open script.

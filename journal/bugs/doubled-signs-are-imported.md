@@ -8,3 +8,5 @@
 - **Test.** `doubled_signs_are_text_only_if_the_file_or_the_user_says_so`; the scripts `sparks_csv_doubles_backslashes` and `readrs_tsv_doubles_quotes`.
 - **A tester of the fixes** showed two more ways: `--quoting double` saved the doubled quotes (`advice_saves_readrs_doubled_quotes`), and the escapes of `COPY` passed between bars (`copys_escapes_pass_between_bars`). Both are refused.
 - **What no fix can see.** An export that Spark has rewritten has the same bytes as one with two backslashes. `export_rewritten_by_spark_doubles_backslashes` is marked as open.
+
+**Since then.** The doubt is [refused](../refusing-the-doubt.md), and a test in `crates/cli/tests/e2e` has replaced the open script.

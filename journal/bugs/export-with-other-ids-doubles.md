@@ -1,6 +1,6 @@
 # An export that 0.4.0 imported is saved again under other ids
 
-**Found by:** the developer of [the fix for two formats](same-nodes-imported-twice.md), a model. **Still open without keys.**
+**Found by:** the developer of [the fix for two formats](same-nodes-imported-twice.md), a model. **Open without keys in 0.7.0.** An import now [compares the nodes themselves](../importing-what-is-new.md).
 
 **How it showed.** Exit code 0, and every key named two nodes.
 

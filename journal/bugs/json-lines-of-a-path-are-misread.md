@@ -1,6 +1,6 @@
 # Polars and DuckDB miss a late field in the JSON Lines of a path
 
-**Found by:** a tester of the clients, a model. **Still open.**
+**Found by:** a tester of the clients, a model. **A limit of those programs.**
 
 **How it showed.** Only the last of 1,000 nodes had a time, and `polars.read_ndjson` silently dropped it. DuckDB refuses such a file, once the field comes after line 20,480.
 
@@ -21,6 +21,6 @@ field an integer's type. Only a number does that, and every number is a time. Ea
 
 Only `""` keeps the value. But then times compare as text, a line is no longer a node of the HTTP reply, and for a key `""` is a value already.
 
-**What is exact.** Parquet, and the readers' options in [cli.md](../../docs/cli.md#exporting-a-tree).
+**What is exact.** Parquet, and the readers' options in [limits.md](../../docs/limits.md#other-programs).
 
-**Test.** The script `json_lines_of_a_path_are_misread`, which is marked as open.
+**Test.** The script `json_lines_of_a_path_are_misread`, which reads with that option.

@@ -11,5 +11,7 @@
   I kept the fix, since the old bug was silent. Numbers with up to five digits, or with nine to fifteen below 10^15, still pass: R and pyarrow write exact ones so.
 - **The next tester of the clients** showed five digits, as in `1.7724e+09`, with two siblings under the key `1.2346e+05` (`numbers_cut_to_5_digits_are_imported`). R writes that notation only where it is shorter than the integer,
   and pyarrow only from 10^10 on. So a smaller number with a fraction that leaves digits out and saves no room is refused. That also refuses an exact `1.5e+06` from `%g`.
-- **Still open.** `%.12g` writes 1772360000123 as `1.77236000012e+12`, which is how pyarrow writes the exact 1772360000120. Refusing it would refuse nearly every float column of milliseconds from pyarrow, which 0.6.0 read rightly.
+- **Open in 0.7.0.** `%.12g` writes 1772360000123 as `1.77236000012e+12`, which is how pyarrow writes the exact 1772360000120. Refusing it would refuse nearly every float column of milliseconds from pyarrow, which 0.6.0 read rightly.
   The same holds for R's `1.2e+07`. Looking at the rest of the column would be one more guess, and I did not try it. `numbers_cut_to_12_digits_are_imported` is marked as open.
+
+**Since then.** The doubt is [refused](../refusing-the-doubt.md), and a test in `crates/cli/tests/e2e` has replaced the open script.

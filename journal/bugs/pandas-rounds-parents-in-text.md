@@ -1,6 +1,6 @@
 # pandas rounds `parent` in text exports
 
-**Found by:** the journal, and the tester of the clients, a model. **Still open.**
+**Found by:** the journal, and the tester of the clients, a model. **Open in 0.7.0.** A root is now [its own parent](../refusing-the-doubt.md#a-roots-parent-in-text).
 
 **How it showed.** With their defaults, `read_csv` and `read_json` give `parent` as floats. Most then name another node.
 
@@ -26,4 +26,4 @@ So each cure breaks programs that follow the docs of 0.4.0 and are exact today. 
 
 **What is exact.** Parquet, which is the default, and the `dtype` options in [python.md](../../docs/python.md#pandas).
 
-**Test.** The script `pandas_rounds_parents_in_text`, which is marked as open. Its control reads with those options.
+**Test.** The script `pandas_rounds_parents_in_text`. Its control reads with those options.

@@ -1,0 +1,58 @@
+# Importing only what is new
+
+## The problem
+
+Up to 0.7.0 an [import](import.md) knew a file by a hash of all its nodes. One more row gave another hash, so a nightly import of a growing file saved every crash again.
+A file of just the new rows was refused, and the advised option cut its paths off their trunk. Each time the reader was corrected, the hash of some file changed, so the program also
+kept every earlier way of reading a file and hashed each. Any reading that it did not foresee doubled the tree.
+
+Now a node is its key. That needs two things: a lookup of millions of keys, and a way for two imports not to choose the same missing nodes.
+
+## Who sends
+
+Looking and then sending is a race. Only the last two rows were built.
+
+| option | outcome |
+|---|---|
+| a stream named after the missing nodes | Two different files that overlap get two names, and both send what they share |
+| all imports append to one named stream, whose conflict is the lock | Safe only with one batch in flight, since one import's second batch can land behind another's first. At about 0.3 s for a full batch that is a third of the rate |
+| a name that the server gives to the first stream offered | It is the right primitive, but finding the last turn and whether it is whole needs two more calls and a stored format |
+| a named stream and no lookup (0.7.0) | Safe for one file only |
+| **the turns that [`copy-paths`](copying-twice.md) takes** | Chosen. One protocol now serves both commands, so they may also race each other |
+
+The price is a small tree of records beside every imported tree, and one more commit before the first node. Imports of unrelated files into one tree now send one after another, and each
+that loses a turn looks its keys up again. An import that follows a killed one waits 4 s before it seals that one's stream.
+
+## Finding the saved nodes
+
+The key index is sorted by hash, and the nodes by id. No one order of batches suits both, so there are two calls.
+
+| option | outcome |
+|---|---|
+| `GET /keys` for each key | 44 reads a key |
+| `POST /paths` with keys and `last=1` | It fails on an unknown key, and resolves a path for each |
+| one call that returns the nodes, with batches in the file's order | Each batch of random keys reads the whole index |
+| the same, with batches in the index's order | Each batch reads nearly every block |
+| read the whole tree, as `copy-paths` did | Its cost grows with the tree. It is kept for nodes without keys, and for keys that name over a million nodes |
+| **`POST /keys` in the index's order, then `POST /export` in id order** | Chosen. The index is read at most once, and so is each block |
+
+The archive's table was asked key by key, through the cache. Keys in order would then have waited for one page after another, so it now reads neighbouring pages together, as the recent runs did.
+
+A lookup reads the lesser of the whole index and one page of each run for each key. So millions of keys in a tree of billions read most of its index, about 19 bytes a node. That size was not run.
+
+## What counts as the same node
+
+Keys need not be unique, and 0.7.0 has left trees with every key twice. So the comparison is the one that `copy-paths` had: a node is saved if the tree has one with the same key and events, below a parent of which
+that holds too. With unique keys that is simply the node with the key. A file is refused if one of its nodes is missing while the tree has that key on a node which the file does not explain.
+So an export that has gained a second node with some key is taken, and one in which a body has changed is refused.
+
+A parent without a row is looked up at each step at which it used to be looked for in the file, so `7.0`, `NA` and `seed 1` mean the same in two files as in one. If several saved nodes have its key, the file is refused.
+
+## What was lost
+
+The former readings also noticed a *key* that 0.4.0 had spelled differently, such as `1e5` or a trimmed `"b "`. Such a node is now another node. If it has a child, that child is refused for its parent, but a leaf is added again.
+I first took the same view of `--quoting`. But between tabs the refusal itself offers `double` and `none`, and a file whose keys are all in quotes would then double whole. So with that option the other spellings of each key are looked up too.
+
+## Figures
+
+FIGURES
