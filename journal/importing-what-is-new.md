@@ -55,4 +55,22 @@ I first took the same view of `--quoting`. But between tabs the refusal itself o
 
 ## Figures
 
-FIGURES
+Release builds on one node of each role, with the stand-in's `s3` profile. The 32 cores were shared, at a load of 35 to 40, so trust the CPU times more than the wall times. Rows are shuffled, with keys of 17 bytes.
+Both programs ran against the same new cluster.
+
+| import | runs | 0.7.0: s, CPU s, MB | now: s, CPU s, MB |
+|---|---|---|---|
+| 5 rows into a new tree | 5 | 1.46 | 1.59 |
+| 2M rows into a new tree | 2 | 13.9, 10.2, 153 | 11.0, 5.9, 181 |
+| the same again | 2 | 8.7, 9.3, 169 | 17.1, 14.0, 400 |
+| that file with 200,000 more rows | 2 | doubles the tree | 20.7, 14.8, 395 |
+| 2M new rows with 40,000 forks, into a tree of 20M | 1 | refused | 14.9, 6.0, 185 |
+
+A first import takes less CPU because it no longer hashes several readings. A repeated one takes more, since it now reads the tree's nodes.
+
+| later change, by itself | before | after |
+|---|---|---|
+| open the stream, the records and the tree's size side by side, and skip the wait in an empty tree: 5 rows | 2.25 s | 1.59 s |
+| find a key's matches through a table of hash ranges, not a binary search: the same 2M rows again | 13.1 CPU s | 10.0 CPU s |
+
+The first version made ten calls in a row before its first node, which I had guessed would add 0.3 s. It added 0.7.
