@@ -26,6 +26,7 @@ mod across;
 mod bugs;
 mod client;
 mod decoding;
+mod held;
 mod names;
 mod options;
 mod path;
@@ -35,6 +36,7 @@ mod writer;
 
 pub use across::{Export, Follower};
 pub use client::Client;
+pub use held::HeldPath;
 pub use names::NodeName;
 pub use options::Options;
 pub use path::{Path, RawPath, check_whole};

@@ -57,6 +57,13 @@ impl Rows {
         self.ids.is_empty()
     }
 
+    pub fn truncate(&mut self, rows: usize) {
+        self.depths.truncate(rows);
+        self.ids.truncate(rows);
+        self.parents.truncate(rows);
+        self.payloads.truncate(rows);
+    }
+
     pub fn extend_from(&mut self, other: &Rows, rows: std::ops::Range<usize>) {
         self.depths.extend(&other.depths[rows.clone()]);
         self.ids.extend(&other.ids[rows.clone()]);

@@ -211,6 +211,11 @@ impl Payloads {
         self.end_node();
     }
 
+    pub fn truncate(&mut self, nodes: usize) {
+        self.ends.truncate(nodes);
+        self.bytes.truncate(self.start(self.len()));
+    }
+
     pub fn extend_from(&mut self, other: &Payloads, nodes: Range<usize>) {
         let (theirs, ours) = (other.start(nodes.start) as u32, self.bytes.len() as u32);
         self.bytes.extend_from_slice(other.bytes_of(nodes.clone()));

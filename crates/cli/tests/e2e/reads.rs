@@ -12,6 +12,8 @@ use arrow_ipc::CompressionType;
 use arrow_ipc::reader::StreamReader;
 use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow_schema::Field;
+use rootline_client::Client;
+use rootline_client::protocol::{Code, EventFilter, Keys, PathQuery};
 use serde_json::{Value, json};
 
 use crate::support::{Http, World, chain, event, eventually, ids_of, node, on_each_store};
@@ -261,4 +263,24 @@ async fn a_tree_is_described() {
         assert!(tree["merge_lag_s"].is_number() && tree["pack_lag_s"].is_number(), "{tree}");
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_held_path_moves_to_any_leaf_and_outlives_its_tree() {
+    let world = World::start().await;
+    let (http, client) = (world.http(), Client::new(world.cluster.url()).unwrap());
+    let query = PathQuery { filter: EventFilter::of_kinds(["fault"]), ..PathQuery::default() };
+    let mut held = client.held_path("t", query.filter.clone(), Keys::All);
+    for _ in 0..2 {
+        client.create_tree("t", None).await.unwrap();
+        let (trunk, branch) = faulty_tree(&http).await;
+        for leaf in [trunk + 70, trunk + 99, trunk + 99, branch + 1, trunk + 3, trunk, trunk + 99] {
+            assert_eq!(
+                held.move_to(leaf).await.unwrap(),
+                &client.path("t", leaf, &query).await.unwrap().rows
+            );
+            assert_eq!(held.move_to(trunk + 100).await.unwrap_err().code, Code::UnknownNode);
+        }
+        client.drop_tree("t").await.unwrap();
+    }
 }
