@@ -57,6 +57,9 @@ pub struct TreeDescription {
     /// Live files: runs, levels and the log that is not merged yet.
     pub files: u64,
     pub bytes: u64,
+    /// When a writer last opened, appended to or sealed a stream, in milliseconds since 1970. Null if none has.
+    #[serde(default)]
+    pub last_write_ms: Option<u64>,
     /// The age of the oldest append that is not merged.
     pub merge_lag_s: f64,
     /// The age of the oldest append that the levels have not taken in.

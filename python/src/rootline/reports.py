@@ -14,7 +14,7 @@ Report = TypeVar("Report", bound="DataclassInstance")
 
 def from_json(report: type[Report], values: Mapping[str, Any]) -> Report:
     """Fields that a newer server adds are ignored."""
-    return report(**{field.name: values[field.name] for field in fields(report)})
+    return report(**{field.name: values[field.name] for field in fields(report) if field.name in values})
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,8 @@ class TreeDescription:
     bytes: int
     merge_lag_s: float
     pack_lag_s: float
+    #: When a writer last wrote to it, in milliseconds since 1970.
+    last_write_ms: int | None = None
 
 
 @dataclass(frozen=True)

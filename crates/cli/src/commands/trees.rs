@@ -4,24 +4,73 @@ use std::cmp::Reverse;
 use std::io::{self, IsTerminal};
 
 use anyhow::{Result, ensure};
+use chrono::DateTime;
+use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
 use rootline_protocol::json::TreeList;
+use rootline_protocol::{Code, TreeDescription};
 
 use crate::output::{ReportFormat, note, print, print_headed, print_json, print_table, seconds};
 
+const DESCRIPTIONS_AT_ONCE: usize = 16;
+
 #[derive(clap::Args)]
 pub struct ListArgs {
+    /// Also show each tree's size, and when it was last written to
+    #[arg(short, long)]
+    long: bool,
     #[arg(short, long, default_value = "text")]
     format: ReportFormat,
 }
 
-pub async fn list(client: Client, ListArgs { format }: ListArgs) -> Result<()> {
+pub async fn list(client: Client, ListArgs { long, format }: ListArgs) -> Result<()> {
     let trees = client.list_trees().await?;
+    if long {
+        return list_with_sizes(&client, trees, format).await;
+    }
     match format {
         ReportFormat::Text => print_table(trees.into_iter().map(|tree| [tree])),
         ReportFormat::Json => print_json(&TreeList { trees }),
     }
+}
+
+/// A tree that cannot be described fails the command, but only after the others have been shown.
+async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportFormat) -> Result<()> {
+    let describe = async |name: String| (client.describe_tree(&name).await, name);
+    let mut descriptions = stream::iter(trees).map(describe).buffered(DESCRIPTIONS_AT_ONCE);
+    let (mut listed, mut failure) = (Vec::new(), None);
+    while let Some((description, name)) = descriptions.next().await {
+        match description {
+            Ok(TreeDescription { nodes, bytes, last_write_ms, .. }) => {
+                listed.push(Listed { name, nodes, bytes, last_write_ms })
+            }
+            Err(error) if error.code == Code::UnknownTree => {}
+            Err(error) if error.is_retryable() => return Err(error.at(name).into()),
+            Err(error) => {
+                note(format!("warning: {name} is left out: {error}"));
+                failure = Some(error.at(name));
+            }
+        }
+    }
+    let row = |tree: &Listed| {
+        let time = tree.last_write_ms.and_then(|ms| DateTime::from_timestamp_secs((ms / 1000) as i64));
+        let time = time.map_or("-".to_owned(), |time| format!("{time:?}"));
+        [tree.name.clone(), HumanCount(tree.nodes).to_string(), HumanBytes(tree.bytes).to_string(), time]
+    };
+    match format {
+        ReportFormat::Text => print_headed(["tree", "nodes", "size", "last write"], listed.iter().map(row))?,
+        ReportFormat::Json => print_json(&serde_json::json!({"trees": listed}))?,
+    }
+    failure.map_or(Ok(()), |error| Err(error.into()))
+}
+
+#[derive(serde::Serialize)]
+struct Listed {
+    name: String,
+    nodes: u64,
+    bytes: u64,
+    last_write_ms: Option<u64>,
 }
 
 #[derive(clap::Args)]

@@ -100,3 +100,28 @@ async fn tokens_decide_who_may_read_append_and_drop() {
     let mut drop = program.command(&["drop", "t"]);
     assert!(drop.env("ROOTLINE_TOKEN", token("ADMIN")).output().await.unwrap().status.success());
 }
+
+#[tokio::test]
+async fn a_long_listing_has_each_trees_size_and_last_write() {
+    let world = crate::support::World::start().await;
+    let (program, client) = (world.program(), rootline_client::Client::new(world.cluster.url()).unwrap());
+    client.create_tree("empty", None).await.unwrap();
+    world.write("t.csv", "key,parent_key,kind,body\na,,log,x\nb,a,log,y\n");
+    program.ok(&["import", "full", "t.csv"]).await;
+    let list = async || program.json(&["trees", "--long"]).await["trees"].take();
+    let before = list().await;
+    assert_eq!(
+        before[0],
+        serde_json::json!({"name": "empty", "nodes": 0, "bytes": 0, "last_write_ms": null})
+    );
+    assert!(before[1]["nodes"] == 2 && before[1]["bytes"].as_u64() > Some(0), "{before}");
+
+    crate::support::eventually("the log is merged", async || {
+        client.describe_tree("full").await.unwrap().merge_lag_s == 0.0
+    })
+    .await;
+    assert_eq!(list().await[1]["last_write_ms"], before[1]["last_write_ms"]);
+    client.open_stream("full").await.unwrap();
+    assert!(list().await[1]["last_write_ms"].as_u64() > before[1]["last_write_ms"].as_u64());
+    assert!(program.ok(&["trees", "--long"]).await.contains("last write"));
+}

@@ -111,3 +111,24 @@ async fn verify_changes_damaged_levels_only_when_it_is_asked_to() {
     assert!(said.starts_with("repair: ") && !said.contains("note: "), "{said}");
     assert!(success(&mut rootline("verify t", &[store])).await.starts_with("t is sound: 120 nodes"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_all_trees_goes_on_past_one_that_fails() {
+    let (first, backups, second) = &(store().await, store().await, store().await);
+    let words = |verb| format!("{verb} --backups s3://bucket/kept --backups-endpoint {}", backups.url());
+    let node = Node::spawn(&mut serve(&[first])).await;
+    let client = Client::new(&node.url).unwrap();
+    client.list_trees().await.unwrap();
+    assert!(failure(&mut rootline(&words("backup --all"), &[first])).await.contains("no trees"));
+    node.save_path(3).await;
+    client.create_tree("a", None).await.unwrap();
+    let said = success(&mut rootline(&words("backup --all"), &[first])).await;
+    assert!(said.contains("backed up a: 0 nodes") && said.contains("backed up t: 3 nodes"), "{said}");
+
+    client.drop_tree("a").await.unwrap();
+    client.create_tree("a", None).await.unwrap();
+    node.save_path(2).await;
+    let said = failure(&mut rootline(&words("backup --all"), &[first])).await;
+    assert!(said.contains("a was not backed up") && said.contains("1 of 2 trees"), "{said}");
+    assert!(success(&mut rootline(&words("restore t"), &[second])).await.contains("restored t: 5 nodes"));
+}

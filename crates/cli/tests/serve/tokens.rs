@@ -75,3 +75,26 @@ async fn token_files_are_reread_and_no_change_opens_the_node() {
     query.logged("keeps what it read before").await;
     assert!(reads(&query, "next").await && !reads(&query, "").await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_drop_leaves_a_line_with_the_name_of_its_token() {
+    let store = store().await;
+    let tokens = "s3cret-1 name=alice trees=a-*, b\ns3cret-2 trees=a-* name=ci@example.org\nroot";
+    let mut node = Node::spawn(serve(&[&store]).env("ROOTLINE_ADMIN_TOKEN", tokens)).await;
+    node.started().await;
+    // More than the five lines a second that other requests may leave.
+    for (number, (token, name)) in
+        [("s3cret-1", "alice"), ("s3cret-2", "ci@example.org")].repeat(5).into_iter().enumerate()
+    {
+        let route = format!("/v1/trees/a-{number}");
+        for method in ["PUT", "DELETE"] {
+            assert_eq!(status(&node, method, &route, token).await, 200);
+        }
+        for outcome in ["requested", "done"] {
+            let line = node.logged("audit").await;
+            let words = [outcome, "drop", &format!("\"a-{number}\""), name];
+            assert!(words.iter().all(|word| line.contains(word)) && !line.contains("s3cret"), "{line}");
+        }
+    }
+    assert_eq!(status(&node, "DELETE", "/v1/trees/other", "s3cret-1").await, 403);
+}

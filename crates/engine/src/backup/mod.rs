@@ -33,10 +33,12 @@ use object_store::prefix::PrefixStore;
 pub use project::{back_up_project, restore_project};
 pub use records::{Records, back_up_with_records, restore_with_records};
 pub use restore::restore;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role, validate_tree_name};
 pub use save::back_up;
 
 use crate::base::{Environment, Settings};
+use crate::catalog::Catalog;
 use crate::format::names;
 use crate::lsm::Storage;
 
@@ -53,6 +55,14 @@ pub struct Copied {
     /// Only those that were not there yet.
     pub files: u64,
     pub bytes: u64,
+}
+
+/// As a node would list them.
+#[boxed]
+pub async fn list_trees(environment: Environment) -> Result<Vec<String>> {
+    Catalog::new(Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest))
+        .live_names()
+        .await
 }
 
 /// The tree's store, and the folder of its backup.

@@ -30,6 +30,7 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         partitions: tree.partition_count(),
         files: levels.files() + views.iter().map(|view| stored(view).0).sum::<u64>(),
         bytes: levels.bytes() + views.iter().map(|view| stored(view).1).sum::<u64>(),
+        last_write_ms: views.iter().map(|view| last_write_ms(view)).max().filter(|&ms| ms > 0),
         merge_lag_s,
         pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
         kinds_truncated: kinds.has_more,
@@ -83,6 +84,10 @@ fn stored(view: &View) -> (u64, u64) {
     // guard fences-are-no-files: `== SlotKind::Commit` -> `!= SlotKind::Close`
     let commits = view.tail.iter().filter(|slot| slot.header.kind == SlotKind::Commit);
     commits.fold(view.manifest.stored(), |(files, bytes), slot| (files + 1, bytes + slot.bytes))
+}
+
+fn last_write_ms(view: &View) -> u64 {
+    view.tail.last().map_or(view.manifest.floor_ms(), |slot| slot.header.written_ms)
 }
 
 fn total(views: &[Arc<View>]) -> Tally {

@@ -53,8 +53,9 @@ pub async fn bugs(call: Call) -> Reply<impl IntoResponse> {
 pub async fn mark(call: Call) -> Reply<Json<Mark>> {
     let (node, tree, query) = (call.node(Right::Append)?, call.tree()?, MarkQuery::parse(call.query())?);
     let (scope, readable) = (call.require(Right::Append)?, call.require(Right::Read)?);
-    let mark = node.mark(tree, call.path_part("signature")?.parse()?, query, &scope, &readable);
-    Ok(Json(call.admit(mark).await?.0))
+    let signature = call.path_part("signature")?.parse()?;
+    let action = format!("mark {signature} {}", query.status.name());
+    Ok(Json(call.admit(call.audited(&action, node.mark(tree, signature, query, &scope, &readable))).await?.0))
 }
 
 /// The rules and the marks that the tree shares with the others of its project
@@ -79,6 +80,6 @@ pub async fn set_rules(call: Call, body: Body) -> Reply<Json<RuleList>> {
     let mut permit = call.enter()?;
     let list: RuleList = serde_json::from_slice(&receive_question(&mut permit, body).await?)
         .map_err(|error| Code::BadRequest.error(format!("the body is not a list of rules: {error}")))?;
-    permit.run(node.set_rules(tree, &list.rules, &scope)).await?;
+    permit.run(call.audited("set rules", node.set_rules(tree, &list.rules, &scope))).await?;
     Ok(Json(list))
 }

@@ -72,6 +72,24 @@ impl Call {
         self.app.node.get().ok_or_else(|| Error::unavailable("the node is starting"))
     }
 
+    /// Runs a change that an operator may have to account for, and logs who asked for it. The first line comes before
+    /// it, since a change may take effect although its request fails or is abandoned.
+    pub async fn audited<T>(&self, action: &str, change: impl Future<Output = Result<T>>) -> Result<T> {
+        let token = self.app.tokens.read().name(self.headers.get(AUTHORIZATION)).map(String::from);
+        let caller = self.headers.get(headers::CALLER).and_then(|name| name.to_str().ok());
+        let (tree, client) =
+            (self.tree()?, self.client.map(|ClientAddress(address)| tracing::field::display(address)));
+        tracing::info!(target: "audit", action, tree, token, client, caller, "requested");
+        let result = change.await;
+        match &result {
+            Ok(_) => tracing::info!(target: "audit", action, tree, token, "done"),
+            Err(error) => {
+                tracing::info!(target: "audit", action, tree, token, error = error.message, "failed")
+            }
+        }
+        result
+    }
+
     /// Counts the request among those that keep a connection busy.
     pub fn take_place(&self, caller: Caller) -> Result<()> {
         self.place.take(&self.app.requests, caller)

@@ -95,7 +95,7 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
     let only = query_string::parse_incarnation(call.query())?;
-    node.drop_tree(call.tree()?, only.map(|Incarnation(number)| number)).await?;
+    call.audited("drop", node.drop_tree(call.tree()?, only.map(|Incarnation(number)| number))).await?;
     Ok(Json(Done {}))
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use rootline_protocol::validate_tree_name;
 
@@ -13,7 +13,7 @@ use super::{Right, Token, Tokens, Trees};
 /// Tokens are never flags, which anyone on the machine can read in the list of processes.
 #[derive(Clone, clap::Args)]
 pub struct TokenArgs {
-    /// Tokens that may read, one a line, each perhaps followed by trees=NAME,PREFIX* [or the tokens in ROOTLINE_READ_TOKEN]
+    /// Tokens that may read, one a line, each perhaps followed by name=NAME and trees=NAME,PREFIX* [or the tokens in ROOTLINE_READ_TOKEN]
     #[arg(long, value_name = "FILE")]
     read_token_file: Option<PathBuf>,
     /// Tokens that may also create trees and append [or ROOTLINE_APPEND_TOKEN]
@@ -105,21 +105,36 @@ fn parse(bytes: &[u8]) -> anyhow::Result<Vec<Token>> {
 
 /// An error never quotes the line, which holds a secret.
 fn parse_line(line: &str) -> anyhow::Result<Token> {
-    const FORM: &str = "expected a token of printable ASCII without spaces, and perhaps trees=NAME,PREFIX* after it; \
-                        save a file as UTF-8, not UTF-16";
-    let (secret, limit) = line.split_once([' ', '\t']).unwrap_or((line, ""));
+    const FORM: &str = "expected a token of printable ASCII without spaces, and perhaps name=NAME and \
+                        trees=NAME,PREFIX* after it; save a file as UTF-8, not UTF-16";
+    let (secret, options) = line.split_once([' ', '\t']).unwrap_or((line, ""));
     ensure!(secret.bytes().all(|byte| byte.is_ascii_graphic()), FORM);
-    ensure!(!secret.contains("trees="), "trees= must follow its token on the same line, after a space");
-    if limit.is_empty() {
-        return Ok(secret.into());
+    for option in ["trees=", "name="] {
+        ensure!(!secret.contains(option), "{option} must follow its token on the same line, after a space");
     }
-    let patterns = limit.trim().strip_prefix("trees=").context(FORM)?.split(',').map(str::trim);
+    let (names, limit): (Vec<_>, Vec<_>) =
+        options.split_whitespace().partition(|word| word.starts_with("name="));
+    let name = match names[..] {
+        [] => None,
+        [name] if name != "name=" => Some(name["name=".len()..].to_owned()),
+        _ => bail!("name= takes one word, and is given once"),
+    };
+    let trees = if limit.is_empty() {
+        Trees::All
+    } else {
+        parse_trees(limit.join(" ").strip_prefix("trees=").context(FORM)?)?
+    };
+    Ok(Token { secret: secret.into(), name, trees })
+}
+
+fn parse_trees(list: &str) -> anyhow::Result<Trees> {
+    let patterns = list.split(',').map(str::trim);
     let is_valid = |pattern: &str| validate_tree_name(pattern.strip_suffix('*').unwrap_or(pattern)).is_ok();
     ensure!(
         patterns.clone().all(is_valid),
         "trees= takes trees' names, or their beginnings with a * after them"
     );
-    Ok(Token { secret: secret.into(), trees: Trees::Only(patterns.map(str::to_owned).collect()) })
+    Ok(Trees::Only(patterns.map(str::to_owned).collect()))
 }
 
 #[cfg(test)]
@@ -138,6 +153,10 @@ mod tests {
         for wrong in [
             "# tokens",
             "s3cret a",
+            "s3cret name=",
+            "s3cret name=a b",
+            "s3cret name=a name=b",
+            "name=s3cret",
             "s3cret trees=",
             "s3cret trees=*",
             "s3cret trees=a*b",

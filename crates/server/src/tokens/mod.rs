@@ -37,12 +37,14 @@ impl Right {
 #[cfg_attr(test, derive(Debug, PartialEq))]
 pub struct Token {
     secret: String,
+    /// Stands for it in logs.
+    name: Option<String>,
     trees: Trees,
 }
 
 impl Token {
     pub fn new(secret: &str, trees: Trees) -> Self {
-        Token { secret: secret.into(), trees }
+        Token { secret: secret.into(), name: None, trees }
     }
 }
 
@@ -84,6 +86,13 @@ impl Tokens {
         self.between_nodes().next().map(|token| pass(token, url))
     }
 
+    /// Of the token in an `Authorization` header, if it has one.
+    pub(crate) fn name(&self, authorization: Option<&HeaderValue>) -> Option<&str> {
+        let (offered, all) =
+            (bearer(authorization?)?, self.admin.iter().chain(&self.append).chain(&self.read));
+        all.filter(|token| are_equal(&token.secret, offered)).find_map(|token| token.name.as_deref())
+    }
+
     /// Checks the `Authorization` header of a request to the node at `url`, and says where it has the right.
     pub(crate) fn require(
         &self,
@@ -99,7 +108,7 @@ impl Tokens {
                 Code::Unauthorized.error("this node needs a token: send `Authorization: Bearer TOKEN`")
             );
         };
-        let is_offered = |secret: &str| bool::from(secret.as_bytes().ct_eq(offered.as_bytes()));
+        let is_offered = |secret: &str| are_equal(secret, offered);
         if needed == Right::Cluster && self.between_nodes().any(|token| is_offered(&pass(token, url))) {
             return Ok(Trees::All);
         }
@@ -115,6 +124,11 @@ impl Tokens {
             Code::Forbidden.error(format!("this call needs a token with the {} right", needed.name()))
         })
     }
+}
+
+/// In constant time.
+fn are_equal(secret: &str, offered: &str) -> bool {
+    secret.as_bytes().ct_eq(offered.as_bytes()).into()
 }
 
 fn pass(token: &str, url: &str) -> String {
