@@ -13,7 +13,9 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use commands::{bugs, compare, copy, counts, demo, export, find, inspect, outcomes, path, status, trees, up};
+use commands::{
+    bugs, causes, compare, copy, counts, demo, export, find, inspect, outcomes, path, status, trees, up,
+};
 use connection::{Connected, Leading};
 
 /// An event store for branching simulations: append a tree, read any root-to-leaf path.
@@ -50,6 +52,8 @@ enum Command {
     Counts(Connected<counts::Args>),
     /// Group a tree's crashes into bugs, and say which are new
     Bugs(Connected<bugs::Args>),
+    /// Name the earlier faults that predict a bug
+    Causes(Connected<causes::Args>),
     /// Give a bug a status and a link, in all the trees of a project
     Mark(Connected<bugs::MarkArgs>),
     /// Show or change the rules by which a project's crashes are grouped
@@ -104,6 +108,7 @@ impl Command {
             Command::Children(command) => command.run(leading, find::children).await,
             Command::Counts(command) => command.run(leading, counts::run).await,
             Command::Bugs(command) => command.run(leading, bugs::run).await,
+            Command::Causes(command) => command.run(leading, causes::run).await,
             Command::Mark(command) => command.run(leading, bugs::mark).await,
             Command::Rules(command) => command.run(leading, bugs::rules).await,
             Command::Outcomes(command) => command.run(leading, outcomes::run).await,

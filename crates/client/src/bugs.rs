@@ -2,6 +2,7 @@
 
 use http::Method;
 use rootline_protocol::{Bugs, BugsQuery, Mark, MarkQuery, Project, Result, Rule, RuleList, Signature};
+use rootline_protocol::{Causes, CausesQuery};
 
 use crate::Client;
 use crate::client::on_tree;
@@ -10,6 +11,12 @@ impl Client {
     /// The tree's crashes, grouped by their signatures.
     pub async fn bugs(&self, tree: &str, query: &BugsQuery) -> Result<Bugs> {
         self.json(on_tree(Method::GET, tree, "/bugs")?.with_query(&query.to_query_string())).await
+    }
+
+    /// The combinations of earlier faults that predict a bug.
+    pub async fn causes(&self, tree: &str, signature: Signature, query: &CausesQuery) -> Result<Causes> {
+        let request = on_tree(Method::GET, tree, &format!("/bugs/{signature}/causes"))?;
+        self.json(request.with_query(&query.to_query_string())).await
     }
 
     /// Gives a bug a status and a link, in all the trees of this one's project.

@@ -36,6 +36,7 @@ use crate::lsm::Storage;
 use crate::query::across::Chunks;
 use crate::query::{Fold, PathReply};
 use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
+use crate::store::Cache;
 use crate::triage::Triage;
 
 mod triage;
@@ -85,7 +86,11 @@ impl Node {
                 outbox.clone(),
                 Budget::new(shares.appends),
             ),
-            triage: Triage::new(queries.clone(), outbox.clone()),
+            triage: Triage::new(
+                queries.clone(),
+                outbox.clone(),
+                Cache::new(shares.surveys / 8, storage.runtime.clone()),
+            ),
             queries,
             role,
             compactor: Compactor::new(

@@ -4,6 +4,7 @@
 mod append;
 mod arrow;
 mod bugs;
+mod causes;
 mod collector;
 mod error;
 pub mod headers;
@@ -28,6 +29,7 @@ pub use append::{
     encode_compressed_batch,
 };
 pub use bugs::{Bug, Bugs, BugsQuery, Mark, MarkQuery, Project, RuleList, Status, Trend};
+pub use causes::{Cause, CauseEvent, Causes, CausesQuery};
 pub use error::{Code, Error, Result};
 pub use nodes::{Batch, NodeId, Rows};
 pub use pattern::Pattern;

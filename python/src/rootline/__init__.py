@@ -8,6 +8,7 @@ print(rootline.events(tree.path(leaf), text=True))
 """
 
 from rootline.batch import Event, EventLike
+from rootline.causes import Cause, CauseEvent, Causes
 from rootline.client import Client
 from rootline.durable import Durable
 from rootline.errors import (
@@ -57,12 +58,12 @@ from rootline.triage import Bug, Bugs, Mark, Project
 from rootline.writer import Writer
 
 __all__ = [
-    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Bug", "Bugs", "CallbackFailed", "Client",
-    "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff", "Durable", "Event", "EventLike", "FinalError",
-    "Follower", "Forbidden", "Fork", "Group", "IncompleteReply", "LevelStatus", "Mark", "MemberStatus",
-    "Outcomes", "Overloaded", "ParentPending",
-    "PartitionStatus", "PathSummary", "Project", "RetryableError", "RootlineError",
-    "SearchPage", "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus",
-    "TurningPoint", "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode",
-    "UnknownParent", "UnknownTree", "Writer", "events", "since", "summary",
+    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Bug", "Bugs", "CallbackFailed", "Cause",
+    "CauseEvent", "Causes", "Client", "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff", "Durable",
+    "Event", "EventLike", "FinalError", "Follower", "Forbidden", "Fork", "Group", "IncompleteReply",
+    "LevelStatus", "Mark", "MemberStatus", "Outcomes", "Overloaded", "ParentPending", "PartitionStatus",
+    "PathSummary", "Project", "RetryableError", "RootlineError", "SearchPage", "SequenceGap", "TlsError",
+    "TooLarge", "Tree", "TreeDescription", "TreeStatus", "TurningPoint", "Unauthorized", "Unavailable",
+    "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent", "UnknownTree", "Writer",
+    "events", "since", "summary",
 ]  # fmt: skip

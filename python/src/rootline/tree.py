@@ -13,6 +13,7 @@ import pyarrow as pa
 
 from rootline import forest, limits, streams, tables, triage
 from rootline.batch import check_id, exact_text
+from rootline.causes import Causes, read_causes
 from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
 from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of_selection
 from rootline.held import HeldPaths
@@ -277,6 +278,31 @@ class Tree:
         )
         self._warn(reply["unknown_kinds"])
         return triage.read_bugs(reply)
+
+    def causes(
+        self,
+        bug: str | triage.Bug,
+        *,
+        kinds: Kinds = "crash",
+        of: Kinds = "fault",
+        against: "str | Tree | None" = None,
+    ) -> Causes:
+        """The combinations of earlier faults that predict a bug, which may be given by its signature.
+
+        Args:
+            of: The kinds of the events that may cause it.
+            against: An earlier tree, against which each cause gets a `trend`.
+        """
+        signature = bug.signature if isinstance(bug, triage.Bug) else bug
+        reply = self._transport.json(
+            "GET",
+            f"{self._path}/bugs/{quote(signature, safe='')}/causes",
+            of=of_filter(of, {})["kinds"],
+            against=against.name if isinstance(against, Tree) else against,
+            **of_filter(kinds, {}),
+        )
+        self._warn(reply["unknown_kinds"])
+        return read_causes(reply)
 
     def mark(
         self, signature: str, status: triage.Status, *, link: str | None = None, kinds: Kinds = "crash"

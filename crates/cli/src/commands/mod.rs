@@ -1,6 +1,7 @@
 //! One module for each subcommand, or for a few small ones that belong together.
 
 pub mod bugs;
+pub mod causes;
 pub mod compare;
 pub mod copy;
 pub mod counts;

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use rootline_macros::boxed;
 use rootline_protocol::{Bugs, BugsQuery, Mark, MarkQuery, Project, Result, Rule, Signature, Status, Trees};
+use rootline_protocol::{Causes, CausesQuery};
 
 use super::Node;
 use crate::base::Trace;
@@ -15,16 +17,33 @@ impl Node {
     #[boxed]
     pub async fn bugs(&self, tree: &str, query: BugsQuery, readable: &Trees) -> Result<Bugs> {
         let (query, trace) = (&query, &Trace::default());
-        let ask = |tree: Arc<Tree>| async move {
-            let compare = |against| self.0.triage.bugs(tree.clone(), against, query, readable);
-            match &query.against {
-                Some(name) => {
-                    self.0.catalog.with_tree(name, Freshness::All, trace, |other| compare(Some(other))).await
-                }
-                None => compare(None).await,
-            }
+        let ask = |tree: Arc<Tree>| {
+            self.against(&query.against, move |against| {
+                self.0.triage.bugs(tree.clone(), against, query, readable)
+            })
         };
         self.query(tree, Freshness::All, trace, ask).await
+    }
+
+    #[boxed]
+    pub async fn causes(&self, tree: &str, signature: Signature, query: CausesQuery) -> Result<Causes> {
+        let (query, trace) = (&query, &Trace::default());
+        let ask = |tree: Arc<Tree>| {
+            self.against(&query.against, move |against| {
+                self.0.triage.causes(tree.clone(), against, signature, query)
+            })
+        };
+        self.query(tree, Freshness::All, trace, ask).await
+    }
+
+    /// Asks with the tree of this `name`, if there is a name.
+    async fn against<'a, T: Send>(
+        &'a self,
+        name: &Option<String>,
+        ask: impl Fn(Option<Arc<Tree>>) -> BoxFuture<'a, Result<T>> + Send + Sync,
+    ) -> Result<T> {
+        let Some(name) = name else { return ask(None).await };
+        self.0.catalog.with_tree(name, Freshness::All, &Trace::default(), |other| ask(Some(other))).await
     }
 
     #[boxed]

@@ -11,6 +11,7 @@
 //! reply from that, from another tree's and from the project's marks.
 
 mod bugs;
+mod causes;
 mod scan;
 mod table;
 
@@ -31,6 +32,7 @@ use crate::query::across::Survey;
 pub struct Triage {
     pub queries: Arc<Queries>,
     tables: table::Tables,
+    histories: causes::HistoryCache,
 }
 
 /// Which events are crashes, and how they are grouped.
@@ -59,8 +61,8 @@ impl Grouping {
 }
 
 impl Triage {
-    pub fn new(queries: Arc<Queries>, outbox: Arc<Outbox>) -> Arc<Self> {
-        Arc::new(Triage { queries, tables: table::Tables::new(outbox) })
+    pub fn new(queries: Arc<Queries>, outbox: Arc<Outbox>, histories: causes::HistoryCache) -> Arc<Self> {
+        Arc::new(Triage { queries, tables: table::Tables::new(outbox), histories })
     }
 
     /// They cover every append that was acknowledged before the call.

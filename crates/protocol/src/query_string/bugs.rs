@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::queries::{either, join, shown};
 use super::{Parameter, count, kind_set, list, parameters};
-use crate::error::bad_request;
-use crate::{BugsQuery, MarkQuery, Result, Status, validate_tree_name};
+use crate::error::{bad_request, quoted};
+use crate::{BugsQuery, CausesQuery, MarkQuery, Result, Status, validate_tree_name};
 
 impl BugsQuery {
     pub fn parse(query: &str) -> Result<Self> {
@@ -25,6 +25,32 @@ impl BugsQuery {
             shown("against", self.against.as_ref()),
             (!self.hide.is_empty()).then(|| list("hide", self.hide.iter().map(|status| status.name()))),
             shown("limit", self.limit),
+        ])
+    }
+}
+
+impl CausesQuery {
+    pub fn parse(query: &str) -> Result<Self> {
+        let [kinds, of, against] = parameters(query, ["kinds", "of", "against"])?;
+        let query = CausesQuery {
+            kinds: kinds.crash_kinds()?,
+            of: of.read(kind_set)?.unwrap_or(CausesQuery::default().of),
+            against: against.read(|name| validate_tree_name(name).map(|()| name.to_owned()))?,
+        };
+        match query.of.intersection(&query.kinds).next() {
+            _ if query.of.is_empty() => Err(bad_request("parameter of: names no kind")),
+            Some(both) => {
+                Err(bad_request(format!("parameter of: {} is a kind of the crashes", quoted(both))))
+            }
+            None => Ok(query),
+        }
+    }
+
+    pub fn to_query_string(&self) -> String {
+        join([
+            Some(list("kinds", &self.kinds)),
+            Some(list("of", &self.of)),
+            shown("against", self.against.as_ref()),
         ])
     }
 }

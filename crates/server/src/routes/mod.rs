@@ -4,6 +4,7 @@ mod across;
 mod appends;
 mod bugs;
 mod call;
+mod causes;
 mod lookups;
 mod node;
 mod openapi;
@@ -61,6 +62,7 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(across::outcomes))
         .routes(routes!(across::paths))
         .routes(routes!(bugs::bugs))
+        .routes(routes!(causes::causes))
         .routes(routes!(bugs::mark))
         .routes(routes!(bugs::project))
         .routes(routes!(bugs::set_rules))

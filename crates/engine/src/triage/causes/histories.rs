@@ -1,0 +1,210 @@
+//! Reads the last faults above sampled nodes. A path never changes, so each history is cached for as long as it fits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_protocol::{CauseEvent, NodeId, RawEvent, Result, Rules, Selection};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::statistics::{Fault, HISTORY_FAULTS, History, Values};
+use crate::base::Trace;
+use crate::base::fault::broken_links;
+use crate::base::id::mix;
+use crate::catalog::Tree;
+use crate::query::across::{LastEvents, Survey, events_of};
+use crate::store::{Cache, Cached};
+use crate::triage::{Grouping, Triage};
+
+const PATHS_IN_FLIGHT: usize = 512;
+/// Masking is slow, so a question remembers what it has made of so many bodies.
+const REMEMBERED_BODIES: usize = 16 << 10;
+/// Only the start of a fault's body is shown, or searched for its target.
+const BODY_BYTES: usize = 1024;
+
+/// By tree, node, and a hash of the kinds and the rules.
+pub type HistoryCache = Cache<(u64, NodeId, u64)>;
+
+impl Cached for History {
+    fn weight(&self) -> usize {
+        size_of::<History>() + size_of_val(&self.faults[..])
+    }
+}
+
+#[derive(Clone)]
+pub struct Histories {
+    triage: Arc<Triage>,
+    survey: Arc<Survey>,
+    /// Of the faults.
+    grouping: Grouping,
+    fingerprint: u64,
+    /// The usual number of nodes for each fault.
+    gap: f64,
+    last_faults: Arc<LastEvents<(u32, Values)>>,
+    pub unknown_kinds: Arc<BTreeMap<String, Vec<String>>>,
+}
+
+impl Histories {
+    pub async fn new(
+        triage: &Arc<Triage>,
+        tree: &Arc<Tree>,
+        kinds: &BTreeSet<String>,
+        rules: &Rules,
+    ) -> Result<Self> {
+        let grouping = Grouping { kinds: kinds.clone(), rules: rules.clone() };
+        let (survey, views) = (
+            Survey::new(&triage.queries, tree.clone(), &grouping.filter()),
+            tree.prove_all(&Trace::default()).await?,
+        );
+        let unknown_kinds = survey.unknown_kinds(&views, &grouping.filter(), &Selection::default()).await?;
+        let nodes: u64 = views.iter().flat_map(|view| view.tallies()).map(|tally| tally.nodes()).sum();
+        let gap = nodes as f64 / events_of(&views, Some(kinds)).max(1) as f64;
+        Ok(Histories {
+            triage: triage.clone(),
+            last_faults: last_faults(&survey, &grouping, gap),
+            fingerprint: grouping.fingerprint(),
+            unknown_kinds: unknown_kinds.into(),
+            survey,
+            grouping,
+            gap,
+        })
+    }
+
+    pub async fn of(&self, nodes: &[NodeId]) -> Result<Vec<History>> {
+        self.for_each(nodes, |histories, node| async move { histories.read(node).await.map(Some) }).await
+    }
+
+    /// For the runs that go through these nodes, and do not end in one of the `crash_kinds`.
+    pub async fn of_ends(&self, nodes: &[NodeId], crash_kinds: &BTreeSet<String>) -> Result<Vec<History>> {
+        let crash_kinds = Arc::new(crash_kinds.clone());
+        let of_end = |histories: Histories, node| {
+            let crash_kinds = crash_kinds.clone();
+            async move {
+                let Some(end) = histories.survey.end_of_run(node, &crash_kinds).await? else {
+                    return Ok(None);
+                };
+                histories.read(end).await.map(Some)
+            }
+        };
+        self.for_each(nodes, of_end).await
+    }
+
+    async fn for_each<F>(
+        &self,
+        nodes: &[NodeId],
+        read: impl Fn(Histories, NodeId) -> F,
+    ) -> Result<Vec<History>>
+    where
+        F: Future<Output = Result<Option<History>>> + Send + 'static,
+    {
+        let runtime = &self.survey.tree.storage.runtime;
+        let start = |(at, node)| {
+            runtime
+                .spawn_child(read(self.clone(), node).boxed())
+                .map(move |read| Result::<_>::Ok((at, read?)))
+        };
+        let reads =
+            stream::iter(nodes.iter().copied().enumerate()).map(start).buffer_unordered(PATHS_IN_FLIGHT);
+        let in_order: BTreeMap<usize, _> = reads.try_collect().await?;
+        Ok(in_order.into_values().flatten().collect())
+    }
+
+    async fn read(&self, node: NodeId) -> Result<History> {
+        let (cache, key) = (&self.triage.histories, (self.survey.tree.id, node, self.fingerprint));
+        if self.unknown_kinds.len() == self.grouping.kinds.len() {
+            return Ok(History::default());
+        }
+        let history = match cache.get::<History>(&key) {
+            Some(history) => history,
+            None => {
+                let (depth, faults) = self.last_faults.above(node).await?;
+                let faults = faults.into_iter().map(|(at, (name, values))| Fault {
+                    node: mix(at.id) as u32,
+                    distance: depth - at.depth,
+                    name,
+                    values,
+                });
+                cache.insert(key, History { depth, faults: faults.collect() })
+            }
+        };
+        self.survey.keep(history.weight(), "ask a node with more memory")?;
+        Ok(History::clone(&history))
+    }
+
+    /// Those at these positions of the node's history.
+    pub async fn events(&self, node: NodeId, positions: &[usize]) -> Result<Vec<CauseEvent>> {
+        let rules = self.grouping.rules.clone();
+        let whole = move |event: RawEvent| CauseEvent {
+            kind: String::from_utf8_lossy(event.kind).into_owned(),
+            text: text_of(&event, &rules),
+            body: start_of(&event),
+            ..CauseEvent::default()
+        };
+        let most = positions.iter().max().map_or(0, |oldest| oldest + 1);
+        let (_, events) = LastEvents::new(&self.survey, self.grouping.filter(), (most, self.gap), whole)
+            .above(node)
+            .await?;
+        let placed = |&position: &usize| {
+            let (at, event) = events.get(position).ok_or_else(|| broken_links(node))?;
+            Ok(CauseEvent { id: at.id, depth: at.depth, ..event.clone() })
+        };
+        positions.iter().map(placed).collect()
+    }
+}
+
+fn last_faults(survey: &Arc<Survey>, grouping: &Grouping, gap: f64) -> Arc<LastEvents<(u32, Values)>> {
+    let (rules, known) = (grouping.rules.clone(), Mutex::new(FxHashMap::default()));
+    let sum_up = move |event: RawEvent| {
+        let (kind, text) = (xxh3_64(event.kind), || text_of(&event, &rules));
+        let body = xxh3_64_with_seed(event.body, kind);
+        if let Some(&summary) = known.lock().get(&body) {
+            return summary;
+        }
+        let text = text();
+        let summary =
+            (xxh3_64_with_seed(text.as_bytes(), kind) as u32, masked_values(&start_of(&event), &text));
+        let mut known = known.lock();
+        if known.len() < REMEMBERED_BODIES {
+            known.insert(body, summary);
+        }
+        summary
+    };
+    Arc::new(LastEvents::new(survey, grouping.filter(), (HISTORY_FAULTS, gap), sum_up))
+}
+
+/// An event without a body goes by its kind.
+fn text_of(event: &RawEvent, rules: &Rules) -> String {
+    rules.text(if event.body.is_empty() { event.kind } else { event.body })
+}
+
+fn start_of(event: &RawEvent) -> String {
+    String::from_utf8_lossy(&event.body[..event.body.len().min(BODY_BYTES)]).into_owned()
+}
+
+/// The words of the `body` that its `text` lacks, but for the names of fields. `n3`, `node3` and `3` are one value.
+fn masked_values(body: &str, text: &str) -> Values {
+    let is_separator = |letter: char| !letter.is_alphanumeric();
+    let kept = text.split(is_separator).collect_vec();
+    let words = body.split_inclusive(is_separator).scan(body, |rest, word| {
+        *rest = &rest[word.len()..];
+        let is_field = word.ends_with('=') || word.ends_with('"') && rest.starts_with(':');
+        Some(Some(word.trim_end_matches(is_separator)).filter(|word| !is_field && !word.is_empty()))
+    });
+    let value = |word: &str| {
+        word.trim_start_matches(char::is_alphabetic).parse().unwrap_or_else(|_| xxh3_64(word.as_bytes()))
+    };
+    Values::of(words.flatten().filter(|word| !kept.contains(word)).map(value))
+}
+
+#[test]
+fn a_target_is_one_value_however_it_is_written() {
+    let values = |body: &str| masked_values(body, &Rules::default().text(body.as_bytes()));
+    for body in ["kill node=3", "pause n3", r#"{"type": "kill", "node": 3}"#, "the disk of node3 is full"] {
+        assert_eq!(values(body), Values::of([3]), "{body}");
+    }
+    assert_eq!(values("partition 1->2 for 30"), Values::of([1, 2, 30]));
+    assert_eq!(masked_values("alpha restarts", "N restarts"), masked_values("cut off alpha", "cut off N"));
+}

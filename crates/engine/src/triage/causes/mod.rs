@@ -1,0 +1,123 @@
+//! Says which earlier faults predict a bug.
+//!
+//! ```text
+//! a bug's sample, the tree's controls ──► histories ──► statistics ──► the reply
+//! ```
+//!
+//! The samples have a fixed size, so the cost does not grow with the tree. They depend only on its nodes, so every
+//! server gives the same answer, before and after compaction.
+
+mod histories;
+mod statistics;
+
+use std::sync::Arc;
+
+use futures::future::{OptionFuture, try_join, try_join_all};
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::{Cause, Causes, CausesQuery, NodeId, Result, Signature, Trend};
+
+use self::histories::Histories;
+pub use self::histories::HistoryCache;
+use self::statistics::{Association, Evidence, rank};
+use super::{Findings, Grouping, Triage};
+use crate::catalog::Tree;
+use crate::project;
+
+/// So many of the controls are followed to the ends of their runs.
+const RUNS: usize = 400;
+/// The statistics take about as long for one fault as decoding so many bytes does.
+const FAULT_WORK_BYTES: usize = 1024;
+
+impl Triage {
+    /// The other tree is read by this one's rules.
+    #[boxed]
+    pub async fn causes(
+        self: &Arc<Self>,
+        tree: Arc<Tree>,
+        against: Option<Arc<Tree>>,
+        signature: Signature,
+        query: &CausesQuery,
+    ) -> Result<Causes> {
+        let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(&tree).await? };
+        let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
+        let (found, earlier) =
+            try_join(self.findings(&tree, &grouping), async { earlier.await.transpose() }).await?;
+        // One tree after the other, so that a question never holds a place while it waits for a second.
+        let mut earlier_crashes = Vec::new();
+        if let Some((against, earlier)) = against.as_ref().zip(earlier) {
+            let histories = Histories::new(self, against, &query.of, &grouping.rules).await?;
+            earlier_crashes = histories.of(&sample(&earlier, signature)).await?;
+        }
+        let histories = Histories::new(self, &tree, &query.of, &grouping.rules).await?;
+        let (group, crashes) = (found.summary.groups.get(&signature), sample(&found, signature));
+        let mut reply = Causes {
+            text: group.map(|group| group.text.clone()),
+            total: group.map_or(0, |group| group.count),
+            sampled: crashes.len() as u64,
+            unexplained: crashes.len() as u64,
+            causes: Vec::new(),
+            unknown_kinds: found
+                .unknown_kinds
+                .iter()
+                .chain(&*histories.unknown_kinds)
+                .map(|(kind, near)| (kind.clone(), near.clone()))
+                .collect(),
+        };
+        if crashes.is_empty() || histories.unknown_kinds.len() == query.of.len() {
+            return Ok(reply);
+        }
+
+        let controls = found.summary.controls.ids();
+        let ends = histories.of_ends(&controls[..controls.len().min(RUNS)], &query.kinds);
+        let (of_crashes, nodes, ends) =
+            tokio::try_join!(biased; histories.of(&crashes), histories.of(controls), ends)?;
+        let evidence = Evidence { crashes: of_crashes, nodes, ends, earlier_crashes };
+        let faults: usize = evidence.nodes.iter().map(|history| history.faults.len()).sum();
+        let ranked = tree.storage.runtime.compute(faults * FAULT_WORK_BYTES, move || rank(&evidence)).await;
+
+        let causes = ranked.iter().map(|found| describe(found, &crashes, &histories, against.is_some()));
+        reply.causes = try_join_all(causes.collect_vec()).await?;
+        reply.unexplained -= reply.causes.iter().map(|cause| cause.crashes).sum::<u64>();
+        Ok(reply)
+    }
+}
+
+/// The shortest reproduction is always among them, so that it can be a cause's example.
+fn sample(found: &Findings, signature: Signature) -> Vec<NodeId> {
+    let Some(group) = found.summary.groups.get(&signature) else { return Vec::new() };
+    let (mut crashes, (_, shallowest)) = (group.sample.ids().to_vec(), group.shallowest);
+    if !crashes.contains(&shallowest) {
+        crashes.pop();
+        crashes.push(shallowest);
+    }
+    crashes
+}
+
+async fn describe(
+    found: &Association,
+    crashes: &[NodeId],
+    histories: &Histories,
+    has_trend: bool,
+) -> Result<Cause> {
+    let examples = found.crashes.iter().map(|crash| (crash.depth, crashes[crash.position], &crash.faults));
+    let (example_depth, example, faults) = examples.min().expect("a cause explains some crashes");
+    let example_events = histories.events(example, faults).await?;
+    let mut events = example_events.iter().map(|event| event.text.clone()).collect_vec();
+    if !found.is_ordered {
+        events.sort();
+    }
+    Ok(Cause {
+        events,
+        ordered: found.is_ordered,
+        same_target: found.has_one_target,
+        span: found.span,
+        within: found.within,
+        crashes: found.crashes.len() as u64,
+        base_rate: found.base_rate,
+        example,
+        example_depth,
+        example_events,
+        trend: has_trend.then_some(if found.is_in_earlier { Trend::Ongoing } else { Trend::New }),
+    })
+}

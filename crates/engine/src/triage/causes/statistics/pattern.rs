@@ -1,0 +1,144 @@
+//! Combinations of faults, and where a history has them.
+
+use itertools::Itertools;
+
+use super::history::Trail;
+
+pub const MOST_FAULTS: usize = 3;
+pub const SPANS: usize = 10;
+pub const WINDOWS: usize = 48;
+/// Stands for the position of a combination that is not there.
+const ABSENT: u8 = u8::MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Combination {
+    /// The oldest first if it is ordered, and otherwise sorted. A name may come more than once.
+    pub names: Vec<usize>,
+    pub is_ordered: bool,
+    pub has_one_target: bool,
+}
+
+/// A combination whose faults lie within a span of one another, and within a window above the node.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Pattern {
+    pub combination: Combination,
+    pub span: usize,
+    pub window: usize,
+}
+
+/// The least window that holds this distance. Each is about 1.4 times as long as the one before.
+pub fn window_of(distance: u32) -> usize {
+    ((u64::from(distance) + 1).pow(2).ilog2() as usize).min(WINDOWS - 1)
+}
+
+/// The depths of each span. They double, and the last has no limit.
+#[derive(Clone, Copy)]
+pub struct Spans(pub [u32; SPANS]);
+
+impl Spans {
+    /// Around the usual gap between two faults.
+    pub fn of(trails: &[Trail]) -> Self {
+        let gap = |trail: &Trail| Some(trail.distances.last()? / trail.distances.len() as u32);
+        let gaps = trails.iter().filter_map(gap).sorted().collect_vec();
+        let least = gaps.get(gaps.len() / 2).map_or(1, |gap| (gap / 8).max(1));
+        Spans(std::array::from_fn(|span| if span + 1 < SPANS { least << span } else { u32::MAX }))
+    }
+}
+
+impl Combination {
+    pub fn of(names: impl IntoIterator<Item = usize>, has_one_target: bool) -> Self {
+        Combination { names: names.into_iter().sorted().collect(), is_ordered: false, has_one_target }
+    }
+
+    /// Those in which its faults may come.
+    pub fn orders(&self) -> Vec<Vec<usize>> {
+        match self.is_ordered {
+            true => vec![self.names.clone()],
+            false => self.names.iter().copied().permutations(self.names.len()).unique().collect(),
+        }
+    }
+
+    pub fn has_names_of(&self, other: &Combination) -> bool {
+        self.names.iter().sorted().eq(other.names.iter().sorted())
+    }
+
+    /// Whether it has the faults of `part`, and more.
+    pub fn includes(&self, part: &Combination) -> bool {
+        let mut parts = self.names.iter().sorted().combinations(part.names.len());
+        part.names.len() < self.names.len() && parts.contains(&part.names.iter().sorted().collect_vec())
+    }
+
+    pub fn matcher(&self, spans: Spans) -> Matcher {
+        Matcher { orders: self.orders(), has_one_target: self.has_one_target, spans }
+    }
+}
+
+pub struct Matcher {
+    orders: Vec<Vec<usize>>,
+    has_one_target: bool,
+    spans: Spans,
+}
+
+impl Matcher {
+    /// For each span, how far back the trail must be read to find the combination: the position of its oldest fault,
+    /// which is `least` or more.
+    pub fn reach(&self, trail: &Trail, least: usize) -> [Option<usize>; SPANS] {
+        let mut reach = [ABSENT; SPANS];
+        for order in &self.orders {
+            let mut starts = trail.positions[order[0]] & u128::MAX.unbounded_shl(least as u32);
+            while starts != 0 && starts.trailing_zeros() < reach[0].into() {
+                let oldest = starts.trailing_zeros() as usize;
+                starts &= starts - 1;
+                if let Some(newest) = self.follow(trail, oldest, &order[1..], drop) {
+                    let depths = trail.distances[oldest] - trail.distances[newest];
+                    for (reach, most) in reach.iter_mut().zip(self.spans.0) {
+                        *reach = if depths <= most { (*reach).min(oldest as u8) } else { *reach };
+                    }
+                }
+            }
+        }
+        reach.map(|position| (position != ABSENT).then_some(position.into()))
+    }
+
+    /// The positions of the faults that make up the match which `reach` gives for this span, the oldest first.
+    pub fn positions(&self, trail: &Trail, span: usize) -> Option<Vec<usize>> {
+        let oldest = self.reach(trail, 0)[span]?;
+        self.orders.iter().filter(|order| trail.positions[order[0]] >> oldest & 1 == 1).find_map(|order| {
+            let mut positions = vec![oldest];
+            let newest = self.follow(trail, oldest, &order[1..], |position| positions.push(position))?;
+            (trail.distances[oldest] - trail.distances[newest] <= self.spans.0[span]).then_some(positions)
+        })
+    }
+
+    /// Takes the next occurrence of each of the `names` in turn, and gives the position of the last.
+    fn follow(
+        &self,
+        trail: &Trail,
+        mut position: usize,
+        names: &[usize],
+        mut take: impl FnMut(usize),
+    ) -> Option<usize> {
+        let mut targets = trail.targets[position];
+        for &name in names {
+            loop {
+                position = (trail.positions[name] & ((1 << position) - 1)).checked_ilog2()? as usize;
+                if !self.has_one_target || targets & trail.targets[position] != 0 {
+                    break;
+                }
+            }
+            targets &= trail.targets[position];
+            take(position);
+        }
+        Some(position)
+    }
+}
+
+impl Pattern {
+    /// Gives the positions of its faults, the oldest first, for a trail that has the pattern.
+    pub fn finder(&self, spans: Spans) -> impl Fn(&Trail) -> Option<Vec<usize>> + use<> {
+        let (matcher, span, window) = (self.combination.matcher(spans), self.span, self.window);
+        move |trail| {
+            matcher.positions(trail, span).filter(|found| window_of(trail.distances[found[0]]) <= window)
+        }
+    }
+}
