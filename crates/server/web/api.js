@@ -79,6 +79,14 @@ export async function countEvents(tree, filter, grouping, signal) {
   };
 }
 
+export function listBugs(tree, { kinds, against, hide }, signal) {
+  return get(`/${tree}/bugs`, { kinds, against, hide }, signal);
+}
+
+export function readCauses(tree, signature, { kinds, of, against }, signal) {
+  return get(`/${tree}/bugs/${signature}/causes`, { kinds, of, against }, signal);
+}
+
 export function readChildren(tree, id, paging, signal) {
   return get(`/${tree}/nodes/${id}/children`, paging, signal);
 }

@@ -74,6 +74,7 @@ export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 export const number = new Intl.NumberFormat("en").format;
 export const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format;
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
+export const crashes = (amount) => `${number(amount)} ${amount === 1 ? "crash" : "crashes"}`;
 export const shortId = (id) => (id.length > 10 ? `…${id.slice(-8)}` : id);
 
 /** Only none and all are 0% and 100%. */

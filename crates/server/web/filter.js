@@ -2,7 +2,7 @@
 // except for `digest`, which the page applies to the server's answers.
 
 /** What selects events by their place in the tree. A path takes none of it. */
-export const SELECTION = ["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within"];
+export const SELECTION = ["signature", "under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within"];
 const FIELDS = ["kinds", "contains", "regex", "digest", ...SELECTION];
 
 export const splitKinds = (text) => [...new Set((text ?? "").split(",").filter(Boolean))];

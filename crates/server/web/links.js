@@ -3,7 +3,8 @@
 
 import { parseFilter } from "./filter.js";
 
-const ROUTE = /^#\/([a-z0-9][a-z0-9_-]*)(?:\/(groups)|\/path\/(\d+)|\/diff\/(\d+)\/(\d+))?\/?$/;
+const ROUTE =
+  /^#\/([a-z0-9][a-z0-9_-]*)(?:\/(groups|bugs)|\/bugs\/([0-9a-f]{16})|\/path\/(\d+)|\/diff\/(\d+)\/(\d+))?\/?$/;
 /** Browsers limit how often a page may change its address. */
 const NOTE_EVERY_MS = 350;
 
@@ -38,12 +39,12 @@ export const forgetVisits = () => visits.clear();
 export function enterRoute() {
   [shown, places] = [location.hash, []];
   const [place, params] = splitAddress();
-  const [, tree, groups, ...captured] = ROUTE.exec(place) ?? [];
+  const [, tree, list, signature, ...captured] = ROUTE.exec(place) ?? [];
   const ids = captured.filter(Boolean);
-  const ofTree = groups ?? ["search", "path", "diff"][ids.length];
+  const ofTree = signature ? "causes" : (list ?? ["search", "path", "diff"][ids.length]);
   const view = tree ? ofTree : /^#?\/?$/.test(place) ? "trees" : "unknown";
   const filter = parseFilter(params, { selects: ids.length === 0 });
-  return { view, tree, ids, params, filter, kept: currentVisit() };
+  return { view, tree, signature, ids, params, filter, kept: currentVisit() };
 }
 
 function link(place, values = {}) {
@@ -53,6 +54,8 @@ function link(place, values = {}) {
 }
 
 export const treeLink = (tree, values) => link(`#/${tree}`, values);
+export const bugsLink = (tree, values) => link(`#/${tree}/bugs`, values);
+export const causesLink = (tree, signature, values) => link(`#/${tree}/bugs/${signature}`, values);
 export const groupsLink = (tree, values) => link(`#/${tree}/groups`, values);
 export const pathLink = (tree, id, values) => link(`#/${tree}/path/${id}`, values);
 export const diffLink = (tree, a, b, values) => link(`#/${tree}/diff/${a}/${b}`, values);

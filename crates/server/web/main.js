@@ -1,17 +1,27 @@
 // Shows the view that the address names, and builds it anew whenever the address changes.
 
 import { copy, h, shortId } from "./dom.js";
-import { enterRoute, forgetVisits, groupsLink } from "./links.js";
+import { bugsLink, enterRoute, forgetVisits } from "./links.js";
 import { showCompareTray } from "./parts/compare.js";
 import { emptyState, errorNotice, waiting } from "./parts/notices.js";
 import { identify, isIdentified, watchIdentity } from "./tree/identity.js";
+import { bugsView } from "./views/bugs.js";
+import { causesView } from "./views/causes.js";
 import { diffView } from "./views/diff.js";
 import { groupsView } from "./views/groups.js";
 import { pathView } from "./views/path.js";
 import { searchView } from "./views/search.js";
 import { treesView } from "./views/trees.js";
 
-const VIEWS = { trees: treesView, groups: groupsView, search: searchView, path: pathView, diff: diffView };
+const VIEWS = {
+  trees: treesView,
+  bugs: bugsView,
+  causes: causesView,
+  groups: groupsView,
+  search: searchView,
+  path: pathView,
+  diff: diffView,
+};
 const main = document.getElementById("view");
 let leaving = new AbortController();
 
@@ -75,8 +85,8 @@ function unknownView(root) {
 }
 
 function showPlace({ view, tree, ids }) {
-  const page = { path: "Path", diff: "Diff" }[view];
-  const crumbs = [tree && h("a", { href: groupsLink(tree) }, tree), page && h("span", {}, page)];
+  const page = { causes: "Causes", path: "Path", diff: "Diff" }[view];
+  const crumbs = [tree && h("a", { href: bugsLink(tree) }, tree), page && h("span", {}, page)];
   document.getElementById("crumbs").replaceChildren(...crumbs.filter(Boolean));
   document.title = [ids.map(shortId).join(" and "), tree, "Rootline"].filter(Boolean).join(" · ");
 }

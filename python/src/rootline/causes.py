@@ -54,7 +54,9 @@ class Causes:
 
 def read_causes(reply: Mapping[str, Any]) -> Causes:
     def read(cause: Mapping[str, Any]) -> Cause:
-        events = [from_json(CauseEvent, {**event, "id": int(event["id"])}) for event in cause["example_events"]]
+        events = [
+            from_json(CauseEvent, {**event, "id": int(event["id"])}) for event in cause["example_events"]
+        ]
         return from_json(Cause, {**cause, "example": int(cause["example"]), "example_events": events})
 
     return from_json(Causes, {**reply, "causes": [read(cause) for cause in reply["causes"]]})

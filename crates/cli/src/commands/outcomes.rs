@@ -67,21 +67,21 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         return print_json(&outcomes);
     }
     let report = Report { outcomes: &outcomes, kinds: &kinds, of: &of, events: &events };
-    report.print_forks(0..outcomes.forks.len())?;
+    report.print_forks()?;
     print(report.verdict())
 }
 
 /// The forks of a path as a table, with some of its events between them.
-pub struct Report<'a> {
-    pub outcomes: &'a Outcomes,
-    pub kinds: &'a [&'a str],
+struct Report<'a> {
+    outcomes: &'a Outcomes,
+    kinds: &'a [&'a str],
     /// Those whose share is shown.
-    pub of: &'a BTreeSet<String>,
-    pub events: &'a Rows,
+    of: &'a BTreeSet<String>,
+    events: &'a Rows,
 }
 
 impl Report<'_> {
-    pub fn print_forks(&self, forks: Range<usize>) -> Result<()> {
+    fn print_forks(&self) -> Result<()> {
         let (all, mut out) = (&self.outcomes.forks, BufWriter::new(io::stdout()));
         let names: Vec<_> = self.kinds.iter().map(|kind| Escaped(kind.as_bytes()).to_string()).collect();
         let digits = |number: Option<u64>| number.unwrap_or(0).to_string().len();
@@ -93,8 +93,8 @@ impl Report<'_> {
         };
         writeln!(out, "   depth  {:>id$}{}  share", "id", columns(&|column| names[column].clone()))?;
         let turning_point = self.turning_point().map(|point| point.fork);
-        for index in forks {
-            let (fork, mark) = (&all[index], if turning_point == Some(index) { '>' } else { ' ' });
+        for (index, fork) in all.iter().enumerate() {
+            let mark = if turning_point == Some(index) { '>' } else { ' ' };
             let counts = columns(&|column| count_of(fork, self.kinds[column]).to_string());
             writeln!(
                 out,
@@ -113,12 +113,12 @@ impl Report<'_> {
         Ok(out.flush()?)
     }
 
-    pub fn turning_point(&self) -> Option<&TurningPoint> {
+    fn turning_point(&self) -> Option<&TurningPoint> {
         self.outcomes.turning_points.get(self.of.first()?)
     }
 
-    /// Where the kinds in question became likely and which shown event may be the cause, or that nothing shows.
-    pub fn verdict(&self) -> String {
+    /// Where the kinds in question became likely, or that nothing shows.
+    fn verdict(&self) -> String {
         let kind = Vec::from_iter(self.of.iter().map(String::as_str)).join(" or ");
         let (kind, forks) = (Escaped(kind.as_bytes()), &self.outcomes.forks);
         let (ours, all) = forks.first().map_or((0, 0), |root| self.runs(root));
@@ -137,7 +137,7 @@ impl Report<'_> {
             true => format!("At depth {from_depth}"),
             false => format!("Between depths {from_depth} and {to_depth}"),
         };
-        let place = format!(
+        format!(
             "{depths}, {kind} became likely: {} of {} outcomes below ({}), against {} of {} elsewhere ({}).",
             below.0,
             below.1,
@@ -145,20 +145,7 @@ impl Report<'_> {
             elsewhere.0,
             elsewhere.1,
             share(elsewhere)
-        );
-        let last = self.rows_after(fork).end.checked_sub(1);
-        let Some((depth, event)) = last
-            .and_then(|row| Some((self.events.depths[row], self.events.payloads.get(row).events().last()?)))
-        else {
-            return place;
-        };
-        let (kind, body) = (Escaped(event.kind.as_bytes()), Escaped(event.body));
-        match depth >= from_depth {
-            true => format!("{place}\nThe last {kind} there, at depth {depth}: {body}"),
-            false => {
-                format!("{place}\nNo {kind} happened there. The last one before, at depth {depth}: {body}")
-            }
-        }
+        )
     }
 
     /// The events from this fork up to the next.

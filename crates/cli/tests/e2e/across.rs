@@ -91,7 +91,8 @@ async fn outcomes_name_a_turning_point_only_where_the_data_shows_one() {
     let turn =
         "At depth 1, crash became likely: 22 of 22 outcomes below (100%), against 0 of 22 elsewhere (0%).\n";
     let lost = "outcomes more late-0 --kinds crash,pass --contains lost --show fault";
-    ends(lost, &format!("{turn}The last fault there, at depth 1: kill beta\n")).await;
+    let printed = program.ok(&Vec::from_iter(lost.split(' '))).await;
+    assert!(printed.contains("1    fault: kill beta\n") && printed.ends_with(turn), "{printed}");
     ends("outcomes more late-0 --kinds pass,crash --of crash --regex l.st", turn).await;
     ends("outcomes more c1 --kinds crash,pass --contains 5", "no fork stands out by more than chance").await;
     ends("outcomes t c2 --kinds crash,pass", "no fork stands out by more than chance").await;
@@ -112,8 +113,7 @@ async fn outcomes_name_a_turning_point_only_where_the_data_shows_one() {
     program.ok(&["import", "gap", "gap.csv"]).await;
     let gap = "outcomes gap c-0 --kinds crash,pass --show";
     ends(&format!("{gap} warn"), "Between depths 1 and 3, crash became likely").await;
-    ends(&format!("{gap} warn"), "The last warn there, at depth 2: late").await;
-    ends(&format!("{gap} fault"), "No fault happened there. The last one before, at depth 0: early").await;
+    ends(&format!("{gap} warn"), "2    warn: late").await;
 }
 
 #[tokio::test]

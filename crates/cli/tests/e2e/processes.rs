@@ -168,7 +168,7 @@ async fn the_given_port_serves_clients_and_a_taken_one_is_named() {
 }
 
 #[tokio::test]
-async fn the_demo_triages_both_bugs_and_cleans_up() {
+async fn the_demo_finds_its_planted_bugs_and_cleans_up() {
     let dir = tempfile::tempdir().unwrap();
     let child = Program::new("", dir.path()).command(&["demo"]).process_group(0).spawn().unwrap();
     let group = Pid::from_raw(child.id().unwrap() as i32);
@@ -176,21 +176,19 @@ async fn the_demo_triages_both_bugs_and_cleans_up() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 
     let text = String::from_utf8(output.stdout).unwrap();
-    assert!(text.contains(": 2 bugs.\n"), "{text}");
-    for (message, cause) in [("lost writes", " restarts"), ("torn snapshot", " loses power")] {
-        let bug = text.split("\nBug ").find(|bug| bug[3..].starts_with(message)).unwrap();
-        let path = bug.split("\n$ rootline ").nth(1).unwrap().lines();
-        let rows = path.map(|line| line.split_whitespace().collect::<Vec<_>>());
-        let events: Vec<(u32, &str)> =
-            rows.filter_map(|row| Some((row.first()?.parse().ok()?, row[2]))).collect();
-        assert!(events.is_sorted_by_key(|(depth, _)| depth), "{text}");
-        let [(_, "fault"), .., (depth, "crash")] = events[..] else { panic!("{text}") };
-        assert!(bug.contains(&format!("has {depth} steps")), "{text}");
-        assert!(
-            bug.lines().any(|line| line.starts_with("The last fault") && line.ends_with(cause)),
-            "{text}"
-        );
-    }
+    let [_, bugs, lost, torn, path] = Vec::from_iter(text.split("\n$ rootline "))[..] else {
+        panic!("{text}")
+    };
+    assert!(bugs.contains("lost writes: N of N") && bugs.contains("torn snapshot at entry N"), "{text}");
+    let causes = |report: &str| {
+        let numbered =
+            report.lines().filter_map(|line| line.split_once(". ").filter(|(number, _)| number.len() == 1));
+        std::collections::BTreeSet::from_iter(numbered.map(|(_, events)| events.to_owned()))
+    };
+    let planted = ["partition node=N, then election_timeout", "slow_disk node=N, then power_loss node=N"];
+    assert_eq!(causes(lost), planted.map(String::from).into(), "{text}");
+    assert_eq!(causes(torn), ["disk_full node=N".to_owned()].into(), "{text}");
+    assert!(lost.contains("on the same target") && path.contains("lost writes"), "{text}");
     assert!(killpg(group, None).is_err(), "a process is left");
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }

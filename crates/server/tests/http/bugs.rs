@@ -65,7 +65,10 @@ async fn a_mark_is_shared_by_a_projects_trees_within_the_rights_of_its_author_an
 
     refused(mark("read", "team-a-1", "status=known".to_owned()), 403, "forbidden").await;
     refused(mark("b", "team-a-1", "status=known".to_owned()), 403, "forbidden").await;
-    refused(rig.get("/v1/trees/team-b-1/bugs?against=team-a-1").bearer_auth("b"), 403, "forbidden").await;
+    for call in ["bugs".to_owned(), format!("bugs/{signature}/causes")] {
+        let route = format!("/v1/trees/team-b-1/{call}?against=team-a-1");
+        refused(rig.get(&route).bearer_auth("b"), 403, "forbidden").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

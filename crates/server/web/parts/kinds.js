@@ -48,6 +48,12 @@ export function outcomeKinds({ events_by_kind }, params = new URLSearchParams())
   return { crash, pass };
 }
 
+/** The kinds that may cause a crash: those that the address names, or else those that sound so. */
+export function faultKinds({ events_by_kind }, params) {
+  const sounds = (kind) => /fault|inject|nemesis|chaos/i.test(kind) && !soundsLikeCrash(kind);
+  return params.has("of") ? splitKinds(params.get("of")) : Object.keys(events_by_kind).filter(sounds);
+}
+
 /** Common names get the colour of their meaning, and others one that the name picks. */
 export function kindClass(kind) {
   if (soundsLikeCrash(kind)) return "hue-crash";

@@ -56,7 +56,7 @@ export function unknownKindNotices(unknown, filter) {
   return Object.entries(unknown ?? {}).map(([kind, nearest]) => {
     const corrected = (near) => {
       const correct = (kinds) => splitKinds(String(kinds ?? "")).map((name) => (name === kind ? near : name));
-      const fields = ["kinds", "preceded_by", "not_preceded_by"];
+      const fields = ["kinds", "of", "preceded_by"].filter((field) => field in filter);
       return changedLink(Object.fromEntries(fields.map((field) => [field, correct(filter[field])])));
     };
     const links = nearest.flatMap((near, at) => [

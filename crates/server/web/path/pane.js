@@ -30,12 +30,14 @@ export class PathPane {
   #footer;
   #branches;
   #outcomes = null;
-  /** The kinds that the address says runs end with. */
-  #endings;
+  /** What a link within the path keeps: the kinds that runs end with, and the cause. */
+  #lasting;
   /** The address's parameters for the marked node's depth and the depth at the top of the screen. */
   #params;
   #marked;
   #opensAtLeaf;
+  /** The depths of the faults that make up a cause. */
+  #causes;
   #nodes = new WeakMap();
   seeker = new Seeker(this);
 
@@ -44,7 +46,8 @@ export class PathPane {
     this.#params = { at: side ? `${side}_at` : "at", top: side ? `${side}_top` : "top" };
     this.#opensAtLeaf = !side;
     this.#branches = branches;
-    this.#endings = { crash: params.get("crash"), pass: params.get("pass") };
+    this.#causes = (params.get("cause") ?? "").split(",").map(parseDepth);
+    this.#lasting = Object.fromEntries(["crash", "pass", "cause"].map((name) => [name, params.get(name)]));
     /** What is sought. In context, the rows also show the events that lack its text. */
     this.filter = filter;
     const shown = params.has("context") ? { kinds: filter.kinds } : filter;
@@ -134,7 +137,7 @@ export class PathPane {
     const { contains, regex } = this.filter;
     const context = hasText(this.filter) ? 1 : null;
     const row = nodeRow(tree, node, {
-      depthLink: pathLink(tree, leaf, { at: node.depth, contains, regex, context, ...this.#endings }),
+      depthLink: pathLink(tree, leaf, { at: node.depth, contains, regex, context, ...this.#lasting }),
       found: contains,
       wholeCrash: true,
       current: this.seeker.currentIn(node),
@@ -143,6 +146,7 @@ export class PathPane {
     row.addEventListener("click", ({ target }) => target.closest("a") || this.#setMark(node.depth));
     this.#nodes.set(row, node);
     row.classList.toggle("marked", node.depth === this.#marked);
+    if (this.#causes.includes(node.depth)) markAsCause(row);
     setTabStops(row, false);
     return row;
   }
@@ -243,6 +247,11 @@ export class PathPane {
     if (rows.length > 1 && !this.#list.isWhole && isSelected(rows[0]) && isSelected(rows.at(-1)))
       this.say(`Only the ${count(rows.length, "row")} near the screen were copied. Save has them all.`);
   }
+}
+
+function markAsCause(row) {
+  row.classList.add("cause");
+  row.querySelector(".events").after(h("span", { class: "badge cause-label" }, "cause"));
 }
 
 function setTabStops(row, areOn) {

@@ -3,7 +3,7 @@
 import { describeTree } from "../api.js";
 import { form, h, put, shortId } from "../dom.js";
 import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
-import { changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
+import { bugsLink, causesLink, changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
 import { outcomeKinds } from "../parts/kinds.js";
 import { afterClick } from "../parts/pointer.js";
@@ -34,7 +34,7 @@ export class TreeHead {
     const { tree, filter, params } = route;
     [this.#route, this.#signal, this.#kinds] = [route, signal, filter.kinds];
     this.#bar = filterBar(route, { resets: RESETS });
-    if (!params.has("key")) this.tools.append(...selectionButton(filter));
+    if (!params.has("key") && route.view !== "bugs") this.tools.append(...selectionButton(filter));
     this.#follow.ariaPressed = params.has("follow");
     this.#follow.addEventListener("click", () => this.#setFollowing(!this.#isFollowing));
     this.#showTabs();
@@ -90,7 +90,7 @@ export class TreeHead {
   /** Whether the view is of every kind of crash, also those that appear later, and not of kinds that were chosen. */
   get isOfAllCrashes() {
     const { view, filter, params } = this.#route;
-    if (view === "groups") return filter.kinds.length === 0;
+    if (view !== "search") return filter.kinds.length === 0;
     return filter.kinds.length > 0 && String(filter.kinds) === params.get("implied");
   }
 
@@ -115,6 +115,7 @@ export class TreeHead {
     // Nodes must name the kinds that By message chose by itself. `implied` has the way back leave them open again.
     const isImplied = filter.kinds.length === 0 || this.isOfAllCrashes;
     const tabs = [
+      ["bugs", "Bugs", bugsLink(tree, { kinds: isImplied ? null : filter.kinds, follow: values.follow })],
       ["groups", "By message", groupsLink(tree, { ...values, kinds: isImplied ? null : filter.kinds })],
       [
         "search",
@@ -188,8 +189,10 @@ function digestSummary() {
   return h("p", { class: "selection" }, "Only one message, which is too long for a pattern. ", without);
 }
 
-function selectionSummary(tree, { under, preceded_by, not_preceded_by, preceded_by_contains, within }) {
+function selectionSummary(tree, filter) {
+  const { kinds, signature, under, preceded_by, not_preceded_by, preceded_by_contains, within } = filter;
   const parts = [
+    signature && ["of bug ", h("a", { href: causesLink(tree, encodeURIComponent(signature), { kinds }) }, signature)],
     under && ["under node ", h("a", { href: pathLink(tree, encodeURIComponent(under)) }, shortId(under))],
     preceded_by && ["preceded by ", h("code", {}, preceded_by)],
     not_preceded_by && ["not preceded by ", h("code", {}, not_preceded_by)],

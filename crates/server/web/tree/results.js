@@ -54,3 +54,13 @@ export function nothingFound(tree, filter) {
     : `${hasSelection(filter) ? "" : "The whole tree was searched. "}A match shows here as soon as it is appended.`;
   return emptyState("No event matches", kindsSearched(tree, filter) ?? advice);
 }
+
+/** A crash is told only by its kind's name, so among other events there may be some. */
+export function noCrashes(tree, hasEvents) {
+  return emptyState(
+    hasEvents ? "No kind of event is named like a crash" : "No crashes so far",
+    "Events of a kind like crash, panic or error show here as soon as they are appended. If runs fail with another kind, choose it above. Or ",
+    h("a", { href: treeLink(tree) }, "list the tree's nodes"),
+    ".",
+  );
+}

@@ -1,18 +1,18 @@
 // A tree's crashes, or the events of other kinds, grouped by their message.
 
 import { countEvents, searchEvents } from "../api.js";
-import { count, h, number, put } from "../dom.js";
+import { count, crashes, h, number, put } from "../dom.js";
 import { digestOf, hasText } from "../filter.js";
-import { remember, treeLink } from "../links.js";
+import { remember } from "../links.js";
 import { soundsLikeCrash } from "../parts/kinds.js";
-import { emptyState, loadInto, unknownKindNotices } from "../parts/notices.js";
+import { loadInto, unknownKindNotices } from "../parts/notices.js";
 import { afterClick } from "../parts/pointer.js";
 import { saveButton } from "../save/button.js";
 import { GROUPS } from "../save/formats.js";
 import { GroupRow } from "../tree/group-row.js";
 import { TreeHead } from "../tree/head.js";
 import { ListPlace, MOST_ROWS, PAGE_ROWS } from "../tree/place.js";
-import { kindsSearched, nothingFound } from "../tree/results.js";
+import { kindsSearched, noCrashes, nothingFound } from "../tree/results.js";
 
 /** Events of one commit share a time. The server takes the highest id among them as the newest. */
 const newestFirst = (a, b) => b.newest_ms - a.newest_ms || Number(BigInt(b.newest) - BigInt(a.newest));
@@ -159,9 +159,7 @@ class Groups {
     this.#rows = rows;
 
     const areCrashes = groups.every((group) => soundsLikeCrash(group.kind));
-    const events = areCrashes
-      ? `${number(total)} ${total === 1 ? "crash" : "crashes"}`
-      : count(total, "event");
+    const events = areCrashes ? crashes(total) : count(total, "event");
     this.#summary.textContent = `${events}, ${count(groups.length, "message")}`;
     for (const button of this.#orders.children) button.ariaPressed = button.value === this.#order;
     this.#top.hidden = total === 0;
@@ -181,14 +179,4 @@ class Groups {
       );
     else put(this.#footer, rows.size < groups.length && more, kindsSearched(this.tree, this.filter));
   }
-}
-
-/** A crash is told only by its kind's name, so among other events there may be some. */
-function noCrashes(tree, hasEvents) {
-  return emptyState(
-    hasEvents ? "No kind of event is named like a crash" : "No crashes so far",
-    "Events of a kind like crash, panic or error show here as soon as they are appended. If runs fail with another kind, choose it above. Or ",
-    h("a", { href: treeLink(tree) }, "list the tree's nodes"),
-    ".",
-  );
 }

@@ -2,7 +2,7 @@
 
 import { describeTree, listTrees } from "../api.js";
 import { compact, count, h, isInView, pause, put, visible } from "../dom.js";
-import { groupsLink, treeLink } from "../links.js";
+import { bugsLink, treeLink } from "../links.js";
 import { byInterest, kindClass, soundsLikeCrash } from "../parts/kinds.js";
 import { emptyState, loadInto, waiting } from "../parts/notices.js";
 import { keepPolling } from "../parts/polling.js";
@@ -78,10 +78,10 @@ with rootline.Client("${url}").create_tree("runs").writer() as w:
 }
 
 function treeCard(tree, signal) {
-  const link = h("a", { href: groupsLink(tree) }, tree);
+  const link = h("a", { href: bugsLink(tree) }, tree);
   const content = h("div");
   const chip = ([kind, events]) => {
-    const href = (soundsLikeCrash(kind) ? groupsLink : treeLink)(tree, { kinds: kind });
+    const href = (soundsLikeCrash(kind) ? bugsLink : treeLink)(tree, { kinds: kind });
     const attributes = { class: `chip ${kindClass(kind)}`, href };
     return h("a", attributes, h("span", {}, visible(kind)), h("small", {}, compact(events)));
   };
@@ -93,7 +93,7 @@ function treeCard(tree, signal) {
     if (shown === `${nodes} ${bytes}`) return;
     [shown, changedAt] = [`${nodes} ${bytes}`, readAt];
     const kinds = byInterest(Object.entries(description.events_by_kind));
-    link.href = (kinds.some(([kind]) => soundsLikeCrash(kind)) ? groupsLink : treeLink)(tree);
+    link.href = (kinds.some(([kind]) => soundsLikeCrash(kind)) ? bugsLink : treeLink)(tree);
     put(
       content,
       h("div", { class: "facts" }, treeFacts(description)),

@@ -9,6 +9,7 @@ mod archive;
 mod backup_mishaps;
 mod backups;
 mod bugs;
+mod causes;
 mod collection;
 mod commits;
 mod cut_off_compactors;

@@ -1,6 +1,6 @@
 //! The demo's search. Workers run on from one another's states, and each run ends in a `crash` or a `pass`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rootline_client::{Client, Writer};
-use rootline_protocol::{CountsQuery, Event, EventFilter, GroupBy, Keys, NodeId, PathQuery};
+use rootline_protocol::{Event, NodeId};
 
 use super::replicas::Replicas;
 
@@ -17,10 +17,7 @@ const PASSED: &str = "no invariant broke";
 const SEED: u64 = 1;
 const RUN_STEPS: usize = 60;
 const ROUNDS: usize = 12;
-const RUNS_IN_A_ROUND: usize = 60;
-/// A reproduction is run again so many times from each of its last states.
-const RERUNS: usize = 6;
-const RERUN_STATES: u32 = 30;
+const RUNS_IN_A_ROUND: usize = 350;
 
 struct Fuzzer {
     workers: Vec<Writer>,
@@ -41,42 +38,11 @@ pub async fn fuzz(client: &Client, tree: &str) -> Result<()> {
             (0..RUNS_IN_A_ROUND).filter_map(|_| frontier.choose(&mut fuzzer.random)).copied().collect();
         frontier.extend(fuzzer.run_from(starts).await?);
     }
-    fuzzer.narrow_down(client, tree).await?;
     try_join_all(fuzzer.workers.into_iter().map(Writer::close)).await?;
     Ok(())
 }
 
-pub fn crashes_by_message() -> CountsQuery {
-    CountsQuery {
-        filter: EventFilter::of_kinds(["crash"]),
-        group_by: GroupBy::Body,
-        ..CountsQuery::default()
-    }
-}
-
 impl Fuzzer {
-    /// Branches off each bug's shortest reproduction, which shows from where on it is bound to crash. That may find a
-    /// shorter one, whose turn is next.
-    async fn narrow_down(&mut self, client: &Client, tree: &str) -> Result<()> {
-        let (ending, mut done) = (
-            PathQuery { last: Some(RERUN_STATES), keys: Keys::None, ..PathQuery::default() },
-            HashSet::new(),
-        );
-        loop {
-            let (bugs, mut starts) = (client.counts(tree, &crashes_by_message()).await?.groups, Vec::new());
-            for bug in bugs.iter().filter(|bug| done.insert(bug.shallowest)) {
-                let path = client.path(tree, bug.shallowest, &ending).await?.rows.ids;
-                starts.extend(
-                    path.iter().filter(|id| self.states.contains_key(id)).flat_map(|&id| [id; RERUNS]),
-                );
-            }
-            if starts.is_empty() {
-                return Ok(());
-            }
-            self.run_from(starts).await?;
-        }
-    }
-
     /// Returns the last states of the runs that passed. They are durable, so any worker may go on from them.
     async fn run_from(&mut self, starts: Vec<NodeId>) -> Result<Vec<NodeId>> {
         let mut passed = Vec::new();
@@ -90,10 +56,10 @@ impl Fuzzer {
                 if state.crashed {
                     continue 'runs;
                 }
-                self.states.insert(node, state.clone());
             }
             let verdict = Event { kind: "pass", time: Some(state.clock_ms), body: PASSED.as_bytes() };
             writer.append(Some(node), None, &[verdict]).await?;
+            self.states.insert(node, state);
             passed.push(node);
         }
         try_join_all(self.workers.iter().map(Writer::flush)).await?;

@@ -1,5 +1,5 @@
 //! `rootline demo`: the whole job in small. Workers explore a buggy system by forking one another's states. Then the
-//! cluster alone tells how many bugs there are, the shortest way to each, and the fault at which it became likely.
+//! cluster alone tells how many bugs there are, the faults that each needs, and the shortest way to one.
 
 mod fuzzer;
 mod replicas;
@@ -9,17 +9,14 @@ use std::io;
 use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
 use rootline_local::{Cluster, Config};
-use rootline_protocol::{EventFilter, Group, Keys, OutcomesQuery, PathQuery};
+use rootline_protocol::{BugsQuery, CausesQuery, EventFilter, PathQuery};
 
-use self::fuzzer::{WORKERS, crashes_by_message, fuzz};
-use super::counts::print_groups;
-use super::outcomes::Report;
+use self::fuzzer::{WORKERS, fuzz};
+use super::bugs::print_bugs;
+use super::causes::print_causes;
 use crate::connection::{Connected, Leading};
 use crate::exit::interruption;
 use crate::output::{EventLines, count, print};
-
-/// Those shown before and after the one at which a bug became likely.
-const NEARBY_FORKS: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,52 +61,18 @@ async fn show(client: &Client, tree: &str) -> Result<()> {
     print(format!("{WORKERS} workers simulate a replicated log under faults, forking each other's runs..."))?;
     fuzz(client, tree).await?;
 
-    let (bugs, nodes) =
-        (client.counts(tree, &crashes_by_message()).await?, client.describe_tree(tree).await?.nodes);
-    print(format!("\n$ rootline counts {tree} --kinds crash --group-by body"))?;
-    print_groups(&bugs)?;
-    print(format!(
-        "{} crashed in a tree of {}: {}.",
-        count(bugs.total, "run"),
-        count(nodes, "node"),
-        count(bugs.total_groups, "bug")
-    ))?;
-    for (number, bug) in (1..).zip(&bugs.groups) {
-        explain(client, tree, number, bug).await?;
+    let bugs = client.bugs(tree, &BugsQuery::default()).await?;
+    print(format!("They have appended {}.", count(client.describe_tree(tree).await?.nodes, "node")))?;
+    print(format!("\n$ rootline bugs {tree}"))?;
+    print_bugs(&bugs)?;
+    for bug in &bugs.bugs {
+        print(format!("\n$ rootline causes {tree} {}", bug.signature))?;
+        print_causes(&client.causes(tree, bug.signature, &CausesQuery::default()).await?)?;
     }
-    Ok(())
-}
 
-async fn explain(client: &Client, tree: &str, number: u32, bug: &Group) -> Result<()> {
-    let (message, crash) = (bug.body.as_deref().unwrap_or_default(), bug.shallowest);
-    let events_of = async |kinds: &[&str]| {
-        let filter = EventFilter::of_kinds(kinds.iter().copied());
-        client
-            .path(
-                tree,
-                crash,
-                &PathQuery { filter, matching_only: true, keys: Keys::None, ..PathQuery::default() },
-            )
-            .await
-    };
-    print(format!(
-        "\nBug {number}: {message}. Its shortest reproduction has {}.",
-        count(bug.shallowest_depth.into(), "step")
-    ))?;
-    print(format!("\n$ rootline path {tree} {crash} --kinds fault,election,crash"))?;
+    let Some(crash) = bugs.bugs.first().and_then(|bug| bug.shallowest) else { return Ok(()) };
+    print(format!("\n$ rootline path {tree} {crash} --kinds fault,crash"))?;
+    let query = PathQuery { filter: EventFilter::of_kinds(["fault", "crash"]), matching_only: true, ..PathQuery::default() };
     let lines = EventLines { heading: true, ..EventLines::for_stdout() };
-    lines.write(&mut io::stdout(), &[events_of(&["fault", "election", "crash"]).await?.rows])?;
-
-    let (kinds, of) = (["crash", "pass"], ["crash".into()].into());
-    let filter = EventFilter { contains: Some(message.into()), ..EventFilter::of_kinds(kinds) };
-    let query = OutcomesQuery { filter, of, ..OutcomesQuery::default() };
-    let (outcomes, faults) = (client.outcomes(tree, crash, &query).await?, events_of(&["fault"]).await?.rows);
-    let report = Report { outcomes: &outcomes, kinds: &kinds, of: &query.of, events: &faults };
-    let turn = report.turning_point().map_or(0, |point| point.fork);
-    print(format!(
-        "\n$ rootline outcomes {tree} {crash} --kinds crash,pass --contains '{message}' --show fault   # in part"
-    ))?;
-    report
-        .print_forks(turn.saturating_sub(NEARBY_FORKS)..outcomes.forks.len().min(turn + NEARBY_FORKS + 1))?;
-    print(report.verdict())
+    Ok(lines.write(&mut io::stdout(), &[client.path(tree, crash, &query).await?.rows])?)
 }

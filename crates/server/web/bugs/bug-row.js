@@ -1,0 +1,58 @@
+// One bug: how often it crashes, what is known of it, and the way to its causes.
+
+import { age, h, number, percent, put, visible } from "../dom.js";
+import { causesLink, pathLink, treeLink } from "../links.js";
+import { leadsTo } from "../tree/results.js";
+
+/** A row lasts while its figures change, so that following disturbs no selection or focus. */
+export class BugRow {
+  #amount = h("a", { title: "List its crashes" });
+  #share = h("meter", { "aria-hidden": "true" });
+  #text;
+  #badges = h("span", { class: "badges" });
+  #shallowest = h("a", { title: "The shortest reproduction" });
+  #newest = h("a");
+
+  constructor(tree, query, bug) {
+    Object.assign(this, { tree, query });
+    this.#text = h("a", { class: "bug-text", title: "Show its causes" }, bugText(bug));
+    this.element = h(
+      "div",
+      { class: "group bug hue-crash", role: "listitem", "data-id": bug.signature },
+      h("div", { class: "amount" }, this.#amount, this.#share),
+      h("div", { class: "message" }, this.#text, this.#badges),
+      h("div", { class: "shallowest" }, this.#shallowest),
+      h("div", { class: "newest" }, this.#newest),
+    );
+    leadsTo(this.element, () => this.#text.getAttribute("href"));
+  }
+
+  /** A bug that only the earlier tree has leads there. */
+  update(bug, total) {
+    const { kinds, against } = this.query;
+    const isHere = bug.count > 0;
+    const tree = isHere ? this.tree : against;
+    this.element.classList.toggle("absent", !isHere);
+    this.#amount.textContent = number(bug.count);
+    this.#amount.href = treeLink(this.tree, { kinds, signature: bug.signature });
+    this.#text.href = causesLink(tree, bug.signature, { kinds, against: isHere ? against : null });
+    Object.assign(this.#share, { value: bug.count / total || 0, title: percent(bug.count / total || 0) });
+    const shown = JSON.stringify([bug.trend, bug.status, bug.returned, bug.link]);
+    if (this.#badges.dataset.shown !== shown) put(this.#badges, badges(bug)).dataset.shown = shown;
+    if (!isHere) return;
+    this.#shallowest.textContent = `depth ${number(bug.shallowest_depth)}`;
+    this.#shallowest.href = pathLink(tree, bug.shallowest);
+    this.#newest.textContent = age(bug.newest_ms);
+    this.#newest.href = pathLink(tree, bug.newest);
+  }
+}
+
+export const bugText = ({ text }) => (text ? visible(text) : h("i", { class: "muted" }, "no message"));
+
+export function badges({ trend, status = "none", returned, link }) {
+  const names = [trend, returned ? "returned" : status !== "none" && status].filter(Boolean);
+  return [
+    names.map((name) => h("span", { class: `badge ${name}` }, name)),
+    /^https?:\/\//.test(link) && h("a", { class: "ticket", href: link, rel: "noreferrer" }, visible(link)),
+  ];
+}

@@ -1,0 +1,61 @@
+// One cause as a picture: its faults on the way to the crash, and how common they are before crashes and elsewhere.
+
+import { count, h, number, percent, visible } from "../dom.js";
+import { badges } from "./bug-row.js";
+
+const MOST_HUES = 7;
+
+/** `pathTo(cause)` is the address of its shortest path. */
+export function causeCard(cause, at, sampled, pathTo) {
+  const shortest = `Shortest path: ${count(cause.example_depth, "step")}`;
+  return h(
+    "article",
+    { class: `cause-card card ${causeClass(at)}` },
+    h(
+      "header",
+      {},
+      h("h2", {}, `Cause ${at + 1}`),
+      badges(cause),
+      h("a", { class: "shortest", href: pathTo(cause) }, shortest),
+    ),
+    chain(cause),
+    h(
+      "div",
+      { class: "rates" },
+      rate("Before these crashes", cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
+      rate("Before any node", cause.base_rate, ""),
+    ),
+  );
+}
+
+export const causeClass = (at) => `hue-${at % MOST_HUES}`;
+
+/** The faults in a frame that says how they belong together, and an arrow from that to the crash. */
+function chain({ events, ordered, same_target, span, within }) {
+  const joint = () => h("span", { class: ordered ? "joint arrow" : "joint" }, ordered ? "then" : "and");
+  const steps = events.map((text, at) => [at > 0 && joint(), h("span", { class: "step" }, visible(text))]);
+  const bonds = [
+    new Set(events).size > 1 && (ordered ? "in this order" : "in any order"),
+    same_target && "on the same target",
+    events.length > 1 && `at most ${count(span, "step")} apart`,
+  ];
+  return h(
+    "figure",
+    { class: "chain" },
+    h(
+      "div",
+      { class: "faults" },
+      h("div", { class: "steps" }, steps),
+      events.length > 1 && h("figcaption", {}, bonds.filter(Boolean).join(", ")),
+    ),
+    h("span", { class: "joint arrow lag" }, `within ${count(within, "step")}`),
+    h("span", { class: "step hue-crash" }, "crash"),
+  );
+}
+
+function rate(label, share, detail) {
+  const meter = h("meter", { value: share, "aria-label": label });
+  // A sample cannot show that something never happens.
+  const figure = share < 0.01 ? "<1%" : percent(share);
+  return h("div", { class: "rate" }, h("span", {}, label), meter, h("strong", {}, figure), h("span", {}, detail));
+}

@@ -1,0 +1,120 @@
+// A tree's crashes, grouped into bugs by their signatures.
+
+import { listBugs, listTrees } from "../api.js";
+import { BugRow } from "../bugs/bug-row.js";
+import { count, crashes, h, number, put } from "../dom.js";
+import { changedLink, go } from "../links.js";
+import { emptyState, loadInto, unknownKindNotices } from "../parts/notices.js";
+import { afterClick } from "../parts/pointer.js";
+import { TreeHead } from "../tree/head.js";
+import { ListPlace, PAGE_ROWS } from "../tree/place.js";
+import { noCrashes } from "../tree/results.js";
+
+export async function bugsView(root, route, signal) {
+  const head = new TreeHead(root, route, signal);
+  const bugs = new Bugs(root.appendChild(h("section", { class: "results card" })), head, route, signal);
+  await bugs.describe();
+  bugs.start();
+}
+
+class Bugs {
+  #summary = h("h2", { role: "status" });
+  #top = h("header", { class: "results-head", hidden: true }, this.#summary);
+  #list = h("div", { role: "list" });
+  #footer = h("footer", {});
+  #warnings = h("div", { class: "notices" });
+  #rows = new Map();
+  #description = null;
+  #found = null;
+  /** The kinds that were counted, and how many events the tree had of each just before. */
+  #counted = null;
+  #wanted;
+
+  constructor(results, head, route, signal) {
+    const { tree, params } = route;
+    const query = { kinds: [], against: params.get("against"), hide: params.get("hide") };
+    Object.assign(this, { tree, query, head, signal, place: new ListPlace(results, this.#list, route, signal) });
+    this.#wanted = this.place.rows;
+    results.append(this.#top, this.#list, this.#footer);
+    head.notices.append(this.#warnings);
+    head.tools.append(againstChoice(tree, query.against, signal), hideButton(query.hide));
+  }
+
+  async describe() {
+    ({ description: this.#description, kinds: this.query.kinds } = await this.head.describe());
+  }
+
+  start() {
+    loadInto(this.#footer, "Grouping the crashes…", () => this.#load());
+    this.head.follow({
+      poll: () => this.#found !== null && this.#counted !== this.#events && this.#load(),
+      isEmpty: () => this.#found?.total === 0,
+      describe: () => this.describe(),
+    });
+  }
+
+  get #events() {
+    const all = this.#description.events_by_kind;
+    return JSON.stringify([Object.keys(all).length > 0, this.query.kinds.map((kind) => [kind, all[kind]])]);
+  }
+
+  async #load() {
+    const { tree, query, signal } = this;
+    const counted = this.#events;
+    const found = query.kinds.length > 0 ? await listBugs(tree, query, signal) : { total: 0, bugs: [] };
+    await afterClick(signal);
+    [this.#found, this.#counted] = [found, counted];
+    put(this.#warnings, unknownKindNotices(found.unknown_kinds, query));
+    this.#show();
+  }
+
+  #show() {
+    const { total, total_bugs, new_bugs, bugs } = this.#found;
+    const rows = new Map();
+    for (const bug of bugs.slice(0, this.#wanted)) {
+      const row = this.#rows.get(bug.signature) ?? new BugRow(this.tree, this.query, bug);
+      row.update(bug, total);
+      const there = this.#list.children[rows.size] ?? null;
+      if (there !== row.element) this.#list.insertBefore(row.element, there);
+      rows.set(bug.signature, row);
+    }
+    while (this.#list.childElementCount > rows.size) this.#list.lastChild.remove();
+    this.#rows = rows;
+
+    const fresh = this.query.against ? `, ${number(new_bugs)} new` : "";
+    this.#summary.textContent = `${crashes(total)}, ${count(total_bugs ?? 0, "bug")}${fresh}`;
+    this.#top.hidden = total === 0 && bugs.length === 0;
+    put(this.#footer, this.#rest());
+    this.place.restore();
+  }
+
+  #rest() {
+    const { total, bugs } = this.#found;
+    const showMore = () => {
+      this.#wanted += PAGE_ROWS;
+      this.#show();
+    };
+    if (this.#rows.size < bugs.length)
+      return [`${number(this.#rows.size)} of ${number(bugs.length)}`, h("button", { onclick: showMore }, "Show more")];
+    if (bugs.length > 0) return null;
+    if (total > 0) return emptyState("Every bug is known or fixed");
+    return noCrashes(this.tree, this.query.kinds.length === 0 && this.#description.nodes > 0);
+  }
+}
+
+function againstChoice(tree, against, signal) {
+  const option = (name) => h("option", { value: name, selected: name === against }, `Against ${name}`);
+  const none = h("option", { value: "" }, "Compare with a tree…");
+  const onchange = ({ target }) => go(changedLink({ against: target.value }));
+  const attributes = { id: "against", "aria-label": "An earlier tree to compare with", onchange };
+  const choice = h("select", attributes, none, against && option(against));
+  const offer = (trees) => choice.append(...trees.filter((name) => ![tree, against].includes(name)).map(option));
+  listTrees(signal).then(offer, () => (none.textContent = "The trees could not be listed"));
+  return choice;
+}
+
+function hideButton(hide) {
+  const onclick = () => go(changedLink({ hide: hide ? null : "known,fixed" }));
+  const title = "Leave out the bugs that are marked as known or fixed, unless they have returned";
+  return h("button", { id: "hide", title, "aria-pressed": String(Boolean(hide)), onclick }, "Hide known");
+}

@@ -1,0 +1,92 @@
+// The combinations of earlier faults that predict one bug.
+
+import { describeTree, listBugs, readCauses } from "../api.js";
+import { badges, bugText } from "../bugs/bug-row.js";
+import { causeCard, causeClass } from "../bugs/cause-card.js";
+import { count, crashes, h, number, put, visible } from "../dom.js";
+import { bugsLink, changedLink, go, pathLink, treeLink } from "../links.js";
+import { byInterest, faultKinds, kindClass, outcomeKinds, soundsLikePass } from "../parts/kinds.js";
+import { emptyState, loadInto, unknownKindNotices, waiting } from "../parts/notices.js";
+
+const CHIPS = 12;
+
+export async function causesView(root, { tree, signature, filter, params }, signal) {
+  root.append(waiting("Opening the bug…"));
+  const description = await describeTree(tree, signal);
+  const kinds = filter.kinds.length > 0 ? filter.kinds : outcomeKinds(description).crash;
+  const of = faultKinds(description, params).filter((kind) => !kinds.includes(kind));
+  const query = { kinds, of, against: params.get("against") };
+  const bugs = kinds.length > 0 ? (await listBugs(tree, query, signal)).bugs : [];
+  const bug = bugs.find((bug) => bug.signature === signature && bug.count > 0);
+  if (!bug) return put(root, emptyState("No such bug", h("a", { href: bugsLink(tree) }, "See this tree's bugs")));
+
+  const results = h("div", { class: "causes" });
+  put(root, head(tree, bug, kinds), kindChoice(description, query), results);
+  if (of.length === 0)
+    return put(results, emptyState("No kind of event is named like a fault", "Choose the kinds that may cause it."));
+  loadInto(results, "Comparing its crashes with the other runs…", async () => {
+    const found = await readCauses(tree, signature, query, signal);
+    const pathTo = ({ example, example_events }) => {
+      const cause = example_events.map((event) => event.depth);
+      return pathLink(tree, example, { kinds: [...of, ...kinds], cause, at: cause[0] });
+    };
+    const cards = found.causes.map((cause, at) => causeCard(cause, at, found.sampled, pathTo));
+    put(results, unknownKindNotices(found.unknown_kinds, { of }), cards.length > 0 ? [shares(found), cards] : noCause(found));
+  });
+}
+
+function head(tree, bug, kinds) {
+  const facts = [
+    h("a", { href: treeLink(tree, { kinds, signature: bug.signature }) }, crashes(bug.count)),
+    h("a", { href: pathLink(tree, bug.shallowest) }, `the shortest has ${count(bug.shallowest_depth, "step")}`),
+    h("code", { title: "Its signature" }, bug.signature),
+  ];
+  return h(
+    "header",
+    { class: "bug-head" },
+    h("h1", {}, bugText(bug)),
+    h("div", { class: "facts" }, facts, badges(bug)),
+  );
+}
+
+function kindChoice({ events_by_kind }, { kinds, of }) {
+  const others = byInterest(Object.entries(events_by_kind)).map(([kind]) => kind);
+  const offered = others.filter((kind) => !kinds.includes(kind) && !soundsLikePass(kind)).slice(0, CHIPS);
+  const chip = (kind) => {
+    const chosen = of.includes(kind) ? of.filter((name) => name !== kind) : [...of, kind];
+    const attributes = {
+      id: `chip-${encodeURIComponent(kind)}`,
+      class: `chip ${kindClass(kind)}`,
+      "aria-pressed": String(of.includes(kind)),
+      onclick: () => go(changedLink({ of: chosen })),
+    };
+    return h("button", attributes, h("span", {}, visible(kind)));
+  };
+  const chips = [...new Set([...offered, ...of])].map(chip);
+  return h("div", { class: "chips" }, h("span", { class: "muted" }, "Causes are sought among"), chips);
+}
+
+/** One bar for all the sampled crashes, divided among their causes. */
+function shares({ causes, unexplained, sampled, total }) {
+  const part = (name, amount, hue) => {
+    const element = h("span", { class: hue, title: `${name}: ${crashes(amount)}` }, name);
+    element.style.flexGrow = amount;
+    return amount > 0 && element;
+  };
+  const parts = causes.map((cause, at) => part(`Cause ${at + 1}`, cause.crashes, causeClass(at)));
+  const examined = sampled < total ? `a sample of ${crashes(sampled)}` : crashes(sampled);
+  return h(
+    "figure",
+    { class: "shares" },
+    h("div", {}, parts, part("Unexplained", unexplained, "hue-log")),
+    h("figcaption", {}, `Of ${examined}, ${number(unexplained)} unexplained. A cause is an association, and no proof.`),
+  );
+}
+
+function noCause({ sampled }) {
+  return emptyState(
+    "The data shows no cause",
+    `No faults come before its ${crashes(sampled)} more often than chance allows. `,
+    "Crashes that fork from one run count as one, so more runs may show a cause.",
+  );
+}
