@@ -44,20 +44,17 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
     script = ["bash", "-euo", "pipefail", "-c", "\n".join(commands)]
     printed = subprocess.check_output(script, env=env, text=True, timeout=300)
-    assert re.search(r"The last fault there, at depth \d+: \w+ restarts\n", printed)
+    assert re.search(r"\d\. slow_disk node=N, then power_loss node=N\n", printed)
 
     tree = rootline.Client(cluster.url).tree("demo")
-    bugs = tree.counts("crash", group_by="body").groups
-    lost = next(bug for bug in bugs if bug.text == "lost writes")
+    assert [bug.text[:13] for bug in tree.bugs(hide="known").bugs] == ["torn snapshot"]
     assert rootline.Client(cluster.url).tree("open-bugs").counts("crash").total == 1
+    bugs = tree.counts("crash", group_by="body").groups
     with duckdb.connect() as db:
-        db.execute(f"set variable crash = {lost.shallowest}")
-        _, groups, preceded, path = [db.execute(query).fetchall() for query in blocks("tutorial.md", "sql")]
+        _, groups, preceded = [db.execute(query).fetchall() for query in blocks("tutorial.md", "sql")]
     assert groups == [(bug.text, bug.count, bug.shallowest_depth) for bug in bugs]
-    after_power_loss = tree.counts("crash", preceded_by="fault", preceded_by_contains="loses power").total
+    after_power_loss = tree.counts("crash", preceded_by="fault", preceded_by_contains="power_loss").total
     assert preceded == [(after_power_loss,)]
-    faults = rootline.events(tree.path(lost.shallowest, kinds="fault"), text=True).to_pylist()
-    assert path == [(fault["depth"], fault["body"]) for fault in faults]
 
     (in_polars,) = blocks("tutorial.md", "python")
     found: dict[str, Any] = {}

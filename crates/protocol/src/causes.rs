@@ -45,9 +45,9 @@ pub struct Causes {
 pub struct Cause {
     /// Their masked bodies: the oldest first if they are `ordered`, and otherwise sorted.
     pub events: Vec<String>,
-    /// They predict it only in this order.
+    /// The data shows that their order matters.
     pub ordered: bool,
-    /// They predict it only if they share a masked value, such as the number of a node.
+    /// It shows that they must share a masked value, such as the number of a node.
     pub same_target: bool,
     /// They lie at most this many depths apart.
     pub span: u32,

@@ -27,7 +27,14 @@ guilty = [name for name in BRIEF if name != FAVOURITE]
 
 def plant(message, lasting, others, *, same=False, delay=1, chance=1.0):
     """It strikes at the last of the `others`, which come close together, while the `lasting` fault holds."""
-    return {"message": message, "lasting": lasting, "others": others, "same": same, "delay": delay, "chance": chance}
+    return {
+        "message": message,
+        "lasting": lasting,
+        "others": others,
+        "same": same,
+        "delay": delay,
+        "chance": chance,
+    }
 
 
 def some(count):
@@ -45,9 +52,16 @@ BUGS = [
     plant("stale read of version", None, some(2), chance=0.1, delay=8 * GAP),
     plant("quorum lost in term", None, some(3)),
     *[plant("bad snapshot of size", None, [name], chance=0.015) for name in some(2)],
-    *[plant("lost write at index", lasting, some(1), same=True, chance=0.4) for lasting in dice.sample(list(LASTING), 2)],
+    *[
+        plant("lost write at index", lasting, some(1), same=True, chance=0.4)
+        for lasting in dice.sample(list(LASTING), 2)
+    ],
 ]
-WORDS = [a + b for a in ("red", "blue", "green", "grey", "pink") for b in ("fox", "owl", "yak", "emu", "ram", "koi", "pug", "hog")]
+WORDS = [
+    a + b
+    for a in ("red", "blue", "green", "grey", "pink")
+    for b in ("fox", "owl", "yak", "emu", "ram", "koi", "pug", "hog")
+]
 AT_RANDOM, POISON, AT_END, WHEN_DEEP = (WORDS[at::4] for at in range(4))
 
 
@@ -65,9 +79,11 @@ def step(world, depth):
         world["recent"] = (*world["recent"][-7:], (name, depth))
         near = {name for name, at in world["recent"] if depth - at <= 3 * GAP}
         for number, bug in enumerate(BUGS):
-            holds = any(held == bug["lasting"] and (on == node or not bug["same"]) for held, on in world["holding"])
+            holds = any(
+                held == bug["lasting"] and (on == node or not bug["same"]) for held, on in world["holding"]
+            )
             strikes = name in bug["others"] and near >= set(bug["others"]) and (holds or not bug["lasting"])
-            if strikes and not world["doom"] and dice.random() < bug["chance"] * 0.3:
+            if strikes and not world["doom"] and dice.random() < bug["chance"]:
                 world["doom"] = (bug["message"], number, depth + bug["delay"], 0.2, depth)
         if name in LASTING:
             world["holding"][name, node] = depth + dice.randint(GAP, 4 * GAP)
@@ -100,7 +116,9 @@ crashes, origins = Counter(), defaultdict(set)
 with tree.writer() as w:
     while nodes < budget:
         pool = novel if dice.random() < NOVELTY else corpus[-30:] if DEEP else corpus
-        node, depth, world = dice.choice(near_crashes if near_crashes and dice.random() < CHASES_CRASHES else pool)
+        node, depth, world = dice.choice(
+            near_crashes if near_crashes and dice.random() < CHASES_CRASHES else pool
+        )
         world, passed = fork(world), []
         for left in range(dice.randint(RUN // 2, RUN), -1, -1):
             depth, nodes = depth + 1, nodes + 1
@@ -120,7 +138,9 @@ with tree.writer() as w:
             w.append(node, [("pass", "")])
             corpus.append((node, depth, world))
 
-print(f"seed {seed}: a fault in {GAP} steps, runs of {RUN}, {tree.describe().max_depth} deep, chasing {CHASES_CRASHES}")
+print(
+    f"seed {seed}: a fault in {GAP} steps, runs of {RUN}, {tree.describe().max_depth} deep, chasing {CHASES_CRASHES}"
+)
 score, times = Counter(), []
 for bug in tree.bugs().bugs:
     began = time.monotonic()
@@ -133,10 +153,24 @@ for bug in tree.bugs().bugs:
         if bug.text.startswith(one["message"])
     }
     due = [names for number, names in planted.items() if crashes[number] >= 30]
-    missed, extra = [names for names in due if names not in named], [names for names in named if names not in planted.values()]
+    missed, extra = (
+        [names for names in due if names not in named],
+        [names for names in named if names not in planted.values()],
+    )
     is_made_up = not planted and bug.count >= 10
-    score.update(planted=len(due), missed=len(missed), extra=bool(due and extra), made_up=is_made_up, false=bool(is_made_up and named))
+    score.update(
+        planted=len(due),
+        missed=len(missed),
+        extra=bool(due and extra),
+        made_up=is_made_up,
+        false=bool(is_made_up and named),
+    )
     if missed or extra:
         truth = [(names, crashes[number], len(origins[number])) for number, names in planted.items()]
-        print(f"  {bug.text} x{bug.count}: {truth} got", [(names, cause.crashes) for names, cause in zip(named, found.causes, strict=True)])
-print(f"  {dict(score)}; first call {times[0]:.1f} s, then a median of {sorted(times)[len(times) // 2]:.2f} s")
+        print(
+            f"  {bug.text} x{bug.count}: {truth} got",
+            [(names, cause.crashes) for names, cause in zip(named, found.causes, strict=True)],
+        )
+print(
+    f"  {dict(score)}; first call {times[0]:.1f} s, then a median of {sorted(times)[len(times) // 2]:.2f} s"
+)

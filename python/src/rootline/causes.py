@@ -23,7 +23,7 @@ class Cause:
 
     #: Their masked bodies: the oldest first if they are `ordered`, and otherwise sorted.
     events: list[str]
-    #: They predict it only in this order; only if they share a masked value, such as the number of a node.
+    #: The data shows that their order matters; that they must share a masked value, such as a node's number.
     ordered: bool
     same_target: bool
     #: They lie at most so many depths apart, and so many above the crash.

@@ -183,9 +183,9 @@ async fn the_demo_finds_its_planted_bugs_and_cleans_up() {
     let causes = |report: &str| {
         let numbered =
             report.lines().filter_map(|line| line.split_once(". ").filter(|(number, _)| number.len() == 1));
-        std::collections::BTreeSet::from_iter(numbered.map(|(_, events)| events.to_owned()))
+        std::collections::BTreeSet::from_iter(numbered.map(|(_, events)| events.replace(", then ", " + ")))
     };
-    let planted = ["partition node=N, then election_timeout", "slow_disk node=N, then power_loss node=N"];
+    let planted = ["partition node=N + election_timeout", "slow_disk node=N + power_loss node=N"];
     assert_eq!(causes(lost), planted.map(String::from).into(), "{text}");
     assert_eq!(causes(torn), ["disk_full node=N".to_owned()].into(), "{text}");
     assert!(lost.contains("on the same target") && path.contains("lost writes"), "{text}");

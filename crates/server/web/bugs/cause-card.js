@@ -35,7 +35,7 @@ function chain({ events, ordered, same_target, span, within }) {
   const joint = () => h("span", { class: ordered ? "joint arrow" : "joint" }, ordered ? "then" : "and");
   const steps = events.map((text, at) => [at > 0 && joint(), h("span", { class: "step" }, visible(text))]);
   const bonds = [
-    new Set(events).size > 1 && (ordered ? "in this order" : "in any order"),
+    ordered && "in this order",
     same_target && "on the same target",
     events.length > 1 && `at most ${count(span, "step")} apart`,
   ];

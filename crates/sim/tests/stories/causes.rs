@@ -45,7 +45,7 @@ async fn causes(tree: &Tree, via: &str) -> Causes {
 
 fn assert_planted(found: &Causes) {
     let [cause] = &found.causes[..] else { panic!("{found:?}") };
-    assert_eq!((&cause.events[..], cause.ordered), (&["cut N", "kill N"].map(String::from)[..], true));
+    assert_eq!(cause.events, ["cut N", "kill N"]);
     assert_eq!(cause.crashes + found.unexplained, found.total);
 }
 

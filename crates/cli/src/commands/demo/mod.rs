@@ -72,7 +72,11 @@ async fn show(client: &Client, tree: &str) -> Result<()> {
 
     let Some(crash) = bugs.bugs.first().and_then(|bug| bug.shallowest) else { return Ok(()) };
     print(format!("\n$ rootline path {tree} {crash} --kinds fault,crash"))?;
-    let query = PathQuery { filter: EventFilter::of_kinds(["fault", "crash"]), matching_only: true, ..PathQuery::default() };
+    let query = PathQuery {
+        filter: EventFilter::of_kinds(["fault", "crash"]),
+        matching_only: true,
+        ..PathQuery::default()
+    };
     let lines = EventLines { heading: true, ..EventLines::for_stdout() };
     Ok(lines.write(&mut io::stdout(), &[client.path(tree, crash, &query).await?.rows])?)
 }

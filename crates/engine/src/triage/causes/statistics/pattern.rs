@@ -82,27 +82,29 @@ pub struct Matcher {
 impl Matcher {
     /// For each span, how far back the trail must be read to find the combination: the position of its oldest fault,
     /// which is `least` or more.
-    pub fn reach(&self, trail: &Trail, least: usize) -> [Option<usize>; SPANS] {
+    pub fn reach(&self, trail: &Trail, least: usize) -> [Option<u8>; SPANS] {
         let mut reach = [ABSENT; SPANS];
         for order in &self.orders {
             let mut starts = trail.positions[order[0]] & u128::MAX.unbounded_shl(least as u32);
+            // The spans from this one on have a match in this order.
+            let mut found_from = SPANS;
             while starts != 0 && starts.trailing_zeros() < reach[0].into() {
                 let oldest = starts.trailing_zeros() as usize;
                 starts &= starts - 1;
-                if let Some(newest) = self.follow(trail, oldest, &order[1..], drop) {
-                    let depths = trail.distances[oldest] - trail.distances[newest];
-                    for (reach, most) in reach.iter_mut().zip(self.spans.0) {
-                        *reach = if depths <= most { (*reach).min(oldest as u8) } else { *reach };
-                    }
+                let Some(newest) = self.follow(trail, oldest, &order[1..], drop) else { continue };
+                let depths = trail.distances[oldest] - trail.distances[newest];
+                while found_from > 0 && depths <= self.spans.0[found_from - 1] {
+                    found_from -= 1;
+                    reach[found_from] = reach[found_from].min(oldest as u8);
                 }
             }
         }
-        reach.map(|position| (position != ABSENT).then_some(position.into()))
+        reach.map(|position| (position != ABSENT).then_some(position))
     }
 
     /// The positions of the faults that make up the match which `reach` gives for this span, the oldest first.
     pub fn positions(&self, trail: &Trail, span: usize) -> Option<Vec<usize>> {
-        let oldest = self.reach(trail, 0)[span]?;
+        let oldest = usize::from(self.reach(trail, 0)[span]?);
         self.orders.iter().filter(|order| trail.positions[order[0]] >> oldest & 1 == 1).find_map(|order| {
             let mut positions = vec![oldest];
             let newest = self.follow(trail, oldest, &order[1..], |position| positions.push(position))?;

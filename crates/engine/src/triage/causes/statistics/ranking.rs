@@ -19,10 +19,13 @@ const DETAIL_COST: f64 = 1.5;
 const REFINEMENT_COST: f64 = 2.0;
 /// What a pattern that is chosen already must show against other controls.
 const CONFIRMATION_COST: f64 = 4.0;
+/// Crashes are late if over this share have their faults in the older half of their histories.
 const LATE_SHARE: f64 = 0.25;
 const LEAST_CONTROLS: f64 = 10.0;
 /// Only the best pairs get a third fault.
 const EXTENDED_PAIRS: usize = 8;
+/// Of a list of combinations, only so many are tried on all the controls, and so many on the other controls.
+const FINALISTS: usize = 20;
 const TRIED_CLAIMS: usize = 3;
 const MOST_ROUNDS: usize = 12;
 const MOST_REFINEMENTS: usize = 6;
@@ -143,8 +146,8 @@ impl Search {
         let best_pairs = pairs.iter().map(|(_, pair)| &pair.combination).unique_by(|pair| &pair.names);
         let triples = best_pairs.take(EXTENDED_PAIRS).flat_map(|pair| self.extensions(pair));
         let again = self.found.iter().flat_map(|found| self.variants(found.combination.names.clone()));
-        let others = fit_all(triples.chain(again).chain(self.singles()).collect());
-        pairs.into_iter().merge_by(others, |a, b| a.0 >= b.0).collect()
+        let others = [fit_all(triples.collect()), fit_all(again.chain(self.singles()).collect())];
+        [pairs].into_iter().chain(others).kmerge_by(|a, b| a.0 > b.0).collect()
     }
 
     /// Adds each further fault, common target or order that sets the crashes apart among all that have the pattern.
@@ -181,9 +184,13 @@ impl Search {
         all: BTreeSet<Combination>,
         cost: impl Fn(&Combination) -> f64,
     ) -> Vec<Scored> {
-        let fitted = all.into_iter().map(|combination| fit(study, combination));
-        let scored = fitted.map(|(evidence, pattern)| (evidence - cost(&pattern.combination), pattern));
-        scored.sorted_by(|a, b| b.0.total_cmp(&a.0)).collect()
+        let rank = |study: &Study, all: Vec<Combination>| {
+            let fitted = all.into_iter().map(|combination| fit(study, combination));
+            let scored = fitted.map(|(evidence, pattern)| (evidence - cost(&pattern.combination), pattern));
+            scored.sorted_by(|a, b| b.0.total_cmp(&a.0))
+        };
+        let promising = rank(&study.pilot(), Vec::from_iter(all)).take(FINALISTS);
+        rank(study, promising.map(|(_, pattern)| pattern.combination).collect()).collect()
     }
 
     fn singles(&self) -> impl Iterator<Item = Combination> {

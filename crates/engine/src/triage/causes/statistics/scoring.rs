@@ -15,6 +15,8 @@ const LEAST_ODDS_RATIO: f64 = 3.0;
 const LEAST_TRIALS: f64 = 3.0;
 /// Each crash is compared with this share of the controls: those that are nearest to it in depth.
 const NEIGHBOURS: f64 = 0.25;
+const PILOT_CRASHES: usize = 150;
+const PILOT_CONTROLS: usize = 300;
 
 /// Crashes, and the controls that they are compared with.
 pub struct Study<'a> {
@@ -55,6 +57,14 @@ impl<'a> Study<'a> {
         let find = pattern.finder(self.spans);
         let [crashes, controls] =
             [&self.crashes, &self.controls].map(|all| all.only(|trail| find(trail).is_some()));
+        Study { crashes, controls, spans: self.spans }
+    }
+
+    /// A small part of it, which is enough to tell the hopeless combinations from the others.
+    pub fn pilot(&self) -> Self {
+        let every = self.controls.0.len().div_ceil(PILOT_CONTROLS).max(1);
+        let controls = Cohort(self.controls.0.iter().copied().step_by(every).collect());
+        let crashes = Cohort(self.crashes.0.iter().copied().take(PILOT_CRASHES).collect());
         Study { crashes, controls, spans: self.spans }
     }
 
@@ -104,10 +114,13 @@ impl<'a> Cohort<'a> {
         let mut members = vec![[[0.0f32; WINDOWS + 1]; WINDOWS + 1]; SPANS];
         let mut own = [[0.0; WINDOWS + 1]; SPANS];
         for &Member { trail, weight, shared_from } in &self.0 {
-            let windows = |least| {
-                matcher.reach(trail, least).map(|at| at.map_or(WINDOWS, |at| window_of(trail.distances[at])))
-            };
-            for (span, (any, shared)) in windows(0).into_iter().zip(windows(trail.unshared)).enumerate() {
+            let window =
+                |at: Option<u8>| at.map_or(WINDOWS, |at| window_of(trail.distances[usize::from(at)]));
+            let any = matcher.reach(trail, 0);
+            let is_all_shared = any.iter().flatten().all(|&at| usize::from(at) >= trail.unshared);
+            let shared = if is_all_shared { any } else { matcher.reach(trail, trail.unshared) };
+            for span in 0..SPANS {
+                let (any, shared) = (window(any[span]), window(shared[span]));
                 members[span][any][shared_from] += weight;
                 own[span][any] += f64::from(weight);
                 own[span][shared] -= f64::from(weight);
