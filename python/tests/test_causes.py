@@ -67,7 +67,7 @@ def test_a_mistaken_question_is_pointed_out(today: rootline.Tree) -> None:
 
 def test_the_command_line_says_the_same(today: rootline.Tree, cluster: Cluster) -> None:
     def causes(*arguments: str) -> subprocess.CompletedProcess[str]:
-        command = [program(), "causes", today.name, *arguments, "--url", cluster.url]
+        command = [str(program()), "causes", today.name, *arguments, "--url", cluster.url]
         return subprocess.run(command, capture_output=True, text=True, check=False)
 
     lost = bug(today, LOST).signature

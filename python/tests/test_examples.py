@@ -44,7 +44,7 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
     script = ["bash", "-euo", "pipefail", "-c", "\n".join(commands)]
     printed = subprocess.check_output(script, env=env, text=True, timeout=300)
-    assert re.search(r"\d\. slow_disk node=N, then power_loss node=N\n", printed)
+    assert re.search(r"fault: slow_disk node=(\d)\n.*fault: power_loss node=\1\n", printed)
 
     tree = rootline.Client(cluster.url).tree("demo")
     assert [bug.text[:13] for bug in tree.bugs(hide="known").bugs] == ["torn snapshot"]

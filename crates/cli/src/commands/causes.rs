@@ -79,6 +79,7 @@ fn percent(share: f64) -> String {
     match 100.0 * share {
         ..0.1 => "under 0.1%".to_owned(),
         percent @ ..10.0 => format!("{percent:.1}%"),
-        percent => format!("{}%", percent.floor()),
+        99.5..100.0 => "over 99%".to_owned(),
+        percent => format!("{percent:.0}%"),
     }
 }

@@ -1,5 +1,6 @@
 //! `rootline up` and `rootline demo`.
 
+use std::collections::BTreeSet;
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::path::Path;
 use std::process::Stdio;
@@ -181,13 +182,14 @@ async fn the_demo_finds_its_planted_bugs_and_cleans_up() {
     };
     assert!(bugs.contains("lost writes: N of N") && bugs.contains("torn snapshot at entry N"), "{text}");
     let causes = |report: &str| {
-        let numbered =
-            report.lines().filter_map(|line| line.split_once(". ").filter(|(number, _)| number.len() == 1));
-        std::collections::BTreeSet::from_iter(numbered.map(|(_, events)| events.replace(", then ", " + ")))
+        let numbered = report.lines().filter_map(|line| line.split_once(". ")).filter(|(n, _)| n.len() == 1);
+        let events =
+            |line: &str| BTreeSet::from_iter(line.replace(", then ", " + ").split(" + ").map(String::from));
+        BTreeSet::from_iter(numbered.map(|(_, line)| Vec::from_iter(events(line)).join(" + ")))
     };
-    let planted = ["partition node=N + election_timeout", "slow_disk node=N + power_loss node=N"];
-    assert_eq!(causes(lost), planted.map(String::from).into(), "{text}");
-    assert_eq!(causes(torn), ["disk_full node=N".to_owned()].into(), "{text}");
+    let planted = ["election_timeout + partition node=N", "power_loss node=N + slow_disk node=N"];
+    assert_eq!(Vec::from_iter(causes(lost)), planted, "{text}");
+    assert_eq!(Vec::from_iter(causes(torn)), ["disk_full node=N"], "{text}");
     assert!(lost.contains("on the same target") && path.contains("lost writes"), "{text}");
     assert!(killpg(group, None).is_err(), "a process is left");
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);

@@ -32,8 +32,6 @@ fn main() {
     let (first, seeds): (u64, u64) = (args[2].parse().unwrap(), args[3].parse().unwrap());
     let is_verbose = args.len() > 4;
     let plans = itertools::iproduct!(0..seeds, SEARCHES, BUGS).zip(first * 1000..).collect_vec();
-    let only = std::env::var("ONLY").ok();
-    let plans = plans.into_iter().filter(|(_, seed)| only.iter().all(|only| only.contains(&seed.to_string()))).collect_vec();
     let (plans, scores) = (Mutex::new(plans), Mutex::new(BTreeMap::<String, [usize; 2]>::new()));
     let times = Mutex::new(Vec::new());
     let score = |rows: &[String], holds: bool| {

@@ -145,7 +145,9 @@ impl Search {
         let pairs = fit_all(self.singles().flat_map(|single| self.extensions(&single)).collect());
         let best_pairs = pairs.iter().map(|(_, pair)| &pair.combination).unique_by(|pair| &pair.names);
         let triples = best_pairs.take(EXTENDED_PAIRS).flat_map(|pair| self.extensions(pair));
-        let again = self.found.iter().flat_map(|found| self.variants(found.combination.names.clone()));
+        let known = self.found.iter().map(|found| &found.combination);
+        let again =
+            known.flat_map(|known| [self.variants(known.names.clone()), vec![known.clone()]].concat());
         let others = [fit_all(triples.collect()), fit_all(again.chain(self.singles()).collect())];
         [pairs].into_iter().chain(others).kmerge_by(|a, b| a.0 > b.0).collect()
     }
