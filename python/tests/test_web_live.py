@@ -123,7 +123,7 @@ def test_no_crash_counts_both_as_new_and_as_earlier(visit: Visit, page: Page, tr
     expect(page.locator(".results footer")).to_have_text("150 nodes from before")
 
 
-@pytest.mark.parametrize("view", ["", "/bugs", "/groups", "/path/{node}", "/diff/{node}/{node}"])
+@pytest.mark.parametrize("view", ["", "/groups", "/path/{node}", "/diff/{node}/{node}"])
 def test_a_failed_load_leaves_the_filter_box_and_its_text(
     visit: Visit, page: Page, tree: rootline.Tree, view: str
 ) -> None:

@@ -18,8 +18,8 @@ def test_from_the_trees_to_a_crash_and_its_path(visit: Visit, deep: Campaign, cl
     page.get_by_label("Filter by name").fill("deep")
     expect(page.locator(".tree-card")).to_contain_text("400,254 nodes")
     page.get_by_role("link", name="deep", exact=True).click()
-    expect(page.locator(".results h2")).to_have_text("1 crash, 1 message")
-    page.get_by_text("disk full").click()
+    expect(page.locator(".results h2")).to_have_text("1 crash, 1 bug")
+    page.get_by_role("link", name=f"depth {DEPTH:,}").click()
 
     expect(page.locator("h1")).to_have_text(f"Path to {deep.crash}")
     expect(row(page, DEPTH)).to_be_in_viewport()

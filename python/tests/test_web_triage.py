@@ -79,7 +79,11 @@ def test_crashes_are_selected_by_what_came_before(visit: Visit, bugs: Bugs) -> N
     page.get_by_role("button", name="Preceded by").click()
     page.get_by_label("Not preceded by").fill("falt")
     page.keyboard.press("Enter")
-    page.locator("main .warning").get_by_role("link", name="fault").click()
+    expect(page.get_by_role("alert")).to_contain_text('no event of the kind "falt"; its kinds are "fault"')
+    expect(page.locator(".group")).to_have_count(0)
+    page.get_by_role("button", name="Preceded by").click()
+    page.get_by_label("Not preceded by").fill("fault")
+    page.keyboard.press("Enter")
     expect(page.locator(".results h2")).to_have_text("7 crashes, 2 messages")
     page.get_by_role("link", name="Nodes").click()
     expect(page.locator(".results footer")).to_contain_text("7 nodes, and no more")
@@ -162,6 +166,8 @@ def test_a_tree_opens_on_all_its_kinds_of_crash(visit: Visit, tree: rootline.Tre
     page.get_by_label("Filter by name").fill(tree.name)
     expect(page.locator(".tree-card .chip").first).to_have_text("crash20")
     page.get_by_role("link", name=tree.name).click()
+    expect(page.locator(".results h2")).to_have_text("32 crashes, 1 bug")
+    page.get_by_role("link", name="By message").click()
     expect(page.locator(".results h2")).to_have_text("32 crashes, 13 messages")
 
 

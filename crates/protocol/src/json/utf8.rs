@@ -46,7 +46,7 @@ fn arriving_json_is_judged_as_a_whole_body_is_wherever_it_is_cut() {
     use crate::{Format, decode_arriving_json, decode_batch};
     let notes: [&[u8]; 5] = ["é€😀".as_bytes(), b"a\xff", b"\xf0\x9f\x98", b"\xed\xa0\x80", b"\xc0\xaf"];
     for (at, note) in notes.into_iter().enumerate() {
-        let body = [br#"{"nodes": [{"id": "7", "parent": null}], "note": ""#, note, br#""}"#].concat();
+        let body = [br#"{"nodes": [{"id": "7", "parent": null}], "since": ""#, note, br#""}"#].concat();
         let whole = decode_batch(Format::Json, body.clone().into());
         assert_eq!(whole.is_ok(), at == 0, "{whole:?}");
         for cut in 16..=body.len() {

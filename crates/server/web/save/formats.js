@@ -40,10 +40,13 @@ const formats = (header, line) => [
 const NODE_HEADER = "depth,id,key,kind,time,body,body_base64";
 
 export const PATH = { noun: "node", formats: formats(NODE_HEADER, (node) => nodeLines(node)) };
-/** Nodes that are not one path name their parents. */
+/** Nodes that are not one path name their parents. A root is its own, since pandas would round a column with a null. */
 export const NODES = {
   noun: "node",
-  formats: formats(`${NODE_HEADER},parent`, (node) => nodeLines(node, node.parent)),
+  formats: formats(`${NODE_HEADER},parent`, (node) => nodeLines(node, node.parent)).map((format) => ({
+    ...format,
+    line: (node) => format.line({ ...node, parent: node.parent ?? node.id }),
+  })),
 };
 export const GROUPS = {
   noun: "group",

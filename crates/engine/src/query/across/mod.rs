@@ -50,6 +50,6 @@ pub use outcomes::outcomes;
 pub use reply::Chunks;
 pub use scan::{Scan, Wanted};
 pub use search::search;
-pub use sources::all_blocks;
+pub use sources::{all_blocks, events_of};
 pub use survey::{Survey, Surveys};
 pub use union::union;
