@@ -47,7 +47,7 @@ pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
     may_be_refused, run_contained,
 };
-pub use cluster::{Address, LARGE_FORWARD_BYTES, wait_for_old_query_nodes};
+pub use cluster::{Address, LARGE_FORWARD_BYTES};
 pub use format::inspect::inspect;
 pub use format::names::stripe_of;
 pub use ingest::Routed;

@@ -173,7 +173,6 @@ impl Server {
         let attempt = async || {
             store.claim().await?;
             let environment = host::environment(store.clone(), self.peers.clone());
-            rootline_engine::wait_for_old_query_nodes(&environment, &settings, self.app.role).await?;
             match Node::start(self.app.role, self.app.url.clone(), environment, settings.clone()).await {
                 // The engine retries whatever fails, and does not tell a refusal from an outage.
                 Err(error) if error.is_retryable() => checkup.run().await.and(Err(error)),

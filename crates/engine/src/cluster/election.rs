@@ -7,12 +7,11 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use rootline_protocol::Role;
 
 use super::coordinator::Coordinator;
 use super::messages::Report;
 use super::pulse::Pulse;
-use super::timing::{ABANDONED_AFTER, HEARTBEAT, STORE_CHECK};
+use super::timing::{HEARTBEAT, STORE_CHECK};
 use crate::format::roster::{Member, StoredRoster};
 
 /// Members ask in turn, so that a hundred do not each ask a hundred. All but the first few share the last turn.
@@ -33,13 +32,6 @@ pub struct Candidate {
 pub fn turn(roster: &StoredRoster, me: &Member) -> Duration {
     let others = roster.serving().filter(|member| Some(member.id) != roster.coordinator);
     HEARTBEAT * others.take_while(|member| member.url != me.url).count().min(TURNS) as u32
-}
-
-/// Whether `me` may stand at all, when the roster has not changed for `age`. It does not hear nodes of an old release,
-/// however well they are, and its first roster shuts them out. So that waits for a new writer, and for their end.
-pub fn is_open_to(roster: &StoredRoster, me: &Member, age: Duration) -> bool {
-    !roster.is_of_old_release
-        || me.role != Role::Query && (roster.coordinator.is_none() || age >= ABANDONED_AFTER)
 }
 
 impl Candidate {
@@ -86,7 +78,6 @@ impl Candidate {
         let silent = coordinator.judge(&roster);
         StoredRoster {
             coordinator_has_clients: self.has_clients,
-            is_of_old_release: false,
             ..coordinator.revise(&roster, &silent, is_sound)
         }
     }
@@ -99,30 +90,5 @@ impl Candidate {
     /// would each say so of the other for ever, so only a new one may say it of itself.
     fn stands_for(&self, member: &Member, seated: &Member) -> bool {
         member.id == seated.id || (member.url == seated.url && (self.is_new || member.id != self.me.id))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::format::record::Record;
-    use crate::format::roster::Seat;
-
-    #[test]
-    fn only_a_writer_takes_an_old_releases_roster_once_that_is_abandoned_and_for_good() {
-        let member = |id, role| Member { id, role, url: id.to_string() };
-        let seats = vec![Seat { member: member(1, Role::Ingest), is_serving: true, strikes: 0 }];
-        let written = StoredRoster { coordinator: Some(1), seats, ..StoredRoster::default() }.encode_as(1);
-        let old = StoredRoster::decode(&written).unwrap();
-        assert_eq!(old.encode(), written);
-
-        let is_open = |role| [HEARTBEAT, ABANDONED_AFTER].map(|age| is_open_to(&old, &member(2, role), age));
-        assert_eq!([Role::Query, Role::Ingest].map(is_open), [[false, false], [false, true]]);
-
-        let me = member(2, Role::Ingest);
-        let winner = Candidate { me, is_new: true, has_clients: false, supporters: vec![], gone: vec![] };
-        let new = winner.first_roster(&old, (Pulse::gone(), None), true).encode();
-        assert!(new.starts_with(b"RLRO\x05"));
-        assert!(is_open_to(&StoredRoster::decode(&new).unwrap(), &member(3, Role::Query), HEARTBEAT));
     }
 }

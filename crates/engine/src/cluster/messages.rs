@@ -105,7 +105,7 @@ pub enum Command {
     Seal {
         first_id: NodeId,
     },
-    /// Changes nothing. It fails with `sequence_gap` if a batch that begins there would. 0.6.0 cannot read it.
+    /// Changes nothing. It fails with `sequence_gap` if a batch that begins there would.
     AwaitTurn {
         first_id: NodeId,
     },

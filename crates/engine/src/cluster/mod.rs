@@ -29,7 +29,6 @@ mod messenger;
 mod pulse;
 mod roster;
 mod timing;
-mod upgrade;
 
 pub use forwards::LARGE_FORWARD_BYTES;
 pub use membership::Membership;
@@ -37,4 +36,3 @@ pub use messages::{Address, Call, Command, Nudge, Reply, Request, SlotStart, Tai
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;
-pub use upgrade::wait_for_old_query_nodes;

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rootline_protocol::Role;
 use serde::{Deserialize, Serialize};
 
+use super::after_header;
 use super::names::PartitionKey;
 use super::record::{Record, Versioned, framed};
-use super::{VERSION, after_header};
 use crate::base::wire::unframe;
 
 /// That of the node's witness: random, and new at each start.
@@ -35,10 +35,7 @@ pub struct StoredRoster {
     pub seats: Vec<Seat>,
     /// Partitions that were moved, to even out the load, from the ingest node that their hash names.
     pub pins: BTreeMap<PartitionKey, MemberId>,
-    /// Nodes of 0.4.0 or earlier keep it. They cannot read any other, so none of them starts after the upgrade.
-    #[serde(skip)]
-    pub is_of_old_release: bool,
-    /// The cluster's time. It follows the rest in the store alone, where releases that lack it pass it over.
+    /// The cluster's time. Only the stored roster has it, after the other fields.
     #[serde(skip)]
     pub written_ms: Option<u64>,
 }
@@ -71,9 +68,10 @@ impl Record for StoredRoster {
     const VERSION: u16 = 5;
 
     fn encode(&self) -> Bytes {
-        let version = if self.is_of_old_release { VERSION } else { Self::VERSION };
-        self.written_ms
-            .map_or_else(|| self.encode_as(version), |ms| framed(Self::MAGIC, version, &(self, ms)))
+        self.written_ms.map_or_else(
+            || self.encode_as(Self::VERSION),
+            |ms| framed(Self::MAGIC, Self::VERSION, &(self, ms)),
+        )
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -81,7 +79,6 @@ impl Record for StoredRoster {
         let (roster, rest) =
             postcard::take_from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok()?;
         Some(StoredRoster {
-            is_of_old_release: after_header(record, Self::MAGIC, VERSION).is_some(),
             written_ms: if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) },
             ..roster
         })

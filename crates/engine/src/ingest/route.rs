@@ -82,15 +82,7 @@ impl Ingest {
             _ => None,
         };
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
-        let reply = match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await {
-            Err(error) if error.code == Code::Unavailable => {
-                self.membership.ask_old_owner(owner, &tree.name, command).await.unwrap_or(Err(error))
-            }
-            reply => reply,
-        };
-        match reply? {
-            // guard incarnation-of-the-owner: `Ok((value, incarnation`
-            //   -> `Ok((value, if incarnation == 0 { 0 } else { tree.id }`
+        match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await? {
             Reply::Executed { value, incarnation } => Ok((value, incarnation)),
             _ => Err(Error::unavailable(format!("{} sent an unexpected reply", owner.url))),
         }

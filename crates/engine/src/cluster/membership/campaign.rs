@@ -61,9 +61,6 @@ impl Membership {
             };
             (state.stored.clone(), state.learned, candidate)
         };
-        if !election::is_open_to(&stored, &self.me, learned.elapsed()) {
-            return Ok(false);
-        }
         let unanswered = self.poll(&stored, &mut candidate).await;
         if !candidate.wins(&stored) {
             if learned.elapsed() < ABANDONED_AFTER {

@@ -102,15 +102,9 @@ impl Membership {
             state.pulse = if coordinator.is_none() || is_my_last_life { Pulse::gone() } else { Pulse::new() };
         }
         state.has_had_seat |= stored.seat(self.me.id).is_some();
-        if stored.is_of_old_release != state.stored.is_of_old_release {
-            state.rosters_without_seat = 0;
-        }
         state.rosters_without_seat =
             if stored.seat(self.me.id).is_some() { 0 } else { state.rosters_without_seat + 1 };
-        if state.rosters_without_seat == UNSEATED_ROSTERS
-            && !state.has_left(self.me.id)
-            && !stored.is_of_old_release
-        {
+        if state.rosters_without_seat == UNSEATED_ROSTERS && !state.has_left(self.me.id) {
             tracing::warn!(
                 url = self.me.url,
                 "this node gets no work, since the coordinator cannot call it; check --advertise"

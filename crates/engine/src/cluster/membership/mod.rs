@@ -27,7 +27,7 @@ use super::gate::Gate;
 use super::load::{Busy, Meter};
 use super::messages::{Liveness, Plan, Report};
 use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK};
-use super::{Address, Command, Messenger, Reply, Request, Roster, upgrade};
+use super::{Address, Messenger, Reply, Request, Roster};
 use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
 use crate::format::names::PartitionKey;
@@ -149,22 +149,6 @@ impl Membership {
     pub fn address_of(&self, url: &str) -> Option<Address> {
         let to = self.roster().serving().iter().find(|member| member.url == url)?.id;
         Some(Address { from: self.me.id, to: Some(to) })
-    }
-
-    /// `None` unless nodes of an old release run the cluster. They give this one no seat.
-    pub async fn ask_old_owner(
-        &self,
-        owner: &Member,
-        tree: &str,
-        command: &Command,
-    ) -> Option<Result<Reply>> {
-        let coordinator = {
-            let state = self.state.lock();
-            // The first roster that this node has read may be a copy's.
-            let is_renewed = state.stored.is_of_old_release && state.rosters_without_seat > 1;
-            state.stored.coordinator().filter(|_| is_renewed)?.clone()
-        };
-        upgrade::ask_old_owner(&*self.peers, [&coordinator, owner], tree, command).await
     }
 
     /// Whether the cluster goes on without this node, and out of its reach.
