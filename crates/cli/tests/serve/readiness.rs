@@ -56,6 +56,36 @@ async fn a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_404_to_a_swap_is_an_outage_and_no_lost_race() {
+    let store = Guarded::start().await;
+    let mut node = Node::spawn(&mut store.serve()).await;
+    node.started().await;
+    node.save_path(1).await;
+
+    let is_swap =
+        |head: &Parts| head.uri.path().contains("/catalog/") && head.headers.contains_key("if-match");
+    store.refuse(move |head| is_swap(head).then_some((404, "a gateway's own page")));
+    let grow = http_client().put(format!("{}/v1/trees/t?partitions=20", node.url)).send().await.unwrap();
+    let said = grow.text().await.unwrap();
+    assert!(said.contains("does not answer") && said.contains("404"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_429_paces_no_writes_on_a_store_that_took_quick_ones_at_the_start() {
+    let store = Guarded::start().await;
+    let mut node = Node::spawn(&mut store.serve()).await;
+    node.started().await;
+    let first_write = std::sync::Mutex::new(Some((429, "TooManyRequests")));
+    store.refuse(move |head| first_write.lock().unwrap().take_if(|_| head.method == "PUT"));
+    node.save_path(3).await;
+    assert_eq!(node.metric("rootline_store_throttled_total").await, 1);
+    terminate(&node.child);
+    while let Some(line) = node.log.next_line().await.unwrap() {
+        assert!(!line.contains("the store limits writes"), "{line}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_a_404_that_names_the_object_means_that_it_is_absent() {
     let cases = ["NoSuchBucket", "ContainerNotFound", "a gateway's own page"].map(async |code| {
         let store = Guarded::start().await;

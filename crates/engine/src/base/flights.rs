@@ -1,7 +1,7 @@
 //! Merges identical work in flight: all callers share one result, or one failure.
 
 use std::hash::Hash;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -149,5 +149,65 @@ impl<V: Clone + Send + Sync + 'static> Refresher<V> {
         F: Future<Output = Outcome<V>> + Send + 'static,
     {
         Ok(self.flights.run(runtime, None, trace, read).await?)
+    }
+}
+
+/// A [`Refresher`] for each key, which lasts for as long as it has a read.
+pub struct Refreshers<K: Hash + Eq, V> {
+    patience: Duration,
+    in_use: ByKey<K, InUse<K, V>>,
+}
+
+type ByKey<K, T> = Arc<Mutex<FxHashMap<K, Weak<T>>>>;
+
+struct InUse<K: Hash + Eq, V> {
+    key: K,
+    refresher: Refresher<V>,
+    all: ByKey<K, Self>,
+}
+
+impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Refreshers<K, V> {
+    /// See [`Refresher::with_patience`].
+    pub fn with_patience(patience: Duration) -> Self {
+        Refreshers { patience, in_use: Arc::default() }
+    }
+
+    /// The result of a read of `key` that began after this call.
+    pub async fn fresh<F>(
+        &self,
+        runtime: &Runtime,
+        key: K,
+        trace: &Trace,
+        read: impl FnOnce(Trace) -> F,
+    ) -> Result<V>
+    where
+        F: Future<Output = Outcome<V>> + Send + 'static,
+    {
+        let in_use = self.of(key);
+        let read = |trace| {
+            let in_use = in_use.clone();
+            read(trace).inspect(move |_| drop(in_use))
+        };
+        in_use.refresher.fresh(runtime, trace, read).await
+    }
+
+    fn of(&self, key: K) -> Arc<InUse<K, V>> {
+        let mut all = self.in_use.lock();
+        all.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let refresher = Refresher::with_patience(self.patience);
+            let new = Arc::new(InUse { key: key.clone(), refresher, all: self.in_use.clone() });
+            all.insert(key, Arc::downgrade(&new));
+            new
+        })
+    }
+}
+
+impl<K: Hash + Eq, V> Drop for InUse<K, V> {
+    fn drop(&mut self) {
+        let mut all = self.all.lock();
+        // The key may have a successor already.
+        if all.get(&self.key).is_some_and(|in_use| in_use.strong_count() == 0) {
+            all.remove(&self.key);
+        }
     }
 }

@@ -27,7 +27,7 @@ pub use budget::{Budget, Reservation};
 pub use callers::{Caller, Holdings, may_be_refused};
 pub use containment::{contained, is_contained, run_contained};
 pub use effort::Overdue;
-pub use flights::{Flights, Refresher};
+pub use flights::{Flights, Refresher, Refreshers};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub(crate) use settings::Shares;
 pub use settings::{Settings, TableSettings, Tiers};

@@ -15,12 +15,13 @@ use rootline_protocol::{Error, Result};
 
 use super::Store;
 use super::traffic::{Attempt, Class, Request};
+use crate::base::Trace;
 use crate::base::metrics::Verb;
 
 /// S3's limit for one page of a listing.
 pub const PAGE_OBJECTS: usize = 1000;
 /// A page of a listing is slow without being stuck, so it is copied as late as a large read.
-const LISTING: Request = Request { class: Class::Record, bytes: 4 << 20, written: None };
+const PAGE_BYTES: usize = 4 << 20;
 
 type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
 
@@ -91,7 +92,7 @@ impl Store {
                 None => objects.list(Some(prefix)),
             };
             let Walk { listing, found, .. } =
-                self.walk(open, begin, PAGE_OBJECTS).await.inspect_err(|error| {
+                self.walk(prefix, open, begin, PAGE_OBJECTS).await.inspect_err(|error| {
                     self.metrics().failed_listings.inc();
                     tracing::warn!(%prefix, %error, "cannot list the object store");
                 })?;
@@ -106,12 +107,21 @@ impl Store {
 
     /// The first objects under `prefix` whose keys follow `after`. Fewer than asked for are the last.
     pub async fn list_page(&self, prefix: &Path, after: &Path, most: usize) -> Result<Vec<ObjectMeta>> {
-        Ok(self.walk(None, || self.0.objects.list_with_offset(Some(prefix), after), most).await?.found)
+        Ok(self
+            .walk(prefix, None, || self.0.objects.list_with_offset(Some(prefix), after), most)
+            .await?
+            .found)
     }
 
     /// Whether a listing has the object. MinIO with too few drives says that an object is absent and ignores the
     /// conditions of a write to it, but lists it.
     pub async fn lists(&self, path: &Path) -> Result<bool> {
+        let (store, key) = (self.clone(), path.clone());
+        let list = |_| async move { Ok(store.find_in_listing(&key).await?) };
+        self.0.listed.fresh(self.runtime(), path.clone(), &Trace::default(), list).await
+    }
+
+    async fn find_in_listing(&self, path: &Path) -> Result<bool> {
         let (folder, name) = path.as_ref().rsplit_once('/').expect("every record is in a folder");
         let folder = Path::from(folder);
         let mut after =
@@ -127,6 +137,7 @@ impl Store {
     /// The next objects of an `open` listing, or of one that `begin` gives in its place.
     async fn walk(
         &self,
+        prefix: &Path,
         open: Option<Listing>,
         begin: impl Fn() -> Listing + Sync,
         most: usize,
@@ -140,7 +151,8 @@ impl Store {
                 }
                 async move { Ok((poll_fn(|context| walk.poll(context, most, furthest)).await?, walk)) }
             };
-            let (has_ended, walk) = self.0.traffic.run(LISTING, attempt).await?;
+            let (has_ended, walk) =
+                self.0.traffic.run(Request::read(Class::Record, prefix, PAGE_BYTES), attempt).await?;
             if has_ended {
                 return Ok(walk);
             }
@@ -175,7 +187,9 @@ mod tests {
             }
             sleep(last_page).await;
         };
-        store.walk(None, || stream::once(markers()).flat_map(|()| stream::empty()).boxed(), 1).await
+        store
+            .walk(&Path::ROOT, None, || stream::once(markers()).flat_map(|()| stream::empty()).boxed(), 1)
+            .await
     }
 
     #[tokio::test(start_paused = true)]

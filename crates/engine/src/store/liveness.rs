@@ -85,7 +85,7 @@ impl Store {
         let check = async {
             let write = || self.clone().put(path.clone(), probe.clone(), PutMode::Create);
             self.write(Class::Liveness, &path, 0, write).await?;
-            let read = Request { class: Class::Liveness, bytes: 0, written: None };
+            let read = Request::read(Class::Liveness, &path, 0);
             let found =
                 self.0.traffic.run(read, || self.clone().get(path.clone(), None, Trace::default())).await?;
             Ok::<_, Error>(found.is_some_and(|found| found.bytes == probe))

@@ -31,8 +31,8 @@ use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, Object
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 pub use replace::Examined;
-pub use replies::Throttling;
-use replies::found;
+pub use replies::{Throttling, is_full};
+use replies::{found, written};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 pub use slots::{Attempts, Held};
@@ -45,7 +45,7 @@ pub use witness::{WITNESSED_AFTER, Witness};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::metrics::{Metrics, Verb};
 use crate::base::runtime::Runtime;
-use crate::base::{Settings, Trace};
+use crate::base::{Refreshers, Settings, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{FileKey, Folder};
 use crate::format::record::Versioned;
@@ -55,6 +55,8 @@ const READS_BEFORE_DAMAGED: usize = 10;
 /// A swap that loses this many times in a row reports `unavailable`.
 const SWAP_ATTEMPTS: usize = 32;
 const SHORTEST_OUTAGE: Duration = Duration::from_millis(400);
+/// A caller waits this long for a shared read that began before it asked, and then has a second one run beside that.
+pub const SHARED_READ_PATIENCE: Duration = Duration::from_millis(20);
 /// Of one caller. With all 512 partitions of a dropped tree at it, each still gets its turn in seconds.
 pub const DELETES_IN_FLIGHT: usize = 16;
 
@@ -65,12 +67,16 @@ struct Inner {
     objects: Arc<dyn ObjectStore>,
     stripes: usize,
     traffic: Traffic,
+    /// Reads of whole records, and looks for one in a listing. All who want the same object share them.
+    records: Refreshers<Path, Option<Fetched>>,
+    listed: Refreshers<Path, bool>,
     suspects: Suspects,
     /// Set in a command.
     floor: OnceLock<solo::Floor>,
     written_late: Mutex<BTreeSet<Folder>>,
 }
 
+#[derive(Clone)]
 pub struct Fetched {
     pub bytes: Bytes,
     pub meta: ObjectMeta,
@@ -88,6 +94,8 @@ impl Store {
             objects,
             stripes,
             traffic: Traffic::new(runtime, settings, role),
+            records: Refreshers::with_patience(SHARED_READ_PATIENCE),
+            listed: Refreshers::with_patience(SHARED_READ_PATIENCE),
             suspects: Suspects::default(),
             floor: OnceLock::new(),
             written_late: Mutex::default(),
@@ -152,7 +160,7 @@ impl Store {
         self.read_in(Class::Bulk.outside_jobs(), &file.path(), None, &Trace::default(), decode).await
     }
 
-    /// Reads a swapped record. One that was never written is the default.
+    /// Reads a swapped record as of now. One that was never written is the default.
     #[boxed]
     pub async fn load<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<T> {
         Ok(self.load_with_mode(Class::Record, path, trace).await?.0)
@@ -199,7 +207,7 @@ impl Store {
             let bytes = after.encode();
             let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
             let write = checking_repeats(|| check(&before, &after), write);
-            let request = Request { class: Class::Record, bytes: bytes.len(), written: Some(path) };
+            let request = Request::write(Class::Record, path, bytes.len());
             if self.0.traffic.run_in_turn(request, write).await? {
                 return Ok(after);
             }
@@ -230,7 +238,7 @@ impl Store {
                     Ok(store.put(path, after.encode(), mode).await?.then_some(after))
                 }
             };
-            let request = Request { class: Class::Record, bytes: before.encode().len(), written: Some(path) };
+            let request = Request::write(Class::Record, path, before.encode().len());
             if self.0.traffic.pacer.take_turn(path).await
                 && let Some(after) = self.0.traffic.run_in_turn(request, write).await?
             {
@@ -262,7 +270,7 @@ impl Store {
     /// Creates an object that never changes. The same bytes may be there already, but no others are replaced.
     #[boxed]
     pub async fn upload(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        let request = Request { class: Class::Bulk.outside_jobs(), bytes: bytes.len(), written: Some(path) };
+        let request = Request::write(Class::Bulk.outside_jobs(), path, bytes.len());
         let attempt = move |store: Store, path: Path| {
             let bytes = bytes.clone();
             async move {
@@ -275,7 +283,7 @@ impl Store {
             }
         };
         for _ in 0..READS_BEFORE_DAMAGED {
-            if self.transfer(path, request, attempt.clone()).await? {
+            if self.transfer(request, attempt.clone()).await? {
                 return Ok(());
             }
         }
@@ -370,11 +378,22 @@ impl Store {
         extent: Option<Extent>,
         trace: &Trace,
     ) -> Outcome<Fetched> {
-        let traced = trace.clone();
-        let attempt = move |store: Store, path| store.get(path, extent, traced.clone());
-        let bytes = extent.map_or(0, |extent| extent.len as usize);
-        let fetched = self.transfer(path, Request { class, bytes, written: None }, attempt).await?;
-        trace.add_rounds(1);
+        let read = |trace: Trace| {
+            let (store, path) = (self.clone(), path.clone());
+            async move {
+                let traced = trace.clone();
+                let attempt = move |store: Store, path| store.get(path, extent, traced.clone());
+                let bytes = extent.map_or(0, |extent| extent.len as usize);
+                let fetched = store.transfer(Request::read(class, &path, bytes), attempt).await?;
+                trace.add_rounds(1);
+                Outcome::Ok(fetched)
+            }
+        };
+        // guard shared-records: `(Class::Record, None)` -> `$ if false`
+        let fetched = match (class, extent) {
+            (Class::Record, None) => self.0.records.fresh(self.runtime(), path.clone(), trace, read).await?,
+            _ => read(trace.clone()).await?,
+        };
         tracing::trace!(%path, ?extent, round = trace.rounds(), "read");
         fetched.ok_or_else(|| Fault::Missing(path.to_string()))
     }
@@ -390,7 +409,7 @@ impl Store {
         T: Send + 'static,
         F: Future<Output = Attempt<T>> + Send + 'static,
     {
-        self.0.traffic.run(Request { class, bytes, written: Some(path) }, attempt).await
+        self.0.traffic.run(Request::write(class, path, bytes), attempt).await
     }
 
     /// One request. `None` if there is no such object.
@@ -442,17 +461,12 @@ impl Store {
     async fn put_version(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<Option<UpdateVersion>> {
         self.metrics().count_request(Verb::Put);
         self.metrics().count_written_bytes(bytes.len());
-        match self.0.objects.put_opts(&path, bytes.into(), mode.into()).await {
-            Ok(written) => {
-                // guard late-losers: if $ && false
-                if traffic::has_lost_its_race() {
-                    self.0.written_late.lock().extend(Folder::of_file(&path));
-                }
-                Ok(Some(written.into()))
-            }
-            Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
-            Err(error) => Err(error.into()),
+        let written = written(self.0.objects.put_opts(&path, bytes.into(), mode.into()).await)?;
+        // guard late-losers: if $ && false
+        if written.is_some() && traffic::has_lost_its_race() {
+            self.0.written_late.lock().extend(Folder::of_file(&path));
         }
+        Ok(written.map(UpdateVersion::from))
     }
 }
 

@@ -29,7 +29,7 @@ impl Store {
         self.delete(std::slice::from_ref(&path)).await?;
         // Nothing else would list before the node has work.
         self.list_page(&PROBES.into(), &path, 1).await?;
-        swapped.map(drop)
+        swapped.map(|_| self.0.traffic.pacer.rule_out_limit())
     }
 
     /// Repeats the probe now and then, since clocks drift by seconds a day.

@@ -72,8 +72,7 @@ impl Store {
     #[boxed]
     pub async fn replace<T>(&self, path: &Path, found: Examined<T>, bytes: Bytes) -> Result<bool> {
         let Examined { unchanged, .. } = found;
-        let request = Request { class: Class::Bulk.outside_jobs(), bytes: bytes.len(), written: Some(path) };
-        self.transfer(path, request, move |store, path| store.put(path, bytes.clone(), unchanged.clone()))
-            .await
+        let request = Request::write(Class::Bulk.outside_jobs(), path, bytes.len());
+        self.transfer(request, move |store, path| store.put(path, bytes.clone(), unchanged.clone())).await
     }
 }

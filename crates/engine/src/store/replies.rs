@@ -4,9 +4,13 @@ use std::error::Error;
 
 use object_store::{Error as StoreError, RetryError};
 
+const FULL: &str =
+    "the object store is full, and takes no write until a tree is dropped or it is given more room";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Throttling {
-    /// S3's and Azure's 503: a prefix or an account is past its quota. AWS's token service says it with a 400.
+    /// S3's and Azure's 503: a prefix or an account is past its quota. Azure also says it with a 500, and AWS's token
+    /// service with a 400.
     SlowDown,
     /// Google's and R2's 429, which is also their answer to a second write to a name within a second.
     TooManyRequests,
@@ -23,27 +27,62 @@ impl Throttling {
         if reply.contains("SlowDownRead") || reply.contains("SlowDownWrite") {
             return None;
         }
-        let codes = ["SlowDown", "ServerBusy", "Throttl", "RequestLimitExceeded", "TooManyRequests"];
+        let codes = [
+            "SlowDown",
+            "ServerBusy",
+            "OperationTimedOut",
+            "Throttl",
+            "RequestLimitExceeded",
+            "TooManyRequests",
+        ];
         codes.iter().any(|code| reply.contains(code)).then_some(Throttling::SlowDown)
     }
 }
 
-/// `None` if the store says that the object is absent. Any other 404, as for a missing bucket or from a
-/// gateway with no store behind it, says nothing about the object.
+/// For a request that is given up after this `last` failure.
+pub fn given_up(last: &(dyn Error + 'static)) -> rootline_protocol::Error {
+    let reply = causes(last).last().map(ToString::to_string).unwrap_or_default();
+    // MinIO and Ceph say the second when a bucket has used its quota.
+    let is_full =
+        ["507 Insufficient Storage", "QuotaExceeded</Code>"].iter().any(|sign| reply.contains(sign));
+    let what = if is_full { FULL } else { "the object store does not answer" };
+    rootline_protocol::Error::unavailable(format!("{what}: {last}"))
+}
+
+/// Whether a write was [given up](given_up) for want of room.
+pub fn is_full(error: &rootline_protocol::Error) -> bool {
+    error.message.contains(FULL)
+}
+
+/// `None` if the store says that the object is absent.
 pub fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
-    let names_the_object = |reply: &RetryError| {
-        let body = reply.body().unwrap_or_default();
-        ["<Code>NoSuchKey</Code>", "<Code>BlobNotFound</Code>"].iter().any(|code| body.contains(code))
-    };
     match &result {
-        // guard absence-is-named: `names_the_object` -> `|reply| $(reply) || true`
-        Err(error @ StoreError::NotFound { .. })
-            if causes(error).find_map(|cause| cause.downcast_ref()).is_none_or(names_the_object) =>
+        Err(error @ StoreError::NotFound { .. }) if !is_other_404(error) => Ok(None),
+        _ => result.map(Some),
+    }
+}
+
+/// `None` if a write's condition has failed, or if it has clashed with another write.
+///
+/// The library's S3 client reports any 404 to an `If-Match` as a failed condition.
+pub fn written<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match &result {
+        Err(error @ (StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }))
+            if !is_other_404(error) =>
         {
             Ok(None)
         }
         _ => result.map(Some),
     }
+}
+
+/// A 404 for a missing bucket, or from a gateway with no store behind it, says nothing about the object.
+fn is_other_404(error: &StoreError) -> bool {
+    causes(error).find_map(|cause| cause.downcast_ref::<RetryError>()).is_some_and(|reply| {
+        let body = reply.body().unwrap_or_default();
+        reply.status().is_some_and(|status| status.as_u16() == 404)
+            && !["<Code>NoSuchKey</Code>", "<Code>BlobNotFound</Code>"].iter().any(|code| body.contains(code))
+    })
 }
 
 fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
@@ -63,6 +102,18 @@ mod tests {
         assert_eq!(
             ["SlowDown", "SlowDownRead", "SlowDownWrite"].map(throttling),
             [Some(Throttling::SlowDown), None, None]
+        );
+    }
+
+    #[test]
+    fn azure_also_throttles_with_a_500() {
+        let throttling = |code| {
+            let reply: Box<dyn Error> = format!("500 Internal Server Error: <Code>{code}</Code>").into();
+            Throttling::of(&*reply)
+        };
+        assert_eq!(
+            ["OperationTimedOut", "InternalError"].map(throttling),
+            [Some(Throttling::SlowDown), None]
         );
     }
 }

@@ -134,7 +134,7 @@ impl Store {
         let bytes = record.encode();
         let attempt =
             || attempts.count(self.clone().put_version(path.clone(), bytes.clone(), unchanged.clone()));
-        let request = Request { class: Class::Commit, bytes: bytes.len(), written: Some(path) };
+        let request = Request::write(Class::Commit, path, bytes.len());
         let written = traffic.run_in_turn(request, checking_repeats(before_repeat, attempt)).await?;
         Ok(written.map(|version| Held { record, unchanged: PutMode::Update(version), is_own_write: true }))
     }

@@ -33,10 +33,9 @@ impl Store {
         self.0.floor.get_or_init(Floor::default);
     }
 
-    /// For a read or a write of `path`. Its attempts must wait for no other request.
+    /// For a read or a write. Its attempts must wait for no other request.
     pub(super) async fn transfer<T, F>(
         &self,
-        path: &Path,
         request: Request<'_>,
         attempt: impl Fn(Store, Path) -> F + Send + Sync + 'static,
     ) -> Result<T>
@@ -44,11 +43,12 @@ impl Store {
         T: Send + 'static,
         F: Future<Output = Attempt<T>> + Send + 'static,
     {
+        let path = request.path;
         let Some(floor) = self.0.floor.get().cloned() else {
             return self.0.traffic.run(request, || attempt(self.clone(), path.clone())).await;
         };
         let (store, path) = (self.clone(), path.clone());
-        let (Request { class, bytes, .. }, is_write) = (request, request.written.is_some());
+        let Request { class, bytes, is_write, .. } = request;
         let run = async move {
             let (began, failed) = (Instant::now(), Arc::new(Mutex::new(None)));
             let attempt = || {
@@ -56,7 +56,7 @@ impl Store {
                 attempt(store.clone(), path.clone())
                     .inspect_err(move |_| *failed.lock() = Some(Instant::now()))
             };
-            let request = Request { class, bytes, written: is_write.then_some(&path) };
+            let request = Request { class, path: &path, bytes, is_write };
             let shared = floor.read().await;
             match store.0.traffic.run(request, attempt).await {
                 Err(_) if failed.lock().is_none_or(|at| at.elapsed() > RECENT) => drop(shared),
@@ -81,7 +81,7 @@ impl Store {
     }
 
     async fn keep_testing(&self, path: &Path) -> Never {
-        let request = Request { class: Class::Liveness, bytes: 0, written: None };
+        let request = Request::read(Class::Liveness, path, 0);
         loop {
             sleep(TEST_INTERVAL).await;
             let read = || self.clone().get(path.clone(), Some(Extent::first(1)), Trace::default());

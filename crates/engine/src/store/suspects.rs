@@ -35,9 +35,9 @@ impl Store {
     /// A gateway that is down may answer with a page of its own, and does so also for a key that nothing writes.
     #[boxed]
     pub(super) async fn rule_out_a_gateway(&self, class: Class, path: &Path) -> Result<()> {
-        let (absent, request) =
-            (names::absent_beside(path, self.0.stripes), Request { class, bytes: 0, written: None });
-        match self.transfer(&absent, request, |store, path| store.get(path, None, Trace::default())).await? {
+        let absent = names::absent_beside(path, self.0.stripes);
+        let request = Request::read(class, &absent, 0);
+        match self.transfer(request, |store, path| store.get(path, None, Trace::default())).await? {
             None => Ok(()),
             Some(_) => {
                 Err(Error::unavailable(format!("something in front of the object store answers for {path}")))

@@ -1,7 +1,7 @@
 //! Runs each idempotent store request to an end, in a way that never answers slowness with more load.
 //!
 //! A request has a [`Class`], and goes through four steps:
-//! 1. It takes a place in its class's `window`, which narrows while the store throttles, or is slow in a large cluster.
+//! 1. It takes a place in its class's `window`, which narrows while the store throttles its tree, or is slow in a large cluster.
 //! 2. If its class can wait, or it is a large commit or lookup, it waits for room on the node's `link`, which earlier classes get first.
 //! 3. It is sent. If it fails, it is sent again after a pause. Writes to one name keep their `pace`.
 //! 4. If it is slow, it is raced against one of a few `copies`. Those wait longer under throttling, and on a
@@ -47,9 +47,9 @@ use rootline_protocol::{Error, Result, Role};
 use stalls::Stalls;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use trials::{Trial, Trials};
-use window::{NARROWEST, Window};
+use window::{NARROWEST, Windows};
 
-use super::replies::Throttling;
+use super::replies::{Throttling, given_up};
 use crate::base::{Rank, Runtime, Settings, Stage};
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -120,16 +120,26 @@ impl Class {
 #[derive(Clone, Copy)]
 pub struct Request<'a> {
     pub class: Class,
+    pub path: &'a Path,
     /// About how many it moves.
     pub bytes: usize,
-    /// The name that it writes, or `None` for a read.
-    pub written: Option<&'a Path>,
+    pub is_write: bool,
+}
+
+impl<'a> Request<'a> {
+    pub fn read(class: Class, path: &'a Path, bytes: usize) -> Self {
+        Request { class, path, bytes, is_write: false }
+    }
+
+    pub fn write(class: Class, path: &'a Path, bytes: usize) -> Self {
+        Request { class, path, bytes, is_write: true }
+    }
 }
 
 /// One class's reads or its writes, which a store has separate quotas for.
 struct Lane {
     places: usize,
-    window: Window,
+    window: Windows,
     copies: Copies,
 }
 
@@ -157,7 +167,7 @@ impl Traffic {
         let lane = |places, share, least_delay| {
             [(); 2].map(|()| Lane {
                 places,
-                window: Window::new(places),
+                window: Windows::new(places),
                 copies: Copies::new(share, least_delay),
             })
         };
@@ -201,7 +211,7 @@ impl Traffic {
 
     /// Waits until no read of the class is queueing.
     pub async fn until_it_has_room(&self, class: Class) {
-        drop(self.lanes[class as usize][0].window.enter().await);
+        self.lanes[class as usize][0].window.until_it_has_room().await;
     }
 
     /// The first answer from any `attempt`.
@@ -210,8 +220,8 @@ impl Traffic {
         T: Send + 'static,
         F: Future<Output = Attempt<T>> + Send + 'static,
     {
-        if let Some(path) = request.written {
-            self.pacer.wait_for_turn(path).await;
+        if request.is_write {
+            self.pacer.wait_for_turn(request.path).await;
         }
         self.run_in_turn(request, attempt).await
     }
@@ -234,8 +244,8 @@ impl Traffic {
         request: Request<'_>,
         attempt: &(dyn Fn() -> BoxFuture<'static, Attempt<Answer>> + Sync),
     ) -> Result<Answer> {
-        let (Request { class, bytes, written }, metrics) = (request, &self.runtime.metrics);
-        let direction = usize::from(written.is_some());
+        let (Request { class, path, bytes, is_write }, metrics) = (request, &self.runtime.metrics);
+        let (direction, written) = (usize::from(is_write), is_write.then_some(path));
         let (Lane { places, window, copies }, link) =
             (&self.lanes[class as usize][direction], &self.links[direction]);
         let is_crowded = class > Class::Commit && copies.delay() > STALL;
@@ -246,9 +256,9 @@ impl Traffic {
         });
         let (allowed, transfer) = (class.deadlines() * self.deadline, transfer_time(bytes));
         let crowded = |_| Error::overloaded("too many requests are waiting for the object store");
-        let enter = || async { (window.enter().await, link.enter(class, bytes).await) };
+        let enter = || async { (window.enter(path).await, link.enter(class, bytes).await) };
         let is_large_commit = is_large_commit(class, bytes);
-        let is_large_write = written.is_some() && bytes >= LARGE_WRITE_BYTES;
+        let is_large_write = is_write && bytes >= LARGE_WRITE_BYTES;
         // It waits only for other commits, each of which ends.
         let mut place = match is_large_commit {
             true => enter().await,
@@ -257,7 +267,7 @@ impl Traffic {
 
         // While the store or the link is short, only a request that seems lost is repeated.
         let least_patience = |sent: Instant, copied: Instant| {
-            let is_short = window.is_throttled() || link.is_full();
+            let is_short = window.is_throttled(path) || link.is_full();
             let spacing = written.map_or(Duration::ZERO, |_| self.pacer.interval());
             // A copy may be moving too, so each is given longer than the last.
             let age = copied.saturating_duration_since(sent);
@@ -283,7 +293,7 @@ impl Traffic {
         let (mut patience, mut backoff) = (copies.delay() + transfer, BACKOFFS.start);
         // guard hedging: `sent + patience` -> `deadline`
         let (mut next_attempt, mut copied) = (sent + patience, sent);
-        let (mut cause, mut is_noted, mut needs_retry) = ("no reply".into(), false, false);
+        let (mut cause, mut is_noted, mut needs_retry) = (Failure::from("no reply"), false, false);
         loop {
             tokio::select! {
                 biased;
@@ -291,7 +301,7 @@ impl Traffic {
                     Err(_replaced) => {}
                     Ok((Ok(value), _, began)) => {
                         *self.last_success.lock() = Instant::now();
-                        window.note_success(copied.elapsed());
+                        window.note_success(path, copied.elapsed());
                         place.1.note_success(sent.elapsed(), began.elapsed());
                         if !is_noted {
                             copies.note_request(bytes, false);
@@ -308,7 +318,7 @@ impl Traffic {
                     Ok((Err(error), is_copy, _)) => {
                         only_copy.take_if(|_| is_copy);
                         if self.note_failure(&error, written) {
-                            window.note_refusal();
+                            window.note_refusal(path, &mut place.0);
                             // Acknowledgements wait for these, so they are the first to find the quota back.
                             let longest = if class <= Class::Record { THROTTLED_BACKOFF } else { BACKOFFS.end };
                             backoff = backoff.clamp(THROTTLED_BACKOFF, longest);
@@ -332,7 +342,7 @@ impl Traffic {
                     if Instant::now() >= deadline {
                         place.1.note_end(sent.elapsed());
                         metrics.store_timeouts.inc();
-                        return Err(Error::unavailable(format!("the object store does not answer: {cause}")));
+                        return Err(given_up(&*cause));
                     }
                     if !std::mem::replace(&mut is_noted, true) {
                         copies.note_request(bytes, true);

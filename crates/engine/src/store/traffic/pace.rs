@@ -20,6 +20,7 @@ pub struct Pacer {
 }
 
 struct Recent {
+    is_ruled_out: bool,
     refused: Option<Instant>,
     written: BTreeMap<Path, Instant>,
     pruned: Instant,
@@ -30,7 +31,13 @@ impl Pacer {
     pub fn new(is_limited: bool) -> Self {
         Pacer {
             is_limited,
-            recent: Recent { refused: None, written: BTreeMap::new(), pruned: Instant::now() }.into(),
+            recent: Recent {
+                is_ruled_out: false,
+                refused: None,
+                written: BTreeMap::new(),
+                pruned: Instant::now(),
+            }
+            .into(),
         }
     }
 
@@ -39,8 +46,17 @@ impl Pacer {
         if self.while_pacing().is_some() { REWRITE_INTERVAL } else { Duration::ZERO }
     }
 
+    /// The store has taken many writes to one name at once. Unless it has refused any, its 429s have other causes.
+    pub fn rule_out_limit(&self) {
+        let mut recent = self.recent.lock();
+        recent.is_ruled_out = recent.refused.is_none();
+    }
+
     /// The store has refused a write as those with the limit do.
     pub fn learn_limit(&self) {
+        if self.recent.lock().is_ruled_out {
+            return;
+        }
         if self.while_pacing().is_none() {
             tracing::info!(
                 "the store limits writes, so for a while each name is written at most once a second"

@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Attempt, Class, Request, Traffic};
 use crate::base::{Runtime, Settings, Stage, testing};
 
-const READ: Request = Request { class: Class::Lookup, bytes: 0, written: None };
+static KEY: Path = Path::ROOT;
+const READ: Request = Request { class: Class::Lookup, path: &KEY, bytes: 0, is_write: false };
 const QUOTA: u64 = 5500;
 
 fn traffic(one_write_a_second: bool) -> Traffic {
@@ -77,7 +78,7 @@ async fn throttling_slows_reads_to_the_quota_and_does_not_multiply_them() {
 async fn writes_to_one_name_keep_a_second_apart_from_the_start_or_from_the_first_refusal() {
     for is_known in [true, false] {
         let (node, path) = (traffic(is_known), Path::from("a"));
-        let write = Request { class: Class::Commit, bytes: 0, written: Some(&path) };
+        let write = Request::write(Class::Commit, &path, 0);
         let last_write = Mutex::new(None::<Instant>);
         let attempt = || {
             let mut last = last_write.lock();
@@ -103,8 +104,7 @@ async fn writes_to_one_name_keep_a_second_apart_from_the_start_or_from_the_first
 #[tokio::test(start_paused = true)]
 async fn one_429_slows_writes_for_a_minute_and_not_for_good() {
     let (node, path) = (traffic(false), Path::from("a"));
-    let (write, refuses) =
-        (Request { class: Class::Record, bytes: 0, written: Some(&path) }, Mutex::new(true));
+    let (write, refuses) = (Request::write(Class::Record, &path, 0), Mutex::new(true));
     let attempt = || {
         std::future::ready(if std::mem::take(&mut *refuses.lock()) {
             Err("429 Too Many Requests".into())
@@ -120,6 +120,21 @@ async fn one_429_slows_writes_for_a_minute_and_not_for_good() {
         assert_eq!(began.elapsed() > Duration::from_secs(1), is_paced);
         sleep(Duration::from_secs(60)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_throttles_all_trees_at_once_slows_them_all_to_its_quota() {
+    let (node, started) = (traffic(false), Instant::now());
+    let bucket = Bucket { started, second_and_spent: Mutex::default() };
+    let reader = async |tree: u64| {
+        let path = Path::from(format!("trees/{tree}/file"));
+        for _ in 0..20 {
+            node.run(Request { path: &path, ..READ }, || bucket.read(&node.runtime)).await.unwrap();
+        }
+    };
+    join_all((0..QUOTA).map(reader)).await;
+    let (refused, took) = (node.runtime.metrics.store_throttled.get(), started.elapsed());
+    assert!(refused < 2 * QUOTA && took < Duration::from_secs(22), "{refused} were refused in {took:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -157,7 +172,7 @@ impl Wire {
     }
 
     async fn upload(&self, node: &Traffic, class: Class, bytes: usize) -> Result<()> {
-        self.carry(node, Request { class, bytes, written: Some(&Path::from("a")) }).await
+        self.carry(node, Request::write(class, &Path::from("a"), bytes)).await
     }
 
     async fn carry(&self, node: &Traffic, request: Request<'_>) -> Result<()> {
@@ -300,7 +315,7 @@ async fn commits_that_offer_more_than_the_link_carries_all_finish_and_waste_litt
 #[tokio::test(start_paused = true)]
 async fn a_large_commit_is_given_up_in_time_if_the_store_answers_nothing() {
     let (node, began, path) = (traffic(false), Instant::now(), Path::from("a"));
-    let commit = Request { class: Class::Commit, bytes: 8 << 20, written: Some(&path) };
+    let commit = Request::write(Class::Commit, &path, 8 << 20);
     assert!(node.run(commit, std::future::pending::<Attempt<()>>).await.is_err());
     assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
 }
@@ -309,7 +324,7 @@ async fn a_large_commit_is_given_up_in_time_if_the_store_answers_nothing() {
 async fn a_lost_commit_is_copied_soon_although_an_earlier_one_was_slow() {
     for (slow_s, calm_s, most_s) in [(5, 15, 2), (5, 0, 12), (200, 0, 45)] {
         let (node, path, seconds) = (traffic(false), Path::from("a"), Duration::from_secs);
-        let commit = |bytes| Request { class: Class::Commit, bytes, written: Some(&path) };
+        let commit = |bytes| Request::write(Class::Commit, &path, bytes);
         let commits = async {
             let slow = || async move {
                 sleep(seconds(slow_s)).await;
@@ -352,7 +367,7 @@ async fn each_lost_request_of_a_large_commit_costs_at_most_the_stores_deadline()
             let is_lost = *sent.lock() <= lost;
             async move { if is_lost { std::future::pending().await } else { Ok(()) } }
         };
-        let commit = Request { class: Class::Commit, bytes, written: Some(&path) };
+        let commit = Request::write(Class::Commit, &path, bytes);
         beside_small_reads(&node, node.run(commit, attempt)).await.unwrap();
         assert!(began.elapsed() < Duration::from_secs(7) * lost, "{:?}", began.elapsed());
     }
