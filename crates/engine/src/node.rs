@@ -15,7 +15,7 @@ use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{
-    SearchPage, SearchQuery, TreeDescription, TreeStatus, copies_tree, limits, validate_tree_name,
+    SearchPage, SearchQuery, TreeDescription, TreeStatus, copies_tree, validate_tree_name,
 };
 use tokio::time::sleep;
 
@@ -31,12 +31,12 @@ use crate::format::record::Record;
 use crate::format::roster::Member;
 use crate::ingest::Routed;
 use crate::ingest::{Ingest, confirmed_ancestries};
-use crate::jobs::Outbox;
+use crate::jobs::{Outbox, collect};
 use crate::lsm::Storage;
 use crate::query::across::Chunks;
 use crate::query::{Fold, PathReply};
 use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
-use crate::store::Cache;
+use crate::store::{Cache, is_full};
 use crate::triage::Triage;
 
 mod triage;
@@ -150,11 +150,7 @@ impl Node {
     #[boxed]
     pub async fn create_tree(&self, tree: &str, partitions: Option<u16>) -> Result<()> {
         validate_tree_name(tree)?;
-        // The same number for each ingest node, and at least two.
-        let ingest_nodes = self.0.membership.roster().count(Role::Ingest);
-        let least = usize::from(self.0.storage.settings.partitions).max(2 * ingest_nodes);
-        let default = least.next_multiple_of(ingest_nodes.max(1)).min(limits::PARTITIONS.into()) as u16;
-        lifecycle::create(&self.0.storage, tree, partitions, default).await?;
+        self.0.catalog.create(tree, partitions).await?;
         let (descriptor, created) = self.0.catalog.read(tree, &Trace::default()).await?;
         // This call may have finished a drop of which no compact node has heard.
         if let Some(created) = created.filter(|_| !descriptor.retired.is_empty()) {
@@ -192,6 +188,16 @@ impl Node {
     #[boxed]
     pub async fn drop_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
         validate_tree_name(tree)?;
+        loop {
+            match self.try_to_drop(tree, only).await {
+                Err(error)
+                    if is_full(&error) && collect::make_room_to_drop(&self.0.storage, tree, only).await? => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_to_drop(&self, tree: &str, only: Option<u64>) -> Result<()> {
         let Parts { storage, outbox, .. } = &*self.0;
         // A write that has failed may have landed, and no client can name that tree any more.
         let leave_to_the_compact_node = |error: &Error| {

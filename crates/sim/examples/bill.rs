@@ -18,9 +18,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 struct Args {
-    /// Each sends four batches a second.
+    /// The writers are spread over them very unevenly.
+    #[arg(long, default_value_t = 1)]
+    trees: usize,
     #[arg(long, default_value_t = 4000)]
     writers: usize,
+    /// The time between two batches of one writer.
+    #[arg(long, value_name = "MS", default_value_t = 250)]
+    batch_interval: u64,
     #[arg(long, default_value_t = 94)]
     batch_nodes: u64,
     /// The share of batches that fork from another writer's.
@@ -31,6 +36,9 @@ struct Args {
     /// As in `rootline serve`.
     #[arg(long, value_name = "MS")]
     commit_interval: Option<u64>,
+    /// As in `rootline serve`. Collection is counted only if the warm-up is longer.
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    replica_lag: u64,
     #[arg(long, default_value_t = 20)]
     warmup: u64,
     #[arg(long, default_value_t = 30)]
@@ -40,14 +48,21 @@ struct Args {
 }
 
 fn main() {
-    let Args { writers, batch_nodes, forks, partitions, commit_interval, warmup, seconds, seed } =
-        Args::parse();
-    let [warmup, measured] = [warmup, seconds].map(Duration::from_secs);
-    let batch_interval = Duration::from_millis(250);
-    let load = Load { partitions, writers, batch_nodes, batch_interval, forks, warmup, measured };
+    let args = Args::parse();
+    let load = Load {
+        trees: args.trees,
+        partitions: args.partitions,
+        writers: args.writers,
+        batch_nodes: args.batch_nodes,
+        batch_interval: Duration::from_millis(args.batch_interval),
+        forks: args.forks,
+        warmup: Duration::from_secs(args.warmup),
+        measured: Duration::from_secs(args.seconds),
+    };
     let mut settings = Settings::for_memory(4 << 30);
-    settings.commit_interval = commit_interval.map_or(settings.commit_interval, Duration::from_millis);
-    let run = simulate(seed, |world| async move {
+    settings.commit_interval = args.commit_interval.map_or(settings.commit_interval, Duration::from_millis);
+    settings.replica_lag = Duration::from_secs(args.replica_lag);
+    let run = simulate(args.seed, |world| async move {
         world.network.faults.lock().latency_ms = 1;
         Bill::of(&Cluster::start(&world, settings, [2, 2, 2]).await, load).await
     });

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rootline_engine::Node;
-use rootline_protocol::{Batch, Event, NodeId, Payloads};
+use rootline_protocol::{Batch, Event, NodeId, Payloads, Role};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::layout::Object;
@@ -23,6 +23,8 @@ const RECENT_BATCHES: usize = 8;
 /// Writers that each send at a steady rate, whether or not their last batch is acknowledged.
 #[derive(Clone, Copy)]
 pub struct Load {
+    /// Each has a writer, and the `n`th has one `n`th as many of the others as the first, which is [`TREE`].
+    pub trees: usize,
     pub partitions: Option<u16>,
     pub writers: usize,
     pub batch_nodes: u64,
@@ -38,7 +40,7 @@ pub struct Bill {
     period: Duration,
     /// In order.
     waits: Vec<Duration>,
-    /// The last nodes of the batches, in the order of their acknowledgements.
+    /// The last nodes of the batches in [`TREE`], in the order of their acknowledgements.
     pub leaves: Vec<NodeId>,
 }
 
@@ -46,26 +48,38 @@ impl Bill {
     pub async fn of(cluster: &Arc<Cluster>, load: Load) -> Bill {
         cluster.world.store.faults.lock().is_like_s3 = true;
         sleep(Duration::from_secs(2)).await;
-        let create = move |node: Node| async move { node.create_tree(TREE, load.partitions).await };
-        cluster.call("ingest-0", create).await.expect("creating the tree");
         let run = Arc::new(Run {
             cluster: cluster.clone(),
             load,
             measured_from: Instant::now() + load.warmup,
-            acknowledged: Mutex::default(),
+            acknowledged: vec![Vec::new(); load.trees].into(),
             waits: Mutex::default(),
         });
-        let writers: Vec<_> = (0..load.writers).map(|_| cluster.world.spawn(run.clone().write())).collect();
+        let tree_of = |writer: usize| match writer.checked_sub(load.trees) {
+            Some(other) => {
+                (load.trees as f64 + 1.0).powf(other as f64 / (load.writers - load.trees) as f64) as usize - 1
+            }
+            None => writer,
+        };
+        let write = |writer| cluster.world.spawn(run.clone().write(writer, tree_of(writer)));
+        let writers: Vec<_> = (0..load.writers).map(write).collect();
         sleep(load.warmup).await;
         let requests = cluster.world.store.requests_during(sleep(load.measured)).await;
         join_all(writers).await;
-        let (mut waits, leaves) = (run.waits.lock().clone(), run.acknowledged.lock().clone());
+        let (mut waits, leaves) = (run.waits.lock().clone(), run.acknowledged.lock()[0].clone());
         waits.sort_unstable();
         Bill { requests, period: load.measured, waits, leaves }
     }
 
     pub fn dollars_a_month(&self) -> f64 {
         self.requests.iter().map(|request| self.monthly_price(request)).sum()
+    }
+
+    /// Of the nodes whose names begin so, without the deletes, which are free.
+    pub fn requests_for_each_append(&self, callers: &str) -> f64 {
+        let is_counted =
+            |request: &&Request| request.verb != Verb::Delete && request.caller.starts_with(callers);
+        self.requests.iter().filter(is_counted).count() as f64 / self.waits.len() as f64
     }
 
     pub fn acknowledgement(&self, quantile: f64) -> Duration {
@@ -101,33 +115,43 @@ impl fmt::Display for Bill {
     }
 }
 
+fn name_of(tree: usize) -> String {
+    if tree == 0 { TREE.to_owned() } else { format!("{TREE}-{tree}") }
+}
+
 struct Run {
     cluster: Arc<Cluster>,
     load: Load,
     measured_from: Instant,
-    acknowledged: Mutex<Vec<NodeId>>,
+    /// By tree.
+    acknowledged: Mutex<Vec<Vec<NodeId>>>,
     waits: Mutex<Vec<Duration>>,
 }
 
 impl Run {
-    async fn write(self: Arc<Self>) {
+    async fn write(self: Arc<Self>, writer: usize, tree: usize) {
         let (world, load) = (&self.cluster.world, self.load);
-        let open = || self.cluster.call("ingest-0", |node| async move { node.open_stream(TREE).await });
-        let stream = persist(open).await.expect("opening a stream");
+        let nodes = self.cluster.named(|role| role == Role::Ingest);
+        let start = move |node: Node| async move {
+            node.create_tree(&name_of(tree), load.partitions).await?;
+            node.open_stream(&name_of(tree)).await
+        };
+        let stream =
+            persist(|| self.cluster.call(&nodes[writer % nodes.len()], start)).await.expect("starting");
         let mut due = Instant::now() + load.batch_interval.mul_f64(world.dice.roll(0.0..1.0));
         let (mut first_id, mut tip, mut sent) = (stream.value, None, Vec::new());
         while due < self.measured_from + load.measured {
             sleep_until(due).await;
-            let batch = self.batch(first_id, self.fork().or(tip));
+            let batch = self.batch(first_id, self.fork(tree).or(tip));
             (first_id, tip) = (batch.end_id(), Some(batch.end_id() - 1));
-            sent.push(world.spawn(self.clone().send(stream.owner.clone(), batch)));
+            sent.push(world.spawn(self.clone().send(tree, stream.owner.clone(), batch)));
             due += load.batch_interval;
         }
         join_all(sent).await;
     }
 
-    fn fork(&self) -> Option<NodeId> {
-        let (dice, saved) = (&self.cluster.world.dice, self.acknowledged.lock());
+    fn fork(&self, tree: usize) -> Option<NodeId> {
+        let (dice, saved) = (&self.cluster.world.dice, &self.acknowledged.lock()[tree]);
         let recent = &saved[saved.len().saturating_sub(RECENT_BATCHES * self.load.writers)..];
         (!recent.is_empty() && dice.chance(self.load.forks)).then(|| dice.pick(recent))
     }
@@ -144,14 +168,14 @@ impl Run {
         Batch { first_id, parents, payloads }
     }
 
-    async fn send(self: Arc<Self>, owner: String, batch: Batch) {
+    async fn send(self: Arc<Self>, tree: usize, owner: String, batch: Batch) {
         let began = Instant::now();
         let attempt = || {
             let batch = batch.clone();
-            self.cluster.call(&owner, |node| async move { node.append(TREE, batch).await })
+            self.cluster.call(&owner, |node| async move { node.append(&name_of(tree), batch).await })
         };
         persist(attempt).await.expect("appending");
-        self.acknowledged.lock().push(batch.end_id() - 1);
+        self.acknowledged.lock()[tree].push(batch.end_id() - 1);
         if began >= self.measured_from {
             self.waits.lock().push(began.elapsed());
         }

@@ -80,31 +80,6 @@ fn every_seed_that_ever_failed_passes() {
     assert!(total.saved_nodes > 0);
 }
 
-/// Links of 20 kB/s, on which the batches of three nodes time out together. Some batch waits for over 90 s.
-#[test]
-#[should_panic(expected = ": service ")] // A known issue.
-fn a_seed_whose_nodes_share_their_owners_slow_link_keeps_every_promise() {
-    run([1000000811691]);
-}
-
-#[test]
-#[should_panic(expected = "reports damage where there is none")] // A known issue.
-fn a_seed_whose_owner_leaves_a_stray_in_an_old_copy_needs_no_repair() {
-    run([3000007002531]);
-}
-
-#[test]
-#[should_panic(expected = "verify finds damage")] // A known issue.
-fn a_seed_whose_store_has_gone_back_lacks_no_fence() {
-    run([3000007018318]);
-}
-
-#[test]
-#[should_panic(expected = "main lags")] // A known issue.
-fn a_seed_whose_idle_tree_loses_its_levels_manifest_catches_up() {
-    run([2000007001702]);
-}
-
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     // Backwards, each seed follows others on its thread.

@@ -3,6 +3,7 @@
 mod backups;
 mod clouds;
 mod credentials;
+mod full_store;
 mod mock;
 mod readiness;
 mod tls;

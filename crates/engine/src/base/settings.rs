@@ -12,7 +12,7 @@ pub struct Settings {
     pub memory_bytes: u64,
     /// Holds each cache below its share of that.
     pub most_cache_bytes: u64,
-    /// Partitions of a new tree, unless twice the number of ingest nodes is more.
+    /// Partitions of a tree in which many streams are opened, unless twice the number of ingest nodes is more.
     pub partitions: u16,
     /// A tree gains partitions when their average work in a second passes this: about 450,000 nodes of 67
     /// bytes, which is half of what one can take. It is measured over `growth_period`.
@@ -51,8 +51,10 @@ pub struct Settings {
     pub log_bytes: u64,
     /// How long a log waits to be merged when it has woken up or fallen silent.
     pub merge_interval: Duration,
-    /// The longest that it waits.
+    /// How long one waits that is on its way to a full run.
     pub light_merge_interval: Duration,
+    /// How long one waits that would make only a small run, unless it falls silent.
+    pub longest_merge_wait: Duration,
     /// Runs of one size tier that are merged into one.
     pub merge_fan_in: usize,
     /// Runs under this size form the lowest tier.
@@ -206,6 +208,7 @@ impl Settings {
             log_bytes: 32 * MIB,
             merge_interval: Duration::from_secs(2),
             light_merge_interval: Duration::from_secs(10),
+            longest_merge_wait: Duration::from_secs(60),
             merge_fan_in: 8,
             smallest_tier_bytes: 4 * MIB,
             full_run_bytes: 12 * MIB,
@@ -268,6 +271,7 @@ impl Settings {
             damage_patience: Duration::from_secs(5),
             merge_interval: Duration::from_millis(300),
             light_merge_interval: Duration::from_millis(500),
+            longest_merge_wait: Duration::from_millis(500),
             merge_fan_in: 2,
             smallest_tier_bytes: 1024,
             log_bytes: 2048,
@@ -282,6 +286,11 @@ impl Settings {
             largest_span_bytes: 16 << 10,
             ..Settings::for_memory(256 * MIB)
         }
+    }
+
+    /// Work on less than this costs requests more than time.
+    pub(crate) fn small_run_bytes(&self) -> u64 {
+        self.file_bytes as u64 / 4
     }
 
     pub(crate) fn shares(&self, role: Role) -> Shares {

@@ -1,5 +1,6 @@
 //! From a tree's name to its current incarnation.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +15,12 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
-use super::{Tree, incarnation_if_damaged, load_descriptor};
-use crate::base::{Flights, Trace};
+use super::{Tree, incarnation_if_damaged, lifecycle, load_descriptor};
+use crate::base::{Refresher, Refreshers, Trace};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::names;
 use crate::lsm::Storage;
-use crate::store::Store;
+use crate::store::{SHARED_READ_PATIENCE, Store};
 
 const DESCRIPTOR_READS_IN_FLIGHT: usize = 64;
 /// A descriptor counts only with a confirmation of the store that is at most this much older.
@@ -28,7 +29,9 @@ const WITNESSED_WITHIN: Duration = Duration::from_secs(1);
 pub struct Catalog {
     storage: Arc<Storage>,
     open: Mutex<BTreeMap<String, Opened>>,
-    reads: Flights<String, ()>,
+    /// By the name and the partitions that are asked for.
+    creations: Refreshers<(String, Option<u16>), ()>,
+    listings: Refresher<Vec<String>>,
     /// Whether the descriptor with this key and ETag is live, so that a listing reads only those that changed.
     liveness: Mutex<Arc<BTreeMap<(Path, String), bool>>>,
 }
@@ -68,9 +71,22 @@ impl Catalog {
         Arc::new(Catalog {
             storage,
             open: Mutex::default(),
-            reads: Flights::default(),
+            creations: Refreshers::with_patience(SHARED_READ_PATIENCE),
+            listings: Refresher::with_patience(SHARED_READ_PATIENCE),
             liveness: Mutex::default(),
         })
+    }
+
+    /// As [`lifecycle::create`]. Every worker of a campaign calls this as it starts, so they share the work.
+    #[boxed]
+    pub async fn create(&self, name: &str, wanted: Option<u16>) -> Result<()> {
+        let create = |_| {
+            let (storage, name) = (self.storage.clone(), name.to_owned());
+            async move { Ok(lifecycle::create(&storage, &name, wanted).await?) }
+        };
+        self.creations
+            .fresh(&self.storage.runtime, (name.to_owned(), wanted), &Trace::default(), create)
+            .await
     }
 
     /// Runs `operation`, and again if the tree turns out to have been replaced or to have grown.
@@ -111,16 +127,7 @@ impl Catalog {
             return Ok(tree);
         }
         rootline_protocol::validate_tree_name(name)?;
-        let read = |trace| {
-            let (catalog, name) = (self.clone(), name.to_owned());
-            async move { Ok(catalog.read(&name, &trace).await.map(drop)?) }
-        };
-        self.reads.run(&self.storage.runtime, name.to_owned(), trace, read).await?;
-        // That read may have begun before this call, so it cannot prove the tree absent.
-        match self.cached(name) {
-            Some(tree) => Ok(tree),
-            None => self.reopen(name, trace).await,
-        }
+        self.reopen(name, trace).await
     }
 
     /// The tree as of now.
@@ -148,19 +155,21 @@ impl Catalog {
         Ok((descriptor, tree))
     }
 
-    /// Every name that has a descriptor, live or not, or has lost it.
-    pub async fn names(&self) -> Result<BTreeSet<String>> {
+    /// Every name that has a descriptor, live or not, or has lost it. The last to be created or changed come first.
+    pub async fn names(&self) -> Result<Vec<String>> {
         let (listed, used) = try_join(self.list(names::CATALOG), self.list(names::USED_NAMES)).await?;
-        Ok(listed
-            .iter()
-            .chain(&used)
-            .filter_map(|object| object.location.filename())
-            .map(String::from)
-            .collect())
+        let newest_first = listed.iter().chain(&used).sorted_by_key(|object| Reverse(object.last_modified));
+        Ok(newest_first.filter_map(|object| object.location.filename()).unique().map(String::from).collect())
     }
 
     /// A name whose descriptor is lost or damaged counts as live.
-    pub async fn live_names(&self) -> Result<Vec<String>> {
+    pub async fn live_names(self: &Arc<Self>) -> Result<Vec<String>> {
+        let catalog = self.clone();
+        let list = |_| async move { Ok(catalog.list_live_names().await?) };
+        self.listings.fresh(&self.storage.runtime, &Trace::default(), list).await
+    }
+
+    async fn list_live_names(&self) -> Result<Vec<String>> {
         let (store, known) = (&self.storage.store, &self.liveness.lock().clone());
         let look = |ObjectMeta { location, e_tag, .. }| async move {
             let cached = e_tag.clone().and_then(|e_tag| known.get(&(location.clone(), e_tag)));

@@ -26,8 +26,8 @@ use crate::lsm::Storage;
 /// Of a descriptor's version. Versions must rise more slowly than the clock's milliseconds.
 const MOST_RENEWAL: u64 = 64;
 
-/// Creates the tree with `default` partitions, unless it exists. Either way it ends with at least `wanted`.
-pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, default: u16) -> Result<()> {
+/// Creates the tree with one partition, unless it exists. Either way it ends with at least `wanted`.
+pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> Result<()> {
     match wanted {
         Some(0) => return Err(Code::BadRequest.error("partitions: a tree needs at least one")),
         Some(wanted) if wanted > limits::PARTITIONS => {
@@ -51,7 +51,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>, def
                 if descriptor.version == 0 {
                     descriptor.banks.first = storage.runtime.random() as u16 % BANKS;
                 }
-                descriptor.grow_to(wanted.unwrap_or(default));
+                descriptor.grow_to(wanted.unwrap_or(1));
             } else if descriptor.state == State::Live {
                 descriptor.grow_to(wanted.unwrap_or(0));
             }

@@ -10,6 +10,7 @@ mod fence;
 mod latest;
 pub mod lifecycle;
 mod snapshot;
+mod spread;
 mod ties;
 mod tree;
 mod untied;

@@ -14,11 +14,12 @@ use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::latest::Latest;
+use super::spread::Spread;
 use super::unknown_tree;
 use super::used_names::load_descriptor;
 use crate::base::fault::broken_links;
 use crate::base::metrics::tree_label;
-use crate::base::{Refresher, Trace, id};
+use crate::base::{Trace, id};
 use crate::cluster::Roster;
 use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
@@ -44,7 +45,7 @@ pub struct Tree {
     restores: Vec<Vec<u64>>,
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
     size: RwLock<Size>,
-    descriptor_reads: Refresher<Arc<Descriptor>>,
+    pub(super) spread: Spread,
     doubt: Mutex<Doubt>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
     /// Those that the last check of the ties had to look up.
@@ -88,7 +89,7 @@ impl Tree {
             first_stream: descriptor.first_stream,
             restores: descriptor.restores.clone(),
             size: Size::of(descriptor).into(),
-            descriptor_reads: Refresher::default(),
+            spread: Spread::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),
             found_parents: Mutex::default(),
@@ -181,10 +182,8 @@ impl Tree {
 
     #[boxed]
     async fn reread(&self, trace: &Trace) -> Result<bool> {
-        let (store, name) = (self.storage.store.clone(), self.name.clone());
-        let read = |trace| async move { Ok(Arc::new(load_descriptor(&store, &name, &trace).await?)) };
         let known = self.size.read().banks.partitions.clone();
-        let descriptor = self.descriptor_reads.fresh(&self.storage.runtime, trace, read).await?;
+        let descriptor = load_descriptor(&self.storage.store, &self.name, trace).await?;
         match self.learn(&descriptor) {
             true if !descriptor.banks.partitions.starts_with(&known) => Err(self.has_gone_back()),
             is_live => Ok(is_live),

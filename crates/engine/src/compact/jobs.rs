@@ -7,6 +7,7 @@ use rootline_protocol::Result;
 
 use super::archive::{self, Archived};
 use super::merge::{self, Budgets, Merged};
+use super::policy;
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage, Trace};
 use crate::catalog::Tree;
@@ -69,6 +70,11 @@ impl Root for Manifest {
             _ => unreachable!("a job's output is of its work's kind"),
         };
         self.jobs.discard_files(replaced.iter().copied());
+    }
+
+    /// Each try at the log's merge takes more slots.
+    fn is_same_job(&self, one: &Work, other: &Work) -> bool {
+        one == other || policy::is_log_merge(self, one) && policy::is_log_merge(self, other)
     }
 
     fn irreplaceable_files(&self) -> Vec<u64> {

@@ -1,8 +1,8 @@
 //! Compaction: merging each partition's log and runs, and collecting what they replace.
 //!
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
-//! It hears of work from the partition's owner, and sweeps all trees when members change, in case a node died
-//! before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
+//! It hears of work from the partition's owner, and slowly sweeps all trees when members change, in case a node
+//! died before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
 //! `merge` runs or `archive` them.
 
 mod archive;
@@ -10,11 +10,10 @@ mod jobs;
 mod merge;
 mod policy;
 mod stamina;
-mod standing;
 mod summary;
 mod visit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +26,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rootline_protocol::{Result, Role};
 use tokio::time::{Instant, sleep};
-use visit::Interrupted;
+use visit::Visit;
 
 use crate::base::metrics::tree_label;
 use crate::base::{Shares, Trace};
@@ -35,12 +34,13 @@ use crate::catalog::{Catalog, Tree, lifecycle, unknown_tree};
 use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::names::{self, PartitionKey};
-use crate::jobs::{Chores, Load, Outbox, collect};
+use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
 use crate::levels::Builder;
-use crate::lsm::{Partition, Storage};
+use crate::lsm::Storage;
+use crate::store::is_full;
 
-/// The pause between two trees of a sweep, which leaves the store to live work.
-const SWEEP_PACE: Duration = Duration::from_millis(50);
+/// The pause between two trees of a sweep, so that its requests a second do not grow with the number of trees.
+const SWEEP_PACE: Duration = Duration::from_secs(1);
 const NUDGED_TREES_IN_FLIGHT: usize = 32;
 /// Leaves time for one more read before the sender gives a message up. It would then repeat all of it, for ever.
 const NUDGES_BEGUN_WITHIN: Duration = Duration::from_secs(2);
@@ -52,8 +52,8 @@ pub struct Compactor {
     outbox: Arc<Outbox>,
     chores: Chores<Chore>,
     budgets: Arc<Budgets>,
-    /// When the members last changed.
-    swept: Mutex<Instant>,
+    /// While a sweep is under way, the trees that it has come to.
+    swept: Mutex<Option<BTreeSet<String>>>,
     load: Arc<Load>,
     levels: Builder,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
@@ -115,7 +115,7 @@ impl Compactor {
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges)),
-            swept: Instant::now().into(),
+            swept: Mutex::default(),
             levels: Builder::new(membership.clone(), outbox.clone(), load.clone(), shares.levels),
             load,
             storage,
@@ -127,7 +127,8 @@ impl Compactor {
     }
 
     pub fn sweep(self: &Arc<Self>) {
-        *self.swept.lock() = Instant::now();
+        let mut swept = self.swept.lock();
+        *swept = Some(BTreeSet::new());
         self.request(Chore::Sweep);
     }
 
@@ -140,6 +141,12 @@ impl Compactor {
             }
             let (live, mut accepted) =
                 (self.catalog.read(&nudges[0].tree, &Trace::default()).await, Vec::new());
+            // A tree that is in use does not wait for its turn in a sweep.
+            if let Ok((descriptor, tree)) = &live
+                && self.comes_to(&nudges[0].tree)
+            {
+                self.sweep_tree(&nudges[0].tree, descriptor, tree.as_ref());
+            }
             for nudge in nudges {
                 accepted.push(match &live {
                     Ok((_, live)) => self.accept_nudge(nudge, live.as_ref()).await.is_ok(),
@@ -188,10 +195,11 @@ impl Compactor {
             }
             Some(_) => {}
             None => {
-                self.request(Chore::Levels { tree, id });
+                let chore = Chore::Levels { tree, id };
+                self.request(chore.clone());
                 // A reminder can wait for the next turn, or two members with long jobs would never rest.
                 if their_percent < usize::MAX {
-                    self.levels.wake(id);
+                    self.chores.hurry(&chore);
                 }
             }
         }
@@ -233,21 +241,31 @@ impl Compactor {
 
     fn request(self: &Arc<Self>, chore: Chore) {
         let (compactor, interrupted) = (self.clone(), Arc::default());
-        self.chores.request(chore, move |chore| {
+        self.chores.request(chore, move |chore, requests| {
             let (compactor, interrupted) = (compactor.clone(), Arc::clone(&interrupted));
-            async move { compactor.run(&chore, &interrupted).await }
+            async move { compactor.run(&chore, requests, &interrupted).await }
         });
     }
 
-    async fn run(self: &Arc<Self>, chore: &Chore, interrupted: &Mutex<Option<Interrupted>>) -> Result<()> {
+    async fn run(
+        self: &Arc<Self>,
+        chore: &Chore,
+        requests: Arc<Requests>,
+        interrupted: &Mutex<Option<Interrupted>>,
+    ) -> Result<()> {
         match chore {
-            Chore::Sweep => self.sweep_trees().await,
-            Chore::SweepTree { tree } => self.sweep_tree(tree).await,
+            Chore::Sweep => self.sweep_trees(&requests).await,
+            Chore::SweepTree { tree: name } => {
+                let (descriptor, tree) = self.catalog.read(name, &Trace::default()).await?;
+                self.sweep_tree(name, &descriptor, tree.as_ref());
+                Ok(())
+            }
             Chore::Partition { tree, id, number } => {
                 let tree = self.open(tree, *id).await?;
                 let was_keeper =
                     self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Compact, *number));
-                let result = visit::visit(self, &tree, *number, interrupted).await;
+                let driver = Driver::new(tree.clone(), Some(*number), self.outbox.clone(), requests);
+                let result = driver.run(&mut Visit::new(self, &tree, *number), interrupted).await;
                 let key = PartitionKey { tree: tree.id, number: *number };
                 self.note_waiting(&tree, key, None);
                 if !tree.is_still_live().await? {
@@ -263,7 +281,8 @@ impl Compactor {
                     known if known.id == *id => known,
                     _ => self.open(tree, *id).await?,
                 };
-                let result = self.levels.build(&tree).await;
+                let driver = Driver::new(tree.clone(), None, self.outbox.clone(), requests);
+                let result = self.levels.build(&tree, driver, interrupted).await;
                 if !tree.is_still_live().await? {
                     // guard levels-of-dropped-trees: `tree.id` -> `!$`
                     let key = PartitionKey { tree: tree.id, number: 0 };
@@ -276,7 +295,13 @@ impl Compactor {
             }
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Ties { tree, key } => self.open(tree, key.tree).await?.rebuild_ties(key.number).await,
-            Chore::Retire { tree } => self.retire(tree).await,
+            Chore::Retire { tree } => {
+                let result = self.retire(tree).await;
+                if result.as_ref().is_err_and(is_full) {
+                    collect::make_room_to_collect(&self.storage, tree).await?;
+                }
+                result
+            }
             Chore::RetireAgain { tree, key } => self.retire_again(tree.clone(), *key).await,
             Chore::Stragglers { tree, key } => {
                 let _retried_by_retire = collect::collect_stragglers(self.storage.clone(), *key).await;
@@ -299,17 +324,26 @@ impl Compactor {
         Ok(newest.id == tree.id && self.membership.is_me(newest.keeper(&roster, Role::Compact, number)))
     }
 
-    /// Each tree is a chore of its own, so that one failure does not start the sweep again.
-    async fn sweep_trees(self: &Arc<Self>) -> Result<()> {
+    /// Each tree is a chore of its own, so that one failure does not start the sweep again. Another change of members does.
+    async fn sweep_trees(self: &Arc<Self>, requests: &Requests) -> Result<()> {
         for tree in self.catalog.names().await? {
-            self.request(Chore::SweepTree { tree });
-            sleep(SWEEP_PACE).await;
+            if requests.are_waiting() {
+                break;
+            } else if self.comes_to(&tree) {
+                self.request(Chore::SweepTree { tree });
+                sleep(SWEEP_PACE).await;
+            }
         }
+        self.swept.lock().take_if(|_| !requests.are_waiting());
         Ok(())
     }
 
-    async fn sweep_tree(self: &Arc<Self>, name: &str) -> Result<()> {
-        let (descriptor, tree) = self.catalog.read(name, &Trace::default()).await?;
+    /// Whether a sweep is under way that had yet to come to this tree.
+    fn comes_to(&self, tree: &str) -> bool {
+        self.swept.lock().as_mut().is_some_and(|swept| swept.insert(tree.to_owned()))
+    }
+
+    fn sweep_tree(self: &Arc<Self>, name: &str, descriptor: &Descriptor, tree: Option<&Arc<Tree>>) {
         let roster = self.membership.roster();
         if self.membership.is_me(roster.tree_keeper(name))
             && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())
@@ -317,16 +351,10 @@ impl Compactor {
             self.request(Chore::Retire { tree: name.to_owned() });
         }
         if let Some(tree) = tree {
-            let kept = (0..tree.partition_count())
-                .filter(|&number| self.membership.is_me(tree.keeper(&roster, Role::Compact, number)));
-            let has_settled_since = |partition: Arc<Partition>| {
-                partition.was_followed_within(self.swept.lock().elapsed())
-                    && policy::is_settled(&partition.known(), &self.storage.settings)
-            };
-            kept.filter(|&number| !has_settled_since(tree.partition(number)))
-                .for_each(|number| self.request(Chore::partition(&tree, number)));
+            (0..tree.partition_count())
+                .filter(|&number| self.membership.is_me(tree.keeper(&roster, Role::Compact, number)))
+                .for_each(|number| self.request(Chore::partition(tree, number)));
         }
-        Ok(())
     }
 
     /// Records that a dropped partition needs collecting again, so that a crash of this node does not lose that.

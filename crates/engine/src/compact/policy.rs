@@ -12,8 +12,6 @@ use crate::lsm::{Slot, View};
 const MOST_RUNS_IN_A_MERGE: usize = 24;
 /// A merge of the log holds its input in memory, up to this many files' worth.
 const MOST_FILES_IN_A_LOG_MERGE: u64 = 4;
-/// A reader that the owner does not answer has to read each slot.
-const LIGHT_SLOTS: usize = 64;
 
 /// Runs wait to be archived while one of the archive's tables has this many runs to merge.
 const MOST_TABLE_BACKLOG: usize = 24;
@@ -53,26 +51,14 @@ pub fn upkeep(manifest: &Manifest, held_from: u64, settings: &Settings) -> Optio
         .or_else(|| table_merge(manifest, settings).filter(|_| manifest.jobs.claims.len() < MOST_CLAIMS))
 }
 
-/// Whether nobody has anything left to do, as far as the view shows.
-pub fn is_settled(view: &View, settings: &Settings) -> bool {
-    view.manifest.jobs.garbage.is_empty() && has_only_garbage(view, settings)
-}
-
-/// The same, but for collection.
-pub fn has_only_garbage(view: &View, settings: &Settings) -> bool {
-    view.tail.is_empty()
-        && view.manifest.jobs.claims.is_empty()
-        && upkeep(&view.manifest, u64::MAX, settings).is_none()
+/// Whether no job is claimed, and none is due but perhaps a merge of the log.
+pub fn has_no_jobs(manifest: &Manifest, settings: &Settings) -> bool {
+    manifest.jobs.claims.is_empty() && upkeep(manifest, u64::MAX, settings).is_none()
 }
 
 /// Whether the compact nodes are not keeping up with [`upkeep`].
 pub fn is_behind(manifest: &Manifest, settings: &Settings) -> bool {
     manifest.backlog_percent(settings) >= CROWDED / 2
-}
-
-/// How long a node waits for another to do what appends will wait for.
-pub fn patience(settings: &Settings) -> Duration {
-    2 * settings.store_deadline
 }
 
 /// Whether appends will soon wait for this job.
@@ -105,11 +91,7 @@ pub fn is_large(manifest: &Manifest, view: &View, work: &Work, settings: &Settin
         Work::Rows(merge) => manifest.archive.rows.merge_memory_bytes(merge, &settings.table),
         Work::Archive(_) | Work::Pointers(_) | Work::Kinds(_) => 0,
     };
-    !is_small(bytes, settings)
-}
-
-pub fn is_small(bytes: u64, settings: &Settings) -> bool {
-    bytes < settings.file_bytes as u64 / 4
+    bytes >= settings.small_run_bytes()
 }
 
 /// Whether the log has enough in it for its owner to merge it.
@@ -168,11 +150,6 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
     (manifest.kinds.next_merge(of_kinds, &settings.table).map(Work::Kinds))
         .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &settings.table).map(Work::Pointers))
         .or_else(|| manifest.archive.rows.next_merge(of_rows, &settings.table).map(Work::Rows))
-}
-
-/// Whether the log would make only a small run.
-pub fn is_light(view: &View, settings: &Settings) -> bool {
-    is_small(view.tail_bytes(), settings) && view.tail.len() < LIGHT_SLOTS.min(settings.backlog_slots / 4)
 }
 
 /// The slots at the start of the log that are due to become a run.

@@ -94,9 +94,9 @@ impl Ingest {
 
     /// New streams go to each partition in turn, passing over those that have no numbers left.
     pub async fn open_stream(self: &Arc<Self>, tree: Arc<Tree>) -> Result<Routed<NodeId>> {
-        let partitions = tree.partition_count();
-        let first = self.next_partition.fetch_add(1, Ordering::Relaxed) % partitions;
-        let mut partition = first;
+        let turn = self.next_partition.fetch_add(1, Ordering::Relaxed);
+        let first = tree.partition_for_stream(turn, self.membership.roster().count(Role::Ingest)).await?;
+        let (partitions, mut partition) = (tree.partition_count(), first);
         loop {
             let opened = self.route(tree.clone(), Command::Open { partition }).await;
             partition = (partition + 1) % partitions;

@@ -17,7 +17,7 @@ fn a_log_with_entries_has_exactly_one_writer() {
         let membership =
             Membership::join(storage.witness.clone(), environment.peers, Role::Ingest, "here".into()).await;
         let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
-        lifecycle::create(&storage, "t", None, 1).await.unwrap();
+        lifecycle::create(&storage, "t", Some(1)).await.unwrap();
         let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
         let (_, epoch) = fence(&tree, 0, SlotKind::Fence).await.unwrap();
         let log = Log::after_fence(tree.partition(0), epoch, tree.bank_count(), Nudger::new(outbox, tree, 0));

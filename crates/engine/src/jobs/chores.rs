@@ -6,8 +6,11 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -26,14 +29,43 @@ const URGENT_REQUESTS: u32 = 6;
 pub struct Chores<C> {
     store: Store,
     /// The chores that are waiting or running.
-    open: Arc<Mutex<BTreeMap<C, Open>>>,
+    open: Arc<Mutex<BTreeMap<C, Arc<Requests>>>>,
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
-struct Open {
-    /// Since its last run began.
-    requests: u32,
-    urgent: Arc<Notify>,
+/// Those for one chore.
+#[derive(Default)]
+pub struct Requests {
+    /// Since the chore last looked at its work.
+    count: AtomicU32,
+    made: Notify,
+    hurried: Notify,
+}
+
+impl Requests {
+    /// For a running chore that is about to look afresh: whether it has been requested since it last did.
+    pub fn take(&self) -> bool {
+        let _is_answered_by_this_look = self.hurried.notified().now_or_never();
+        self.count.swap(0, SeqCst) > 0
+    }
+
+    pub fn are_waiting(&self) -> bool {
+        self.count.load(SeqCst) > 0
+    }
+
+    pub async fn until_made(&self) {
+        self.until(1).await
+    }
+
+    pub async fn until_hurried(&self) {
+        self.hurried.notified().await
+    }
+
+    async fn until(&self, count: u32) {
+        while self.count.load(SeqCst) < count {
+            self.made.notified().await;
+        }
+    }
 }
 
 impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
@@ -42,27 +74,25 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
     }
 
     /// Makes sure that the chore runs to its end at least once from now on.
-    pub fn request<F>(&self, chore: C, run: impl Fn(C) -> F + Send + 'static)
+    pub fn request<F>(&self, chore: C, run: impl Fn(C, Arc<Requests>) -> F + Send + 'static)
     where
         F: Future<Output = Result<()>> + Send,
     {
         let mut open = self.open.lock();
-        if let Some(open) = open.get_mut(&chore) {
-            open.requests += 1;
-            if open.requests >= URGENT_REQUESTS {
-                open.urgent.notify_one();
-            }
-            return;
+        if let Some(requests) = open.get(&chore) {
+            requests.count.fetch_add(1, SeqCst);
+            return requests.made.notify_one();
         }
-        let (chores, urgent) = (self.clone(), Arc::new(Notify::new()));
-        open.insert(chore.clone(), Open { requests: 1, urgent: urgent.clone() });
+        let (chores, requests) =
+            (self.clone(), Arc::new(Requests { count: 1.into(), ..Requests::default() }));
+        open.insert(chore.clone(), requests.clone());
         drop(open);
         self.store.runtime().spawn(async move {
             let mut retries = RETRIES;
             loop {
-                tokio::select! { biased; () = urgent.notified() => {}, () = chores.wait_for_turn() => {} }
-                chores.open.lock().entry(chore.clone()).and_modify(|open| open.requests = 0);
-                match run(chore.clone()).await {
+                tokio::select! { biased; () = requests.until(URGENT_REQUESTS) => {}, () = chores.wait_for_turn() => {} }
+                requests.take();
+                match run(chore.clone(), requests.clone()).await {
                     Err(error) if error.code != Code::UnknownTree => {
                         tracing::warn!(?chore, %error, "compaction will try again");
                         sleep(retries.pause(chores.store.runtime())).await;
@@ -74,9 +104,9 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
         });
     }
 
-    /// For a running chore that is about to look afresh: whether it has been requested since it last did.
-    pub fn take_requests(&self, chore: &C) -> bool {
-        self.open.lock().get_mut(chore).is_some_and(|open| std::mem::take(&mut open.requests) > 0)
+    /// Ends the pause of a chore that is running.
+    pub fn hurry(&self, chore: &C) {
+        self.open.lock().get(chore).inspect(|requests| requests.hurried.notify_one());
     }
 
     async fn wait_for_turn(&self) {
@@ -88,9 +118,9 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
     }
 
     fn close_unless_requested(&self, chore: &C) -> bool {
-        // guard race-in-chores (races): `mut open = self.open.lock(); open[chore].requests == 0 && open`
-        //   -> `is_done = self.open.lock()[chore].requests == 0; is_done && self.open.lock()`
+        // guard race-in-chores (races): `mut open = self.open.lock(); open[chore].count.load(SeqCst) == 0 && open`
+        //   -> `is_done = self.open.lock()[chore].count.load(SeqCst) == 0; is_done && self.open.lock()`
         let mut open = self.open.lock();
-        open[chore].requests == 0 && open.remove(chore).is_some()
+        open[chore].count.load(SeqCst) == 0 && open.remove(chore).is_some()
     }
 }

@@ -2,23 +2,26 @@
 //!
 //! Only a descriptor that lists an incarnation as retired gets its manifests closed, and only a closed manifest
 //! gets anything deleted. That a descriptor does not show it live proves nothing, since one can be lost.
+//! The exception is a store that is full, where a drop must [`make_room`] before it can write at all.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 
 use super::gate::Gate;
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::format::descriptor::Descriptor;
+use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::{Extent, Index, SlotKind};
 use crate::format::manifest::Manifest;
-use crate::format::names::{self, FileKey, FileName, PartitionKey};
+use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
 use crate::lsm::Storage;
 use crate::store::{Fetched, PAGE_OBJECTS};
 
@@ -56,6 +59,43 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
     };
     store.swap(&path, close).await?;
     empty(storage, key).await.map(|()| had_claims)
+}
+
+/// For a drop that a full store keeps from writing. Deletes a page of the files of the name's tree, or of an earlier
+/// one that is not collected yet, and says whether any were left. With `only`, another live tree is left alone.
+#[boxed]
+pub async fn make_room_to_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<bool> {
+    make_room(storage, name, |live| only.is_none_or(|only| only == live)).await
+}
+
+/// The same for trees whose drop is written.
+#[boxed]
+pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool> {
+    make_room(storage, name, |_| false).await
+}
+
+/// The levels go first, since they are derived. A tree without some of its runs gives `corrupt` and no wrong answer,
+/// which a tree without its last slots might. So those stay until the drop is written.
+async fn make_room(storage: &Storage, name: &str, is_doomed: impl Fn(u64) -> bool) -> Result<bool> {
+    storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
+    let Descriptor { state, current, mut retired, .. } =
+        storage.store.load(&names::descriptor(name), &Trace::default()).await?;
+    if state == State::Dropping || state == State::Live && is_doomed(current.id) {
+        retired.push(current);
+    }
+    for Incarnation { id: tree, partitions } in retired {
+        let partitions = (0..partitions).map(|number| PartitionKey { tree, number }.folder());
+        for folder in std::iter::once(Folder::Levels(tree)).chain(partitions) {
+            let data = folder.path().join("data");
+            let page = storage.store.list_page(&data, &data, PAGE_OBJECTS).await?;
+            let files = page.into_iter().map(|object| object.location).collect_vec();
+            if !files.is_empty() {
+                tracing::warn!(%folder, "the object store is full, so a drop begins by deleting files");
+                return storage.store.delete(&files).await.map(|()| true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.

@@ -70,10 +70,9 @@ impl Collector {
         self.deleted
     }
 
-    /// When the next garbage that it has seen is due, unless it is at work.
-    pub fn rests_until(&self) -> Option<Instant> {
-        let next = self.seen.front().filter(|_| self.deleting.is_none())?;
-        Some(next.at + self.storage.grace(self.folder))
+    /// When the oldest garbage that it has seen, and not deleted, is due.
+    pub fn next_due(&self) -> Option<Instant> {
+        Some(self.seen.front()?.at + self.storage.grace(self.folder))
     }
 
     /// Starts on what is due.

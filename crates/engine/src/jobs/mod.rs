@@ -1,9 +1,10 @@
-//! Background work of any kind: hearing of it (`nudger`), keeping at it (`chores`), claiming and
-//! publishing it (`worker`) as far as its `load` allows, and deleting what it leaves behind (`garbage`, `collect`, `orphans`)
-//! through one `gate`.
+//! Background work of any kind. A node hears of it (`nudger`) and keeps at it (`chores`). A `driver` then has a
+//! `worker` claim and publish jobs, as far as the node's `load` allows. What they leave behind is deleted (`garbage`,
+//! `collect`, `orphans`) through one `gate`.
 
 mod chores;
 pub mod collect;
+mod driver;
 mod garbage;
 mod gate;
 mod load;
@@ -11,13 +12,14 @@ mod nudger;
 mod orphans;
 #[cfg(test)]
 mod races;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod worker;
 
-pub use chores::Chores;
-pub use garbage::Sightings;
+pub use chores::{Chores, Requests};
+pub use driver::{Driver, Interrupted, Pause, Planner};
 pub use load::Load;
-pub use nudger::{Nudger, Outbox, nudge_from_outside};
-pub use orphans::Search;
+pub use nudger::{Nudger, Outbox, is_light, nudge_from_outside};
+pub use standing::patience;
 pub use worker::{Root, Worker};

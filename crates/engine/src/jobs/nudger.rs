@@ -1,4 +1,7 @@
-//! Tells compact nodes where there is work, about once a second while there is.
+//! Tells compact nodes where there is work.
+//!
+//! A merge costs about ten writes, however little it merges. So an owner keeps the news of its commits back while
+//! they are **light**: until there are more, or its writers seem to have stopped, or a minute has passed.
 //!
 //! All of a node's news goes through one outbox, with one message in flight for each compact node. So however
 //! many trees there are, a compact node that is slow to answer gets less to do and not more.
@@ -10,16 +13,19 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use rootline_protocol::{Result, Role};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::base::sync::Mutex;
-use crate::base::{Backoff, Peers, Runtime};
+use crate::base::{Backoff, Peers, Runtime, Settings};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Nudge, Reply, Request, Roster, ask_from_outside};
 use crate::format::roster::{Member, MemberId, StoredRoster};
+use crate::lsm::Slot;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
+/// A reader that the owner does not answer has to read each slot, and asks for this many at once.
+const LIGHT_SLOTS: usize = 256;
 /// The receiver reads the descriptor of each tree that a message names.
 const NUDGES_IN_A_MESSAGE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -29,7 +35,7 @@ type Subject = (u64, Option<u16>);
 
 pub struct Outbox {
     runtime: Runtime,
-    membership: Arc<Membership>,
+    pub(super) membership: Arc<Membership>,
     /// `None` while no task is sending.
     news: Mutex<Option<BTreeMap<Subject, News>>>,
 }
@@ -38,26 +44,65 @@ struct News {
     tree: Arc<Tree>,
     due: Instant,
     retries: Backoff,
+    /// While it is kept back: when it came, and its first slot.
+    kept: Option<(Instant, u64)>,
 }
 
-/// Nudges about one partition.
+/// Whether these slots of a log would make only a small run.
+pub fn is_light(slots: &[Arc<Slot>], settings: &Settings) -> bool {
+    slots.len() < LIGHT_SLOTS.min(settings.backlog_slots / 4)
+        && slots.iter().map(|slot| slot.bytes).sum::<u64>() < settings.small_run_bytes()
+}
+
+/// Nudges about one partition, for its owner.
 pub struct Nudger {
     outbox: Arc<Outbox>,
     pub tree: Arc<Tree>,
     partition: u16,
+    /// When it last nudged, and the silence after which the writers seem to have stopped.
+    rhythm: Mutex<(Instant, Duration)>,
 }
 
 impl Nudger {
     pub fn new(outbox: Arc<Outbox>, tree: Arc<Tree>, partition: u16) -> Arc<Self> {
-        Arc::new(Nudger { outbox, tree, partition })
+        Arc::new(Nudger { outbox, tree, partition, rhythm: Mutex::new((Instant::now(), Duration::ZERO)) })
     }
 
     pub fn membership(&self) -> &Membership {
         &self.outbox.membership
     }
 
+    /// For a log that has grown.
     pub fn nudge(&self) {
-        self.outbox.nudge(&self.tree, Some(self.partition));
+        let (settings, view) = (&self.tree.storage.settings, self.tree.partition(self.partition).known());
+        let (now, silence) = (Instant::now(), self.expected_silence());
+        self.outbox.update(&self.tree, Some(self.partition), |news, is_new| {
+            if is_new {
+                news.kept = Some((now, view.end().saturating_sub(1)));
+            }
+            let Some((since, first)) = news.kept else { return };
+            let untold = &view.tail[view.tail.partition_point(|slot| slot.header.number < first)..];
+            match is_light(untold, settings) {
+                true => news.due = (now + silence).min(since + settings.longest_merge_wait),
+                false => news.release(),
+            }
+        });
+    }
+
+    /// Twice the longest of the last dozen pauses or so.
+    fn expected_silence(&self) -> Duration {
+        let (last, silence) = &mut *self.rhythm.lock();
+        let pause = std::mem::replace(last, Instant::now()).elapsed();
+        *silence = (*silence * 15 / 16).max(2 * pause).min(self.tree.storage.settings.longest_merge_wait);
+        *silence
+    }
+}
+
+impl News {
+    fn release(&mut self) {
+        if self.kept.take().is_some() {
+            self.due = Instant::now();
+        }
     }
 }
 
@@ -68,12 +113,24 @@ impl Outbox {
 
     /// Makes sure that a compact node accepts a message about this that is sent from now on.
     pub fn nudge(self: &Arc<Self>, tree: &Arc<Tree>, partition: Option<u16>) {
-        let mut news = self.news.lock();
-        if news.is_none() {
+        self.update(tree, partition, |news, _| news.release());
+    }
+
+    /// `change` is told whether the news is new, and so due at once.
+    fn update(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        partition: Option<u16>,
+        change: impl FnOnce(&mut News, bool),
+    ) {
+        let mut all = self.news.lock();
+        if all.is_none() {
             self.runtime.spawn(self.clone().send_news());
         }
-        let new = || News { tree: tree.clone(), due: Instant::now(), retries: RETRIES };
-        news.get_or_insert_default().entry((tree.id, partition)).or_insert_with(new);
+        let (all, subject) = (all.get_or_insert_default(), (tree.id, partition));
+        let new = || News { tree: tree.clone(), due: Instant::now(), retries: RETRIES, kept: None };
+        let is_new = !all.contains_key(&subject);
+        change(all.entry(subject).or_insert_with(new), is_new);
     }
 
     /// Tells two other compact nodes of a job in this partition, or (`None`) in the levels, that this one leaves
@@ -112,7 +169,7 @@ impl Outbox {
 
     async fn send_news(self: Arc<Self>) {
         while let Some(due) = self.take_due() {
-            let (pace, roster) = (sleep(INTERVAL), self.membership.roster());
+            let (pace, roster) = (sleep_until(self.next_round(!due.is_empty())), self.membership.roster());
             let mut by_keeper = BTreeMap::<_, Vec<_>>::new();
             for ((id, partition), news) in due {
                 let keeper = match partition {
@@ -124,6 +181,13 @@ impl Outbox {
             join_all(by_keeper.into_iter().map(|(keeper, news)| self.send_to(keeper, news))).await;
             pace.await;
         }
+    }
+
+    /// An interval after this one if that `has_news`, and otherwise as soon as any is due.
+    fn next_round(&self, has_news: bool) -> Instant {
+        let (news, latest) = (self.news.lock(), Instant::now() + INTERVAL);
+        let kept = news.iter().flat_map(BTreeMap::values).filter(|news| news.kept.is_some() && !has_news);
+        kept.map(|news| news.due).fold(latest, Instant::min)
     }
 
     fn take_due(&self) -> Option<Vec<(Subject, News)>> {
@@ -156,7 +220,7 @@ impl Outbox {
         }
         for (position, (subject, mut news)) in news.into_iter().enumerate() {
             if accepted.get(position) != Some(&true) {
-                news.due = Instant::now() + news.retries.pause(&self.runtime);
+                (news.due, news.kept) = (Instant::now() + news.retries.pause(&self.runtime), None);
                 self.news.lock().get_or_insert_default().insert(subject, news);
             }
         }

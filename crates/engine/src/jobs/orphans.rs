@@ -28,6 +28,8 @@ use crate::lsm::Storage;
 use crate::lsm::table::Files;
 
 const CHECKS_IN_FLIGHT: usize = 128;
+/// A search that has found orphans goes on until so many pages in a row have none.
+const CLEAN_PAGES: usize = 3;
 /// A listing is stalled once it has failed this often while the root could be read.
 const ATTEMPTS: usize = 3;
 
@@ -81,8 +83,8 @@ impl Search {
 /// Goes on from page to page while it finds any, since lost levels leave every file an orphan.
 #[boxed]
 async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
-    let Files { storage, folder, .. } = &files;
-    loop {
+    let (Files { storage, folder, .. }, mut pages_left) = (&files, 1);
+    while pages_left > 0 {
         let after = root.searched_to().clone();
         let (listed, searched_to) = list_page::<T>(storage, *folder, &after).await?;
         if searched_to == after && sized(*folder, &listed).next().is_none() {
@@ -105,10 +107,9 @@ async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
         }
         let note = |root: &mut T| root.searched_to().clone_from(&searched_to);
         root = worker::swap(storage, *folder, *root.version(), note).await?;
-        if orphans.is_empty() {
-            return Ok(());
-        }
+        pages_left = if orphans.is_empty() { pages_left - 1 } else { CLEAN_PAGES };
     }
+    Ok(())
 }
 
 /// The `listed` files that `root`, which was read after the listing, shows to be of no use.

@@ -65,7 +65,7 @@ fn a_chore_runs_after_each_request_and_never_twice_at_once() {
             let (chores, work) = (chores.clone(), work.clone());
             work.clone().announce_by(Duration::ZERO, move || {
                 let work = work.clone();
-                chores.request((), move |()| {
+                chores.request((), move |(), _| {
                     let work = work.clone();
                     async move {
                         work.look().await;

@@ -45,7 +45,7 @@ const FAILURE_DELAY: Duration = Duration::from_secs(1);
 
 /// A swapped record that names files, which claimed jobs write.
 pub trait Root: Versioned + Send + Sync + 'static {
-    type Work: Clone + Send + Sync + 'static;
+    type Work: Clone + PartialEq + Send + Sync + 'static;
     type Output: Send + Sync + 'static;
 
     fn jobs(&self) -> &Jobs<Self::Work>;
@@ -53,6 +53,16 @@ pub trait Root: Versioned + Send + Sync + 'static {
     fn stage(work: &Self::Work, root: &Self) -> Stage;
     /// Takes in the result of a job whose claim has stood, and discards the files that it replaces.
     fn publish(&mut self, work: &Self::Work, output: &Self::Output, settings: &Settings);
+
+    /// Whether these are two tries at one job.
+    fn is_same_job(&self, one: &Self::Work, other: &Self::Work) -> bool {
+        one == other
+    }
+
+    /// How long a claim stands whose holder is not in the roster. A new member may be in the root first.
+    fn lease(_holder: u64, settings: &Settings) -> Duration {
+        settings.housekeeping_interval
+    }
 
     /// The data files that the record itself names. None if it is made again when it lacks files.
     fn irreplaceable_files(&self) -> Vec<u64> {
@@ -196,9 +206,9 @@ impl<T: Root> Worker<T> {
         self.collector.resume(sightings);
     }
 
-    /// When it has nothing to do but to collect, and nothing of that before then.
-    pub fn rests_until(&self) -> Option<Instant> {
-        self.collector.rests_until().filter(|_| self.is_idle())
+    /// When the next garbage is due, or was.
+    pub fn next_collection(&self) -> Option<Instant> {
+        self.collector.next_due()
     }
 
     /// Publishes what is finished, revokes what is lost, and claims and starts what is due, in one swap.

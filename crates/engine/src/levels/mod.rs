@@ -31,6 +31,7 @@ mod progress;
 mod put_off;
 mod read;
 mod repair;
+mod root;
 mod schedule;
 mod span;
 

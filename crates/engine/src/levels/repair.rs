@@ -9,8 +9,8 @@ use itertools::Itertools;
 use rootline_protocol::{Result, Role};
 
 use super::build::{Job, Memory};
-use super::builder::Output;
 use super::read::files;
+use super::root::Output;
 use crate::base::{Peers, Trace};
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;

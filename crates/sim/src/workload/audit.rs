@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
+use rootline_engine::Settings;
 use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, Role, TreeDescription};
 use tokio::time::{Instant, sleep};
 
@@ -63,13 +64,16 @@ pub async fn assert_verified(tree: &Tree) {
 
 /// Waits until the cluster makes no more store requests, the roster's aside.
 pub async fn fall_silent(cluster: &Cluster) {
-    let began = Instant::now();
-    loop {
+    // A light log waits for its merge, and garbage for its collection, with no request.
+    let Settings { longest_merge_wait, collection_grace, .. } = *cluster.settings.lock();
+    let (began, mut last_work) = (Instant::now(), Instant::now());
+    let has_log = || !cluster.world.commits().is_empty();
+    while last_work.elapsed() <= collection_grace || last_work.elapsed() <= longest_merge_wait && has_log() {
         let requests = cluster.world.store.requests_during(sleep(QUIET)).await;
-        let Some(request) = requests.iter().rfind(|request| !request.concerns(Object::Roster)) else {
-            return;
-        };
-        assert!(began.elapsed() < CATCHING_UP, "idle trees still cause requests, such as {request}");
+        if let Some(request) = requests.iter().rfind(|request| !request.concerns(Object::Roster)) {
+            assert!(began.elapsed() < CATCHING_UP, "idle trees still cause requests, such as {request}");
+            last_work = Instant::now();
+        }
     }
 }
 

@@ -163,10 +163,11 @@ fn a_trunk_that_was_sent_before_is_not_looked_up_again_and_no_answer_changes() {
         // The cache holds the reply, but not the heads of its 1,500 blocks.
         let settings = Settings { block_nodes: 2, most_cache_bytes: 200_000, ..Settings::tiny() };
         let (_, tree) = scene_with(&world, [1, 1, 0], settings).await;
-        let mut pen = Pen::start(&tree, 3000).await;
+        let mut pen = Pen::start(&tree, 3004).await;
         let mut branch = Pen::open(&tree, "query-0").await;
         branch.tip = pen.tip;
-        let leaves = [pen.write(5).await, branch.write(5).await];
+        // A node below the fork that happens to be of a high level ends a long segment, which the other leaf cannot share.
+        let leaves = [pen.write(1).await, branch.write(1).await];
         let only = |kind: &str| PathQuery {
             filter: EventFilter { kinds: Some([kind.into()].into()), ..EventFilter::default() },
             ..PathQuery::default()

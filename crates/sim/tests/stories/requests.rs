@@ -12,6 +12,7 @@ use crate::kit::*;
 
 /// 400 nodes a second, each a batch of its own.
 const TRICKLE: Load = Load {
+    trees: 1,
     partitions: Some(2),
     writers: 100,
     batch_nodes: 1,

@@ -8,7 +8,7 @@ use crate::format::manifest::RunFile;
 use crate::format::names::data_file;
 use crate::jobs::Root;
 use crate::levels::build::Built;
-use crate::levels::builder::Output;
+use crate::levels::root::Output;
 
 const WINDOW_BYTES: u64 = 1000;
 

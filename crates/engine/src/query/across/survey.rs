@@ -273,7 +273,7 @@ mod tests {
         let (environment, settings) = (testing::environment(Arc::new(InMemory::new()), 1), Settings::tiny());
         let (shares, storage) =
             (settings.shares(Role::Query), Storage::new(&environment, settings, Role::Query));
-        lifecycle::create(&storage, "t", None, 1).await.unwrap();
+        lifecycle::create(&storage, "t", Some(1)).await.unwrap();
         let queries = Queries::new(&storage, &shares);
         let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
         let largest_answer = async |is_stream, seconds| {

@@ -1,0 +1,143 @@
+//! What a tree costs follows the nodes appended to it. The settings are those of production.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use rootline_engine::{Node, Settings};
+use rootline_sim::bill::{Bill, Load};
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{assert_no_garbage, fall_silent};
+use rootline_sim::world::World;
+use rootline_sim::{Cluster, Tree, persist};
+
+use crate::kit::*;
+
+async fn cluster_of(world: &Arc<World>, nodes: [usize; 3]) -> Arc<Cluster> {
+    let cluster = Cluster::start(world, Settings::for_memory(4 << 30), nodes).await;
+    wait(2.0).await;
+    cluster
+}
+
+async fn merge_lag(tree: &Tree) -> f64 {
+    tree.describe("query-0").await.unwrap().merge_lag_s
+}
+
+#[test]
+fn an_append_to_a_light_tree_costs_compact_nodes_few_requests() {
+    stories(0..1, |world| async move {
+        let load = Load {
+            trees: 20,
+            partitions: None,
+            writers: 20,
+            batch_nodes: 1,
+            batch_interval: Duration::from_secs(2),
+            forks: 0.0,
+            warmup: Duration::from_secs(30),
+            measured: Duration::from_secs(300),
+        };
+        let bill = Bill::of(&cluster_of(&world, [3, 1, 2]).await, load).await;
+        println!(
+            "{bill}\n{} {}",
+            bill.requests_for_each_append("compact"),
+            bill.requests_for_each_append("")
+        );
+        assert!(bill.requests_for_each_append("compact") < 6.0, "{bill}");
+    });
+}
+
+#[test]
+fn a_light_log_is_merged_once_a_minute_and_soon_after_its_writer_stops() {
+    story(|world| async move {
+        let tree = Tree::create(&cluster_of(&world, [1, 1, 1]).await, "light", 1).await;
+        let (mut pen, mut longest_lag) = (Pen::start(&tree, 1).await, 0f64);
+        let trickle = async {
+            for _ in 0..300 {
+                tokio::join!(biased; wait(1.0), pen.write(1));
+                longest_lag = longest_lag.max(merge_lag(&tree).await);
+            }
+        };
+        let requests = world.store.requests_during(trickle).await;
+        let merges =
+            requests.iter().filter(|request| request.writes(Object::Data)).map(|request| &request.key);
+        let merges = merges.unique().count();
+        assert!(
+            (4..=8).contains(&merges) && longest_lag < 66.0,
+            "{merges} merges, and a lag of {longest_lag} s"
+        );
+        wait(10.0).await;
+        assert_eq!(merge_lag(&tree).await, 0.0);
+    });
+}
+
+#[test]
+fn a_light_log_is_merged_although_its_owner_dies_before_it_tells() {
+    story(|world| async move {
+        let cluster = cluster_of(&world, [2, 1, 1]).await;
+        let tree = Tree::create(&cluster, "light", 1).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        for _ in 0..10 {
+            wait(3.0).await;
+            pen.write(1).await;
+        }
+        assert!(merge_lag(&tree).await > 10.0);
+        cluster.kill(&pen.owner);
+        fall_silent(&cluster).await;
+        cluster.restart(&pen.owner).await;
+        assert_no_garbage(&cluster, &[&tree]).await;
+    });
+}
+
+#[test]
+fn what_a_restart_costs_does_not_grow_with_the_idle_trees() {
+    for node in ["compact-0", "ingest-0"] {
+        stories(0..1, |world| async move {
+            let cluster = cluster_of(&world, [2, 1, 2]).await;
+            let write = async |number| {
+                Pen::start(&Tree::create(&cluster, format!("idle-{number}").leak(), 1).await, 3).await;
+            };
+            stream::iter(0..500).map(write).buffer_unordered(100).count().await;
+            fall_silent(&cluster).await;
+
+            cluster.restart(node).await;
+            let mut requests = world.store.requests_during(wait(45.0)).await;
+            requests.retain(|request| {
+                request.key.as_ref().contains("trees/") || request.concerns(Object::Descriptor)
+            });
+            println!("{} requests", requests.len());
+            assert!(requests.len() < 1500, "{} requests", requests.len());
+        });
+    }
+}
+
+#[test]
+fn a_tree_has_one_partition_until_many_streams_are_opened_and_then_spreads_them_evenly() {
+    stories(0..2, |world| async move {
+        let cluster = cluster_of(&world, [3, 1, 1]).await;
+        world.store.faults.lock().is_like_s3 = true;
+        let start_fleet = async |name: &'static str, workers: u32| {
+            let start = async |number: u32| {
+                wait(f64::from(number) / f64::from(workers)).await;
+                let open = move |node: Node| async move {
+                    node.create_tree(name, None).await?;
+                    node.open_stream(name).await
+                };
+                let via = format!("ingest-{}", number % 3);
+                persist(|| cluster.call(&via, open)).await.unwrap().value
+            };
+            let streams = join_all((0..workers).map(start)).await;
+            streams.into_iter().counts_by(|first_id| world.partition_of(name, first_id))
+        };
+        assert_eq!(start_fleet("small", 50).await.len(), 1);
+
+        let began = world.now();
+        let streams = start_fleet("large", 4000).await;
+        assert!(world.now() - began < Duration::from_secs(4), "{:?}", world.now() - began);
+        assert!(
+            streams.len() == 9 && streams.values().all(|count| (400..490).contains(count)),
+            "{streams:?}"
+        );
+    });
+}
