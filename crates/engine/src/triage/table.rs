@@ -192,7 +192,6 @@ async fn read(tree: &Tree, grouping: &Grouping) -> Result<Examined<BugTable>> {
 /// Whether the table counts only slots of this cut, and not others that had their numbers.
 async fn is_within(tree: &Tree, table: &BugTable, cut: &Cut) -> Result<bool> {
     let ends = Cut::from_ends(table.ends.clone()).ends();
-    // guard bug-table-past-the-cut: if false
     if ends.iter().any(|&(partition, end)| end > cut.end(partition)) {
         return Ok(false);
     }
