@@ -34,7 +34,12 @@ fn rust(report: &str) -> Option<String> {
             .map(|(a, b)| (b, a))?,
         None => rest.split_once(['\n', ' ']).unwrap_or((rest, "")),
     };
-    let (file, message) = (place.split(':').next()?, first_line(message));
+    let (file, line) = (place.split(':').next()?, first_line(message));
+    // A value that is printed on many lines.
+    let message = match line.ends_with(['{', '(', '[']) {
+        true => message.split("\nnote: ").next()?.split("\nstack backtrace:").next()?.trim(),
+        false => line,
+    };
     let file = file.rmatch_indices('/').nth(1).map_or(file, |(slash, _)| &file[slash + 1..]);
     let is_standard = pattern!(
         "^(called `|index out of|no entry found|(RefCell )?already (mutably )?borrowed|"
@@ -113,28 +118,31 @@ fn other(report: &str) -> String {
     let above_trace = &lines[..lines.iter().skip(1).position(is_frame).map_or(lines.len(), |at| at + 1)];
 
     let exception = pattern!(
-        r"^(Exception in thread |Unhandled exception|Uncaught |[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[))"
+        r"^(Exception in thread |Unhandled exception|Uncaught |WARNING: DATA RACE|[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[))"
     );
-    let failure =
-        pattern!(r"(?i-u)assert|error|fatal|violat|fail|panic|exception|invariant|crash|abort|fault|bug");
     let is_log = pattern!(r"(?-u)\b(TRACE|DEBUG|INFO|WARN|WARNING)\b");
-    let start = above_trace.iter().position(|line| exception.is_match(line));
-    let start = start.or_else(|| {
-        above_trace.iter().position(|line| !is_log.is_match(line)).map(|first| {
-            // A first line that says enough wins over the state that is printed below it.
-            let says_enough = |at: usize| first == 0 && at > 0 && above_trace[at].starts_with([' ', '\t']);
-            let names_failure = |line: &&str| failure.is_match(line) && !is_log.is_match(line);
-            above_trace.iter().position(names_failure).filter(|&at| !says_enough(at)).unwrap_or(first)
-        })
-    });
-    let start = start.unwrap_or(0);
+    let failure =
+        pattern!(r"(?i-u)assert|error|fatal|violat|fail|panic|exception|invariant|crash|abort|fault");
+    // The state that is printed below a message mentions failures too.
+    let sure_failure = pattern!(
+        r"^[^ \t].*(FATAL|ERROR|PANIC|[Aa]ssert.*fail|violat)|^(?i-u:(fatal|error|panic|assertion)\b)"
+    );
+    let messages = || above_trace.iter().enumerate().filter(|(_, line)| !is_log.is_match(line));
+    let message = (messages().next().filter(|(_, line)| failure.is_match(line)))
+        .or_else(|| messages().find(|(_, line)| sure_failure.is_match(line)))
+        .or_else(|| messages().next());
+    let start = above_trace
+        .iter()
+        .position(|line| exception.is_match(line))
+        .or(message.map(|(at, _)| at))
+        .unwrap_or(0);
 
     let label = pattern!(
         r"(?i-u)^[ \t]*(reason|cause|caused by|error|message|invariant|property|assertion|what\(\))[:=]"
     );
     let mut headline = without_thread(above_trace.get(start).unwrap_or(&"")).to_owned();
     for line in above_trace.iter().skip(start + 1).take(2) {
-        let is_bare = headline.ends_with(':') || !headline.contains(' ') && !exception.is_match(&headline);
+        let is_bare = headline.ends_with(':') || says_nothing(&headline);
         if !is_bare && !label.is_match(line) {
             break;
         }
@@ -142,6 +150,14 @@ fn other(report: &str) -> String {
     }
     let mut functions = lines[above_trace.len()..].iter().filter_map(|line| frames::function(line));
     located(&headline, functions.find(|function| frames::is_own(function)))
+}
+
+fn says_nothing(line: &str) -> bool {
+    let only_such_words = pattern!(
+        r"(?i-u)^([[:punct:][:digit:] ]|fatal|error|panic|crash(ed)?|assert(ion)?|check|test|simulation|"
+        r"invariant|safety|property|fail(ed|ure)|violat(ed|ion)|detected)*$"
+    );
+    only_such_words.is_match(line)
 }
 
 fn without_thread(line: &str) -> &str {

@@ -16,32 +16,31 @@ pub fn summary(body: &str) -> Option<String> {
     (!fields.is_empty()).then(|| fields.join(" "))
 }
 
-/// Numbers, flags and lists are the state at the crash, and are left out with their names, since they may be absent.
-/// Within a circumstance, only a message counts.
+/// Numbers, flags and most lists are the state at the crash, and are left out with their names, since they may be absent.
 fn describe(object: &Map<String, Value>, is_within_circumstance: bool, fields: &mut Vec<String>) {
     for (name, value) in object {
         let is_stack = pattern!(r"(?i-u)stack|trace(back)?$|frames").is_match(name);
-        let is_message = ["error", "err", "message", "msg", "reason", "panic"].contains(&name.as_str());
-        let is_left_out = is_circumstance(name) || is_within_circumstance && !is_message;
+        let names_failure = pattern!(
+            r"^(err|msg|type|kind|(error|message|reason|panic|exception|assertion|invariant|violation|failure)s?)$"
+        );
+        let names_failure = names_failure.is_match(name);
+        let is_incidental = is_circumstance(name) || is_within_circumstance && !names_failure;
+        let value = if names_failure && value.is_array() { &value[0] } else { value };
         let text = match value {
             Value::Object(inner) => {
-                describe(inner, is_left_out, fields);
+                describe(inner, is_incidental, fields);
                 None
             }
-            _ if is_left_out => None,
             Value::String(stack) if is_stack => {
                 Some(frames::first_own(stack).map_or_else(|| summary_of_text(stack), mask))
             }
-            Value::String(text) => Some(summary_of_text(text)),
+            Value::Array(stack) if is_stack => top_of(stack).map(mask),
+            // A sentence is a message under any name.
+            Value::String(text) => {
+                Some(summary_of_text(text)).filter(|text| !is_incidental || is_sentence(text))
+            }
             Value::Number(number) if ["errno", "signal", "exit_code"].contains(&name.as_str()) => {
                 Some(number.to_string())
-            }
-            Value::Array(stack) if is_stack => top_of(stack).map(mask),
-            Value::Array(items) => {
-                items.first().and_then(Value::as_object).filter(|_| name == "errors").inspect(|first| {
-                    describe(first, false, fields);
-                });
-                None
             }
             _ => None,
         };
@@ -50,11 +49,16 @@ fn describe(object: &Map<String, Value>, is_within_circumstance: bool, fields: &
     }
 }
 
+fn is_sentence(text: &str) -> bool {
+    text.split(' ').filter(|word| word.chars().all(char::is_alphabetic)).count() >= 3
+}
+
 /// Whether a field says where, when or in which run it happened.
 fn is_circumstance(name: &str) -> bool {
     let names = pattern!(
-        r"(?-u)[a-z](Id|ID|At)$|(?i:(^|[_.@-])("
+        r"(?-u)[0-9]|[a-z](Id|ID|At)$|(?i:(^|[_.@-])("
         "time|timestamp|ts|date|host|hostname|node|nodes|peer|replica|server|worker|pod|container|thread|"
+        "role|leader|client|session|request|span|"
         "pid|tid|seed|run|id|uuid|addr|address|ip|url|user|key|value|version|commit|build|"
         "state|context|ctx|env|args|data|payload|input|history|log|logs|expected|actual|got|want|left|right"
         ")$)"

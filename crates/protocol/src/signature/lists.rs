@@ -4,8 +4,8 @@ use super::mask::MASK;
 
 const ELIDED: char = '…';
 /// What may stand between two items. Operators are not among them, since `N < N` and `N > N` are two bugs.
-const SEPARATORS: [&str; 14] =
-    [", ", "; ", " -> ", " and ", "->", ",", " ", ".", ":", "-", "/", "|", "+", "_"];
+const SEPARATORS: [&str; 15] =
+    [", ", "; ", " -> ", " and ", "->", "::", ",", " ", ".", ":", "-", "/", "|", "+", "_"];
 /// Of an item in a list without brackets.
 const ITEM_BYTES: usize = 48;
 

@@ -13,6 +13,10 @@ const DATES: [&str; 19] = [
     "Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec", "Mon", "Tue", "Wed",
     "Thu", "Fri", "Sat", "Sun",
 ];
+const UNITS: [&str; 19] = [
+    "ns", "us", "µs", "ms", "s", "sec", "min", "h", "B", "kB", "KB", "KiB", "MB", "MiB", "GB", "GiB", "TB",
+    "AM", "PM",
+];
 /// The number after one of these says what happened, as a name would.
 const CODES: [&str; 6] = ["signal", "errno", "exit code", "exit status", "exit_code", "os error"];
 
@@ -112,13 +116,15 @@ fn is_named_value(before: &str, word: &str) -> bool {
             && is_named(&["id", "seed", "session", "request", "txn", "token"])
 }
 
-/// A month in a date, or a short hexadecimal number beside others, as in a dump, a UUID or a network address.
+/// A unit, a month in a date, or a short hexadecimal number beside others, as in a dump, a UUID or a network address.
 fn is_part_of_value(before: &str, word: &str, after: &str) -> bool {
     let follows_value =
         |separators: &[char]| before.strip_suffix(separators).is_some_and(|before| before.ends_with(MASK));
     let next = after.trim_start_matches([' ', ',', ':', '-']);
     let next = &next[..next.find(|next: char| !is_of_word(next)).unwrap_or(next.len())];
-    if DATES.contains(&word) {
+    if UNITS.contains(&word) {
+        return follows_value(&[' ']);
+    } else if DATES.contains(&word) {
         return follows_value(&[' ', '-', '/'])
             || DATES.contains(&next)
             || next.starts_with(|first: char| first.is_ascii_digit());
