@@ -47,6 +47,9 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Questions across the tree](across-the-tree.md)
 - [When does a path show where a bug became likely?](turning-point.md)
+- [Signatures: from crashes to bugs](signatures.md)
+- [Counting bugs at a cost that does not grow](bug-table.md)
+- [Letting campaigns end: close, prune and retain](retention.md)
 - [Triage from the clients](triage-clients.md)
 - [The page as a tool for triage](web-triage.md)
 - [Showing a 400,000-node path in a browser](web-path-list.md)
