@@ -46,6 +46,23 @@ def test_only_the_rest_of_a_path_is_fetched(tree: Tree, trunk: list[int], proxy:
     assert rows == [TRUNK, 6, 8, 1, TRUNK, 1, 1, 1]
 
 
+def test_nothing_is_offered_while_the_paths_are_unrelated(tree: Tree, proxy: Proxy) -> None:
+    with tree.writer() as w:
+        leaves = [append_chain(w, None, TRUNK)[-1] for _ in range(5)]
+    watched = Client(proxy.url).tree(tree.name)
+    for leaf in [*leaves, leaves[3], leaves[4]]:
+        watched.path(leaf)
+    assert ["Rootline-Held" in call.headers for call in proxy.calls] == [
+        False,
+        True,
+        True,
+        False,
+        False,
+        False,
+        True,
+    ]
+
+
 def test_every_table_is_what_a_client_without_a_cache_gets(
     tree: Tree, proxy: Proxy, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -24,6 +24,8 @@ JOINED_BYTES = 2 << 20
 #: How long the first path of a sort may hold up others, which probably share most of it.
 FIRST_WAIT_S = 2.0
 REMEMBERED_SORTS = 1024
+#: After so many unrelated paths in a row none is offered, since the server would only lose time on them.
+MOST_MISSES = 2
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,6 +35,10 @@ class Held:
     leaf: int
     nodes: pa.Table
     size: int
+
+    def has_middle_of(self, other: pa.Table) -> bool:
+        middle = len(other) // 2
+        return middle < len(self.nodes) and self.nodes["id"][middle] == other["id"][middle]
 
 
 class HeldPaths:
@@ -44,6 +50,7 @@ class HeldPaths:
         self._paths: list[Held] = []
         #: For each sort, until when others wait for its first path.
         self._first_until: dict[Hashable, float] = {}
+        self._misses: dict[Hashable, int] = {}
         self._bell = Bell()
 
     def __reduce__(self) -> tuple[type[Self], tuple[int]]:
@@ -54,12 +61,13 @@ class HeldPaths:
         """In a burst, one thread fetches the trunk and the others only their own ends."""
         if len(self._first_until) > REMEMBERED_SORTS:
             self._first_until.clear()
+            self._misses.clear()
         mine = time.monotonic() + FIRST_WAIT_S
         until = self._first_until.setdefault(sort, mine)
         try:
             if until is not mine and until and self._most_bytes:
                 self._bell.wait_for(lambda: not self._first_until.get(sort), until - time.monotonic())
-            yield [path for path in self._paths if path.sort == sort][:OFFERED_PATHS]
+            yield self._latest(sort) if self._misses.get(sort, 0) < MOST_MISSES else []
         finally:
             if until is mine:
                 self._first_until[sort] = 0
@@ -77,10 +85,16 @@ class HeldPaths:
             nodes = pa.concat_tables([base.nodes[:shared], rest])
             if is_worth_holding and base.nodes[shared:].nbytes < WORTH_HOLDING_BYTES:
                 used = []
+        if latest := self._latest(sort):
+            is_related = any(path.has_middle_of(nodes) for path in latest)
+            self._misses[sort] = 0 if is_related else self._misses.get(sort, 0) + 1
         if is_worth_holding:
             used.insert(0, Held(sort, leaf, nodes, nodes.get_total_buffer_size()))
         self._keep(used + [path for path in self._paths if path is not base])
         return nodes
+
+    def _latest(self, sort: Hashable) -> list[Held]:
+        return [path for path in self._paths if path.sort == sort][:OFFERED_PATHS]
 
     def _keep(self, paths: list[Held]) -> None:
         room, kept = self._most_bytes, []
