@@ -63,6 +63,43 @@ def test_an_unknown_kind_in_a_negative_filter_is_refused(grown: Grown, kinds: st
             ask("crash", not_preceded_by=kinds)
 
 
+def test_several_conditions_and_an_excluded_text_apply(grown: Grown) -> None:
+    tree, crashes = grown.tree, grown.having("crash")
+
+    def follows(node: int, kind: str, text: bytes) -> bool:
+        earlier = [grown.events[above][0] for above in grown.path(node)[-11:-1]]
+        return any(event.kind == kind and text in event.body for event in earlier)
+
+    both = [node for node in crashes if follows(node, "fault", b"disk") and follows(node, "fault", b"net")]
+    assert ids(tree.search("crash", also_preceded_by=["fault:disk", "fault:net"], within=10)) == both != []
+    one = [node for node in crashes if follows(node, "fault", b"disk") and node not in both]
+    found = tree.search("crash", also_preceded_by="fault:disk", also_not_preceded_by="fault:net", within=10)
+    assert ids(found) == one != []
+
+    others = [node for node in grown.having("fault") if b"disk" not in grown.events[node][0].body]
+    assert ids(tree.search("fault", not_contains="disk")) == others != []
+    (group,) = tree.counts("fault", not_contains="disk").groups
+    assert (group.count, group.first, group.newest) == (len(others), others[0], others[-1])
+
+
+def test_an_export_by_kind_has_every_node(grown: Grown) -> None:
+    nodes = grown.tree.export(kinds="fault").read_all()
+    assert links(nodes) == sorted(grown.parents.items())
+    assert sorted(ids(rootline.events(nodes))) == grown.having("fault")
+
+
+@pytest.mark.parametrize("narrowing", [{}, {"last": 3}, {"from_depth": 30}])
+def test_kept_parents_tie_a_filtered_union_together(grown: Grown, narrowing: dict[str, Any]) -> None:
+    leaves, faults, expected = grown.having("crash"), set(grown.having("fault")), dict[int, int | None]()
+    for leaf in leaves:
+        kept = [node for node in grown.path(leaf)[narrowing.get("from_depth", 0) :] if node in faults]
+        kept = kept[-narrowing.get("last", 0) :]
+        for node, above in zip(kept, [None, *kept], strict=False):
+            expected[node] = expected.get(node) or above
+    nodes = grown.tree.paths(leaves, kinds="fault", matching_only=True, parents="kept", **narrowing)
+    assert links(nodes) == sorted(expected.items())
+
+
 def test_filters_and_selections_apply(grown: Grown) -> None:
     tree, crashes, leaf = grown.tree, grown.having("crash"), max(grown.parents)
     top = grown.path(leaf)[40]

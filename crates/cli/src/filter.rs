@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{EventFilter, NodeId, Pattern, Rows, Selection, Signature};
+use rootline_protocol::{EventFilter, NodeId, Pattern, Precedence, Rows, Selection, Signature};
 
 use crate::nodes::{NumberArgs, with_ids};
 use crate::output::note;
@@ -19,6 +19,9 @@ pub struct FilterArgs {
     /// Keep only events whose body holds exactly this text
     #[arg(short, long, value_name = "TEXT", allow_hyphen_values = true)]
     contains: Option<OsString>,
+    /// Leave out the events whose body holds exactly this text
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    not_contains: Option<OsString>,
     /// Keep only events in whose body this regular expression matches
     #[arg(short = 'e', long, value_name = "PATTERN", allow_hyphen_values = true)]
     regex: Option<Pattern>,
@@ -35,6 +38,7 @@ impl FilterArgs {
         let filter = EventFilter {
             kinds: kind_set(&self.kinds),
             contains: needle(&self.contains),
+            not_contains: needle(&self.not_contains),
             regex: self.regex.clone(),
             from_time: self.from_time,
             to_time: self.to_time,
@@ -52,7 +56,7 @@ impl FilterArgs {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Selecting events by where they are")]
-#[command(group = clap::ArgGroup::new("earlier").args(["preceded_by", "not_preceded_by"]).multiple(true))]
+#[command(group = clap::ArgGroup::new("earlier").args(["preceded_by", "not_preceded_by", "also_preceded_by", "also_not_preceded_by"]).multiple(true))]
 pub struct SelectionArgs {
     /// In this node's subtree, the node included; an id or a key
     #[arg(long, value_name = "NODE", allow_hyphen_values = true)]
@@ -66,7 +70,13 @@ pub struct SelectionArgs {
     /// For both: only earlier events whose body holds this text count
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "earlier")]
     preceded_by_contains: Option<OsString>,
-    /// For both: only earlier events at most N depths above count
+    /// A further condition, with its own text. Repeat it for more; all must hold
+    #[arg(long, value_name = "A,B[:TEXT]")]
+    also_preceded_by: Vec<OsString>,
+    /// The same for events that must not come earlier
+    #[arg(long, value_name = "A,B[:TEXT]")]
+    also_not_preceded_by: Vec<OsString>,
+    /// For all of these: only earlier events at most N depths above count
     #[arg(long, value_name = "N", requires = "earlier")]
     within: Option<u32>,
     /// Of this bug, as `rootline bugs` names it
@@ -85,12 +95,18 @@ impl SelectionArgs {
         nodes: &[String],
         query: impl AsyncFnOnce(&[NodeId], Selection) -> Result<T>,
     ) -> Result<T> {
+        let also = [(&self.also_preceded_by, true), (&self.also_not_preceded_by, false)].into_iter();
+        let also = also.flat_map(|(texts, is_wanted)| {
+            texts.iter().map(move |text| Precedence::parse(text.as_bytes(), is_wanted))
+        });
+        let also = also.collect::<Result<_, _>>()?;
         let ask = async |ids: &[NodeId]| {
             let selection = Selection {
                 under: ids.get(nodes.len()).copied(),
                 preceded_by: kind_set(&self.preceded_by),
                 not_preceded_by: self.not_preceded_by.clone().map(BTreeSet::from_iter),
                 preceded_by_contains: needle(&self.preceded_by_contains),
+                also,
                 within: self.within,
                 signature: self.signature,
             };
@@ -100,7 +116,7 @@ impl SelectionArgs {
     }
 }
 
-fn kind_set(kinds: &Option<Vec<String>>) -> Option<BTreeSet<String>> {
+pub fn kind_set(kinds: &Option<Vec<String>>) -> Option<BTreeSet<String>> {
     Some(kinds.as_ref()?.iter().filter(|kind| !kind.is_empty()).cloned().collect())
 }
 

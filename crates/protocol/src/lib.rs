@@ -35,7 +35,7 @@ pub use nodes::{Batch, NodeId, Rows};
 pub use pattern::Pattern;
 pub use payloads::{Event, Payload, Payloads, RawEvent};
 pub use query::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, Format, GroupBy, Keys, Leaves};
-pub use query::{OutcomesQuery, PathQuery, PathsQuery, SearchQuery, Selection};
+pub use query::{OutcomesQuery, PathQuery, PathsQuery, Precedence, SearchQuery, Selection};
 pub use reports::{
     ClusterStatus, CommonAncestor, LevelStatus, MemberStatus, PartitionStatus, PathSummary, Role,
 };

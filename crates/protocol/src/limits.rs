@@ -40,3 +40,5 @@ pub const RULES: usize = 32;
 pub const LINK_BYTES: usize = 2048;
 /// Of a project's marks and rules together, as stored. A mark with a link takes about 100.
 pub const PROJECT_BYTES: usize = 4 << 20;
+/// In `also_preceded_by` and `also_not_preceded_by` together.
+pub const FURTHER_CONDITIONS: usize = 8;

@@ -21,6 +21,8 @@ pub struct EventFilter {
     pub kinds: Option<BTreeSet<String>>,
     /// Keeps events whose body holds these exact bytes.
     pub contains: Option<Vec<u8>>,
+    /// Leaves out those whose body holds these.
+    pub not_contains: Option<Vec<u8>>,
     /// Keeps events in whose body this finds a match.
     pub regex: Option<Pattern>,
     /// Both ends are included. With either, an event without a time is left out.
@@ -31,6 +33,11 @@ pub struct EventFilter {
 impl EventFilter {
     pub fn of_kinds(kinds: impl IntoIterator<Item: Into<String>>) -> Self {
         EventFilter { kinds: Some(kinds.into_iter().map(Into::into).collect()), ..Self::default() }
+    }
+
+    /// Whether it looks at bodies.
+    pub fn has_text(&self) -> bool {
+        self.contains.is_some() || self.not_contains.is_some() || self.regex.is_some()
     }
 
     /// `None` if time does not matter.
@@ -49,12 +56,40 @@ pub struct Selection {
     pub preceded_by: Option<BTreeSet<String>>,
     /// No event of these kinds does. The tree must have each, since a mistyped one would keep every event.
     pub not_preceded_by: Option<BTreeSet<String>>,
-    /// For both: only earlier events whose body holds these bytes count...
+    /// For both: only earlier events whose body holds these bytes count.
     pub preceded_by_contains: Option<Vec<u8>>,
-    /// ...and only those at most this many depths above.
+    /// Further conditions, each with its own text. All must hold.
+    pub also: Vec<Precedence>,
+    /// For all of them: only earlier events at most this many depths above count.
     pub within: Option<u32>,
     /// Its body has this signature, under the rules of the tree's project.
     pub signature: Option<Signature>,
+}
+
+impl Selection {
+    /// All its conditions on earlier events.
+    pub fn conditions(&self) -> Vec<Precedence> {
+        let named = [(&self.preceded_by, true), (&self.not_preceded_by, false)];
+        let contains = &self.preceded_by_contains;
+        let named = named.into_iter().filter_map(|(kinds, is_wanted)| {
+            Some(Precedence { kinds: kinds.clone()?, contains: contains.clone(), is_wanted })
+        });
+        named.chain(self.also.iter().cloned()).collect()
+    }
+}
+
+/// An event of one of these kinds, whose body holds these bytes, must come earlier on the path, or must not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Precedence {
+    pub kinds: BTreeSet<String>,
+    pub contains: Option<Vec<u8>>,
+    pub is_wanted: bool,
+}
+
+impl Precedence {
+    pub fn filter(&self) -> EventFilter {
+        EventFilter { contains: self.contains.clone(), ..EventFilter::of_kinds(&self.kinds) }
+    }
 }
 
 /// Which nodes of a reply carry their key.
@@ -83,6 +118,8 @@ pub struct PathQuery {
     pub to_depth: Option<u32>,
     /// Keeps the last N nodes of what remains.
     pub last: Option<u32>,
+    /// In a union with `matching_only`, a node's parent is its nearest ancestor that is kept.
+    pub kept_parents: bool,
     pub keys: Keys,
 }
 
@@ -179,6 +216,8 @@ pub struct OutcomesQuery {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ExportQuery {
+    /// The same nodes, with only the events of these kinds.
+    OfKinds(Box<ExportQuery>, BTreeSet<String>),
     /// All of a new snapshot, or one node's subtree in it.
     Whole { under: Option<NodeId> },
     /// One of the parts of an [`crate::ExportPlan`].

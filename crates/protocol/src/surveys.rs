@@ -35,6 +35,11 @@ pub struct Group {
     #[schema(value_type = Id)]
     pub shallowest: NodeId,
     pub shallowest_depth: u32,
+    /// The one whose write began first, and when.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Id)]
+    pub first: NodeId,
+    pub first_ms: u64,
     /// The one whose write began last. It is newer than all that were acknowledged before it was sent.
     #[serde(with = "decimal")]
     #[schema(value_type = Id)]

@@ -17,6 +17,8 @@ class Filter(TypedDict, total=False):
 
     #: The body holds this exact text, or these bytes.
     contains: str | bytes | None
+    #: It does not hold this.
+    not_contains: str | bytes | None
     #: This matches somewhere in the body. The syntax is that of Rust's `regex` crate.
     regex: str | None
     #: Both ends are included. With either, an event without a time is left out.
@@ -32,8 +34,12 @@ class Selection(Filter, total=False):
     #: An event of one of these kinds comes earlier on the path; or none does.
     preceded_by: Kinds
     not_preceded_by: Kinds
-    #: For both: only earlier events whose body holds this count, and only those at most so many depths above.
+    #: For both: only earlier events whose body holds this count.
     preceded_by_contains: str | bytes | None
+    #: Further conditions, each as `"KINDS"` or `"KINDS:TEXT"`. All must hold.
+    also_preceded_by: str | list[str] | None
+    also_not_preceded_by: str | list[str] | None
+    #: For all of them: only earlier events at most so many depths above count.
     within: int | None
     #: Of this bug, as `Tree.bugs` names it.
     signature: str | None

@@ -50,7 +50,7 @@ def _flaw(nodes: pa.Table, leaves: list[int], query: Parameters) -> str | None:
     return None
 
 
-def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchReader:
+def export(transport: Transport, path: str, top: int | None, query: Parameters) -> pa.RecordBatchReader:
     """Takes the snapshot now. The parts are read as the reader is."""
     plan = transport.json("GET", f"{path}/export/plan", under=top)
     request = Request("GET", f"{path}/export", headers={"Accept": ARROW})
@@ -60,7 +60,7 @@ def export(transport: Transport, path: str, top: int | None) -> pa.RecordBatchRe
         while True:
             read_before = parts_read[0]
             try:
-                nodes = transport.call(replace(request, query={"part": part}), _read_part)
+                nodes = transport.call(replace(request, query={**query, "part": part}), _read_part)
             except RetryableError:
                 # It may have been refused only because the export's other parts had the node's places.
                 if parts_read[0] == read_before or not transport.retry_for:

@@ -108,6 +108,9 @@ class Group:
     #: The one that was committed last, and when, in milliseconds since 1970.
     newest: int
     newest_ms: int
+    #: The one that was written first, and when.
+    first: int
+    first_ms: int
 
     @property
     def text(self) -> str:

@@ -45,7 +45,12 @@ class Request:
         return self.method == "GET" or self.only_reads
 
     def target(self) -> str:
-        given = {name: _parameter(name, value) for name, value in self.query.items() if value is not None}
+        given = [
+            (name, _parameter(name, one))
+            for name, value in self.query.items()
+            for one in (value if name.startswith("also_") and isinstance(value, list | tuple) else [value])
+            if one is not None
+        ]
         return f"{self.path}?{urlencode(given, quote_via=quote)}" if given else self.path
 
 

@@ -134,15 +134,19 @@ class Tree:
         to_depth: int | None = None,
         last: int | None = None,
         keys: Keys = "all",
+        parents: Literal["own", "kept"] = "own",
         **where: Unpack[Filter],
     ) -> pa.Table:
         """The union of the paths to `leaves`, each narrowed as in `path`: every node once, after its parent.
 
-        Here a key stands for all the nodes that have it.
+        Here a key stands for all the nodes that have it. With `matching_only` and `parents="kept"`, a node's
+        `parent` is its nearest ancestor in the table.
         """
         names = kind_names(kinds)
         query = {**of_filter(names, where), **narrowing(matching_only, from_depth, to_depth, last, keys)}
-        table = forest.union(self._transport, self._path, self._ids_or_keys(leaves), query)
+        table = forest.union(
+            self._transport, self._path, self._ids_or_keys(leaves), query | {"parents": parents}
+        )
         self._warn(self._unknown_among(names, table))
         return table
 
@@ -231,6 +235,8 @@ class Tree:
                 group["shallowest_depth"],
                 int(group["newest"]),
                 group["newest_ms"],
+                int(group["first"]),
+                group["first_ms"],
             )
             for group in reply["groups"]
         ]
@@ -320,14 +326,15 @@ class Tree:
         r"""Replaces the project's rules. Each is like `("mask", r"user \w+")`."""
         self._transport.call(triage.rules_request(self._path, rules), Reply.json)
 
-    def export(self, *, under: NodeName | None = None) -> pa.RecordBatchReader:
+    def export(self, *, under: NodeName | None = None, kinds: Kinds = None) -> pa.RecordBatchReader:
         """Streams every node of one snapshot, in no order, as `FOREST_SCHEMA`.
 
-        With `under`, that node's subtree, in which it has no parent.
+        With `under`, that node's subtree, in which it has no parent. `kinds` narrows the events, and leaves
+        out no node.
         """
-        return forest.export(
-            self._transport, self._path, None if under is None else resolve(under, self.node)
-        )
+        names, top = kind_names(kinds), None if under is None else resolve(under, self.node)
+        self._warn(self._unknown_among(names, tables.FOREST_SCHEMA.empty_table()))
+        return forest.export(self._transport, self._path, top, of_filter(names, {}))
 
     def find_key(self, key: str) -> list[int]:
         """The ids of all nodes with this key."""

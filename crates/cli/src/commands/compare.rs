@@ -62,6 +62,7 @@ pub async fn diff(client: Client, args: DiffArgs) -> Result<()> {
     let shared = fork.map_or(0, |fork| fork.depth + 1);
     let filter = args.events.filter()?;
     let query = PathQuery {
+        kept_parents: false,
         matching_only: keeps_only_matching(&filter, args.last, args.format == ReportFormat::Text),
         filter,
         from_depth: Some(shared),

@@ -12,10 +12,11 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use futures::future::OptionFuture;
 use rootline_client::{Client, Export};
-use rootline_protocol::{Format, NodeId, Rows, reply};
+use rootline_protocol::{EventFilter, Format, NodeId, Rows, reply};
 use tokio::task::block_in_place;
 
 use crate::exit::interruption;
+use crate::filter::{check_kinds, kind_set};
 use crate::import::Progress;
 use crate::nodes::{NumberArgs, with_ids};
 use crate::output::parquet::ParquetFile;
@@ -31,6 +32,9 @@ pub struct Args {
     under: Option<String>,
     #[command(flatten)]
     numbers: NumberArgs,
+    /// Keep every node, with only the events of these kinds; '' keeps none
+    #[arg(short, long, value_name = "A,B", value_delimiter = ',')]
+    kinds: Option<Vec<String>>,
     /// Write to this file, which appears whole or not at all; - is standard output
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
@@ -50,6 +54,9 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     };
     let mut export = with_ids(&client, tree, args.under.as_slice(), args.numbers.numbers(), plan).await?;
     export.in_flight = args.jobs.map_or(export.in_flight, NonZeroUsize::get);
+    export.kinds = kind_set(&args.kinds);
+    check_kinds(&client, tree, &EventFilter { kinds: export.kinds.clone(), ..EventFilter::default() }, &[])
+        .await?;
     let (since, name) = (export.plan.since.clone(), args.output.display());
     // Caught only to remove the draft. A write to a full pipe would never look at it.
     let interrupted = OptionFuture::from((!args.is_piped()).then(interruption).transpose()?);

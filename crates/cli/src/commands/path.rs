@@ -37,6 +37,9 @@ pub struct UnionArgs {
     tree: String,
     #[command(flatten)]
     leaves: ManyNodes,
+    /// Keep only the nodes that match, and give each its nearest kept ancestor as its parent
+    #[arg(long, conflicts_with = "nodes")]
+    kept_parents: bool,
     #[command(flatten)]
     narrowing: Narrowing,
     #[command(flatten)]
@@ -92,6 +95,7 @@ impl Narrowing {
             from_depth,
             to_depth,
             last,
+            kept_parents: false,
             keys: self.with_keys.unwrap_or_default(),
         })
     }
@@ -129,8 +133,10 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     Ok(())
 }
 
-pub async fn union(client: Client, UnionArgs { tree, leaves, narrowing, output }: UnionArgs) -> Result<()> {
+pub async fn union(client: Client, args: UnionArgs) -> Result<()> {
+    let UnionArgs { tree, leaves, kept_parents, narrowing, output } = args;
     let (path, names) = (narrowing.query(output.format())?, leaves.names()?);
+    let path = PathQuery { kept_parents, matching_only: path.matching_only || kept_parents, ..path };
     let read = async |leaves| {
         Ok(client.paths_into(&tree, &PathsQuery { leaves, path: path.clone() }, Vec::new).await?)
     };

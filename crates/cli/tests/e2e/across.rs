@@ -45,6 +45,9 @@ async fn each_command_takes_its_filters_and_selections() {
         ("search t -k crash --under kill", "c2 c3"),
         ("search t -k crash --preceded-by fault --preceded-by-contains kill --within 1", "c3"),
         ("search t -k crash --not-preceded-by log --within 1", "c1 c3"),
+        ("search t -k crash --also-preceded-by fault:kill --also-preceded-by log:step", "c2"),
+        ("search t -k crash --also-preceded-by fault:kill --also-not-preceded-by log:step", "c3"),
+        ("search t -k crash --not-contains lost", "c1"),
         (r"search t --regex \d$", "c1"),
         ("search t --from-time -10 --to-time 0", "kill root"),
         ("children t calm --kinds crash", "c1 p1 p2"),
@@ -55,6 +58,12 @@ async fn each_command_takes_its_filters_and_selections() {
         let reply = program.json(&Vec::from_iter(command.split(' '))).await;
         assert_eq!(keys(&reply), expected.split(' ').collect(), "{command}");
     }
+    let kept = program.json(&["paths", "t", "c2", "--kinds", "fault,crash", "--kept-parents"]).await;
+    let [kill, crash] = &kept["nodes"].as_array().unwrap()[..] else { panic!("{kept}") };
+    assert_eq!((&kill["parent"], &crash["parent"]), (&Value::Null, &kill["id"]));
+    let faults = program.ok(&["export", "t", "--kinds", "fault", "-o", "-", "--format", "jsonl"]).await;
+    assert_eq!((faults.lines().count(), faults.matches("\"kind\"").count()), (9, 2), "{faults}");
+    program.fails(&["counts", "t", "--also-not-preceded-by", "fualt:kill"], 1, &["its kinds are"]).await;
     program.fails(&["search", "t", "--regex", "("], 2, &["not a regular expression"]).await;
     program.fails(&["counts", "t", "--within", "1"], 2, &["--preceded-by"]).await;
     for question in [&["search", "t"][..], &["counts", "t"], &["outcomes", "t", "c2"]] {

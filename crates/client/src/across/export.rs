@@ -1,5 +1,6 @@
 //! Reads one snapshot of a tree in parts, side by side. A part never changes, so one that fails is read again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -24,6 +25,8 @@ pub struct Export {
     pub plan: ExportPlan,
     /// How many parts are read at once.
     pub in_flight: usize,
+    /// Every node is read, with only the events of these kinds. `None` keeps all.
+    pub kinds: Option<BTreeSet<String>>,
     source: Arc<Source>,
 }
 
@@ -55,7 +58,12 @@ impl Client {
         let query = ExportQuery::Whole { under: top }.to_query_string();
         let plan = self.json(on_tree(Method::GET, tree, "/export/plan")?.with_query(&query)).await?;
         let source = Source { client: self.clone(), tree: tree.to_owned(), top, parts_read: 0.into() };
-        Ok(Export { plan, in_flight: PARTS_FOR_EACH_URL * self.transport.urls(), source: source.into() })
+        Ok(Export {
+            plan,
+            in_flight: PARTS_FOR_EACH_URL * self.transport.urls(),
+            kinds: None,
+            source: source.into(),
+        })
     }
 }
 
@@ -71,9 +79,11 @@ impl Export {
         self,
         new_sink: impl Fn() -> Sink + Send + Sync + 'static,
     ) -> impl Stream<Item = Result<Sink>> + Send {
-        let (Export { plan, in_flight, source }, new_sink) = (self, Arc::new(new_sink));
+        let (Export { plan, in_flight, kinds, source }, new_sink) = (self, Arc::new(new_sink));
         let due = (plan.nodes, u64::from(source.top.is_some()));
-        let parts = plan.parts.into_iter().map(move |part| source.clone().read(part, new_sink.clone()));
+        let parts = plan.parts.into_iter().map(move |part| {
+            source.clone().read(ExportQuery::Part(part).of_kinds(kinds.clone()), new_sink.clone())
+        });
         let start = (parts, JoinSet::new(), Tally::default());
         stream::try_unfold(start, move |(mut parts, mut tasks, sum)| async move {
             tasks.extend(parts.by_ref().take(in_flight.max(1) - tasks.len()));
@@ -93,10 +103,10 @@ impl Export {
 impl Source {
     async fn read<Sink: Extend<Rows>>(
         self: Arc<Self>,
-        part: String,
+        part: ExportQuery,
         new_sink: Arc<impl Fn() -> Sink>,
     ) -> Result<(Sink, Tally)> {
-        let query = ExportQuery::Part(part).to_query_string();
+        let query = part.to_query_string();
         let request = on_tree(Method::GET, &self.tree, "/export")?.with_query(&query);
         let (request, has_begun) = (Request { accepted: Format::Arrow, ..request }, AtomicBool::new(false));
         let read = |reply: Reply| async {

@@ -29,6 +29,7 @@ pub struct Selector {
     times: Option<RangeInclusive<i64>>,
     kinds: Option<FxHashSet<Vec<u8>>>,
     text: Option<Finder<'static>>,
+    excluded_text: Option<Finder<'static>>,
     regex: Option<Matcher>,
 }
 
@@ -36,7 +37,8 @@ impl Selector {
     pub fn new(filter: EventFilter, matching_only: bool) -> Self {
         let kinds =
             filter.kinds.as_ref().map(|kinds| kinds.iter().map(|kind| kind.clone().into_bytes()).collect());
-        let text = filter.contains.as_ref().map(|text| Finder::new(text).into_owned());
+        let finder = |text: &Option<Vec<u8>>| text.as_ref().map(|text| Finder::new(text).into_owned());
+        let (text, excluded_text) = (finder(&filter.contains), finder(&filter.not_contains));
         let (keeps_all_events, times) = (filter == EventFilter::default(), filter.times());
         let regex = filter.regex.clone().map(Matcher::new);
         let (filter, fingerprint, keys, is_eager) = (Arc::new(filter), OnceLock::new(), Keys::All, true);
@@ -50,6 +52,7 @@ impl Selector {
             times,
             kinds,
             text,
+            excluded_text,
             regex,
         }
         .with_keys(keys)
@@ -164,6 +167,7 @@ impl Selector {
         self.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
             && self.times.as_ref().is_none_or(|times| event.time.is_some_and(|time| times.contains(&time)))
             && self.text.as_ref().is_none_or(|text| text.find(event.body).is_some())
+            && self.excluded_text.as_ref().is_none_or(|text| text.find(event.body).is_none())
             && self.regex.as_ref().is_none_or(|regex| regex.is_match(event.body))
     }
 }

@@ -1,7 +1,7 @@
 //! Queries to and from the part of a URL after `?`.
 //!
-//! Values are form-encoded bytes: `+` is a space and `%XX` any byte. An unknown or repeated parameter
-//! is refused, since ignoring it would answer another question than the one that was meant.
+//! Values are form-encoded bytes: `+` is a space and `%XX` any byte. An unknown parameter is refused, and so is a
+//! repeated one that is not [`REPEATABLE`], since ignoring it would answer another question than the one that was meant.
 
 mod bugs;
 mod queries;
@@ -18,6 +18,8 @@ use crate::identity::Incarnation;
 use crate::{NodeId, Result, limits, rules};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b',');
+
+const REPEATABLE: [&str; 2] = ["also_preceded_by", "also_not_preceded_by"];
 
 /// For a call that takes no parameters.
 pub fn parse_nothing(query: &str) -> Result<()> {
@@ -132,11 +134,19 @@ impl Parameters {
                 let name = quoted(&String::from_utf8_lossy(&name));
                 return Err(bad_request(format!("unknown parameter {name}; this call takes {known}")));
             };
-            if parameter.value.replace(decode(value)).is_some() {
+            if REPEATABLE.contains(&parameter.name) {
+                let name = parameter.name;
+                found.push(Parameter { name, value: Some(decode(value)) });
+            } else if parameter.value.replace(decode(value)).is_some() {
                 return Err(bad_request(format!("parameter {}: is given twice", parameter.name)));
             }
         }
         Ok(Parameters(found))
+    }
+
+    fn take_all(&mut self, name: &str) -> Vec<Vec<u8>> {
+        let named = self.0.iter_mut().filter(|parameter| parameter.name == name);
+        named.filter_map(|parameter| parameter.value.take()).collect()
     }
 
     fn take(&mut self, name: &'static str) -> Parameter {

@@ -1,19 +1,31 @@
 //! The queries that take several parameters.
 
-use super::{Parameter, Parameters, count, kind_set, list, listed_kinds, number, pair};
+use std::collections::BTreeSet;
+
+use super::{Parameter, Parameters, REPEATABLE, count, kind_set, list, listed_kinds, number, pair};
 use crate::error::{bad_request, quoted};
 use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Keys, OutcomesQuery};
-use crate::{PathQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
+use crate::{PathQuery, Pattern, Precedence, Result, SearchQuery, Selection, limits, rules};
 
-const FILTER: &[&str] = &["kinds", "contains", "regex", "from_time", "to_time"];
-const SELECTION: &[&str] =
-    &["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within", "signature"];
+const FILTER: &[&str] = &["kinds", "contains", "not_contains", "regex", "from_time", "to_time"];
+const SELECTION: &[&str] = &[
+    "under",
+    "preceded_by",
+    "not_preceded_by",
+    "preceded_by_contains",
+    "also_preceded_by",
+    "also_not_preceded_by",
+    "within",
+    "signature",
+];
 const PAGE: &[&str] = &["limit", "cursor"];
 
 impl PathQuery {
     pub fn parse(query: &str) -> Result<Self> {
-        let mut given =
-            Parameters::of(query, &[FILTER, &["nodes", "from_depth", "to_depth", "last", "keys"]].concat())?;
+        let mut given = Parameters::of(
+            query,
+            &[FILTER, &["nodes", "from_depth", "to_depth", "last", "keys", "parents"]].concat(),
+        )?;
         let nodes = |text: &str| either(text, [("matching", true), ("all", false)]);
         let query = PathQuery {
             filter: EventFilter::take(&mut given)?,
@@ -21,6 +33,10 @@ impl PathQuery {
             from_depth: given.take("from_depth").read(number)?,
             to_depth: given.take("to_depth").read(number)?,
             last: given.take("last").read(number)?,
+            kept_parents: given
+                .take("parents")
+                .read(|text| either(text, [("kept", true), ("own", false)]))?
+                .unwrap_or(false),
             keys: given.take("keys").read(|text| either(text, Keys::NAMES))?.unwrap_or_default(),
         };
         if query.from_depth.unwrap_or(0) > query.to_depth.unwrap_or(u32::MAX) {
@@ -35,6 +51,7 @@ impl PathQuery {
             shown("from_depth", self.from_depth),
             shown("to_depth", self.to_depth),
             shown("last", self.last),
+            self.kept_parents.then(|| pair("parents", "kept")),
             shown(
                 "keys",
                 Keys::NAMES[1..].iter().find_map(|&(name, keys)| (keys == self.keys).then_some(name)),
@@ -124,12 +141,21 @@ impl OutcomesQuery {
 
 impl ExportQuery {
     pub fn parse(query: &str) -> Result<Self> {
-        let mut given = Parameters::of(query, &["under", "part"])?;
+        let mut given = Parameters::of(query, &["under", "part", "kinds"])?;
         let part = given.take("part").read(|part| Ok(part.to_owned()))?;
-        match (given.take("under").read(rules::decimal_id)?, part) {
-            (under, None) => Ok(ExportQuery::Whole { under }),
-            (None, Some(part)) => Ok(ExportQuery::Part(part)),
-            _ => Err(bad_request("parameter under: belongs to the call that gave the part")),
+        let all = match (given.take("under").read(rules::decimal_id)?, part) {
+            (under, None) => ExportQuery::Whole { under },
+            (None, Some(part)) => ExportQuery::Part(part),
+            _ => return Err(bad_request("parameter under: belongs to the call that gave the part")),
+        };
+        Ok(all.of_kinds(given.take("kinds").read(kind_set)?))
+    }
+
+    /// `None` keeps every event.
+    pub fn of_kinds(self, kinds: Option<BTreeSet<String>>) -> Self {
+        match kinds {
+            Some(kinds) => ExportQuery::OfKinds(self.into(), kinds),
+            None => self,
         }
     }
 
@@ -137,6 +163,9 @@ impl ExportQuery {
     pub fn to_query_string(&self) -> String {
         match self {
             ExportQuery::Whole { under } => join([shown("under", *under)]),
+            ExportQuery::OfKinds(all, kinds) => {
+                join([Some(list("kinds", kinds)), Some(all.to_query_string())])
+            }
             ExportQuery::Part(part) => pair("part", part),
             ExportQuery::Nodes(_) => String::new(),
         }
@@ -148,6 +177,7 @@ impl EventFilter {
         let filter = EventFilter {
             kinds: given.take("kinds").read(kind_set)?,
             contains: given.take("contains").bytes(),
+            not_contains: given.take("not_contains").bytes(),
             regex: given.take("regex").read(Pattern::new)?.filter(|regex| !regex.as_str().is_empty()),
             from_time: given.take("from_time").read(time)?,
             to_time: given.take("to_time").read(time)?,
@@ -158,8 +188,9 @@ impl EventFilter {
         Ok(filter)
     }
 
-    fn pairs(&self) -> [Option<String>; 5] {
+    fn pairs(&self) -> [Option<String>; 6] {
         [
+            self.not_contains.as_ref().map(|bytes| pair("not_contains", bytes)),
             self.kinds.as_ref().map(|kinds| list("kinds", kinds)),
             self.contains.as_ref().map(|bytes| pair("contains", bytes)),
             shown("regex", self.regex.as_ref().map(Pattern::as_str)),
@@ -171,7 +202,18 @@ impl EventFilter {
 
 impl Selection {
     fn take(given: &mut Parameters) -> Result<Self> {
+        let mut also = Vec::new();
+        for (name, is_wanted) in REPEATABLE.into_iter().zip([true, false]) {
+            for text in given.take_all(name) {
+                also.push(
+                    Precedence::parse(&text, is_wanted)
+                        .map_err(|error| error.at(format_args!("parameter {name}")))?,
+                );
+            }
+        }
+        rules::at_most(also.len(), limits::FURTHER_CONDITIONS, "a request", "further conditions")?;
         let selection = Selection {
+            also,
             under: given.take("under").read(rules::decimal_id)?,
             preceded_by: given.take("preceded_by").read(kind_set)?,
             not_preceded_by: given.take("not_preceded_by").read(listed_kinds)?,
@@ -179,22 +221,42 @@ impl Selection {
             within: given.take("within").read(number)?,
             signature: given.take("signature").read(str::parse)?,
         };
-        let narrows = selection.preceded_by_contains.is_some() || selection.within.is_some();
-        if narrows && selection.preceded_by.is_none() && selection.not_preceded_by.is_none() {
+        let conditions = selection.conditions().len();
+        if selection.preceded_by_contains.is_some() && conditions == selection.also.len()
+            || selection.within.is_some() && conditions == 0
+        {
             return Err(bad_request("preceded_by_contains and within need preceded_by or not_preceded_by"));
         }
         Ok(selection)
     }
 
-    fn pairs(&self) -> [Option<String>; 6] {
-        [
+    fn pairs(&self) -> impl Iterator<Item = Option<String>> {
+        let single = [
             shown("signature", self.signature),
             shown("under", self.under),
             self.preceded_by.as_ref().map(|kinds| list("preceded_by", kinds)),
             self.not_preceded_by.as_ref().map(|kinds| list("not_preceded_by", kinds)),
             self.preceded_by_contains.as_ref().map(|bytes| pair("preceded_by_contains", bytes)),
             shown("within", self.within),
-        ]
+        ];
+        single.into_iter().chain(self.also.iter().map(|condition| Some(condition.pair())))
+    }
+}
+
+impl Precedence {
+    /// `KINDS` or `KINDS:TEXT`
+    pub fn parse(text: &[u8], is_wanted: bool) -> Result<Self> {
+        let mut parts = text.splitn(2, |&byte| byte == b':');
+        let kinds =
+            str::from_utf8(parts.next().unwrap_or_default()).or(Err(bad_request("a kind is not UTF-8")))?;
+        let contains = parts.next().filter(|text| !text.is_empty()).map(<[u8]>::to_vec);
+        Ok(Precedence { kinds: listed_kinds(kinds)?, contains, is_wanted })
+    }
+
+    fn pair(&self) -> String {
+        let kinds = Vec::from_iter(self.kinds.iter().map(String::as_str)).join(",");
+        let text = [kinds.as_bytes(), b":", self.contains.as_deref().unwrap_or_default()].concat();
+        pair(REPEATABLE[usize::from(!self.is_wanted)], text)
     }
 }
 

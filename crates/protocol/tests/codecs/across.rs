@@ -21,6 +21,9 @@ fn queries_come_back_unchanged() {
         preceded_by: filter.kinds.clone(),
         not_preceded_by: Some([String::new(), "fault".into()].into()),
         preceded_by_contains: Some(vec![0, 255]),
+        also: [(&b"a,b:c:\xff"[..], true), (b"a", true), (b"b:c", false)]
+            .map(|(text, is_wanted)| rootline_protocol::Precedence::parse(text, is_wanted).unwrap())
+            .into(),
         within: Some(0),
     };
     let (filter, selection, token) = (|| filter.clone(), || selection.clone(), || Some("a/+=".to_owned()));

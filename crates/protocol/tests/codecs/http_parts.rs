@@ -31,6 +31,7 @@ fn queries_come_back_unchanged() {
         };
         assert_eq!(SearchQuery::parse(&search.to_query_string()), Ok(search));
         let path = PathQuery {
+            kept_parents: true,
             filter,
             matching_only: true,
             from_depth: Some(3),

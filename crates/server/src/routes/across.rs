@@ -135,7 +135,8 @@ pub async fn export_plan(call: Call) -> Reply<Json<ExportPlan>> {
     params(
         TreeName,
         ("under" = Option<Id>, Query, description = "Keeps this node's subtree"),
-        ("part" = Option<String>, Query, description = "From a plan")
+        ("part" = Option<String>, Query, description = "From a plan"),
+        ("kinds" = Option<String>, Query, description = "Keeps every node, with only the events of these kinds")
     ),
     responses((
         status = 200,

@@ -66,6 +66,8 @@ pub struct EventFilter {
     kinds: Option<String>,
     /// Keeps events whose body holds these exact bytes.
     contains: Option<String>,
+    /// Leaves out events whose body holds these exact bytes.
+    not_contains: Option<String>,
     /// Keeps events in whose body this matches, in the syntax of Rust's `regex` crate.
     regex: Option<String>,
     /// Inclusive. With either end, an event without a time is left out.
@@ -84,6 +86,10 @@ pub struct Selection {
     not_preceded_by: Option<String>,
     /// Only earlier events whose body holds these exact bytes count.
     preceded_by_contains: Option<String>,
+    /// A further condition, as `KINDS` or `KINDS:TEXT`. It may be repeated, and all must hold.
+    also_preceded_by: Option<Vec<String>>,
+    /// The same for events that must not come earlier.
+    also_not_preceded_by: Option<Vec<String>>,
     /// Only earlier events at most this many depths above count.
     within: Option<u32>,
     /// Keeps the events of this bug.
@@ -114,6 +120,9 @@ pub struct Narrowing {
     /// Which nodes carry their key: `all` (the default), `matching` (those with a matching event) or `none`.
     #[param(pattern = "^(all|matching|none)$")]
     keys: Option<String>,
+    /// In a union with `nodes=matching`, `kept` makes each node's `parent` its nearest ancestor in the reply.
+    #[param(pattern = "^(own|kept)$")]
+    parents: Option<String>,
 }
 
 /// An Arrow IPC stream with one row a node. An append has the columns `id uint64`, `parent uint64?`,

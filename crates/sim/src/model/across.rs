@@ -20,13 +20,13 @@ impl Model {
 
     pub fn selected(&self, id: NodeId, filter: &EventFilter, selection: &Selection) -> Vec<Event<'_>> {
         let events: Vec<_> = self[id].payload.get(0).events().collect();
-        let is_preceded = |position: usize, kinds: &BTreeSet<String>| {
-            let contains = selection.preceded_by_contains.clone();
-            let earlier = EventFilter { kinds: Some(kinds.clone()), contains, ..EventFilter::default() };
+        let is_preceded_by = |position: usize, kinds: &BTreeSet<String>, contains: &Option<Vec<u8>>| {
+            let earlier = EventFilter { contains: contains.clone(), ..EventFilter::of_kinds(kinds) };
             let is_within = |depth: u32| selection.within.is_none_or(|most| self[id].depth - depth <= most);
             events[..position].iter().any(|event| passes(event, &earlier))
                 || self.depth_of_match_above(id, &earlier).is_some_and(is_within)
         };
+        let is_preceded = |position, kinds| is_preceded_by(position, kinds, &selection.preceded_by_contains);
         let is_selected = |&position: &usize| {
             passes(&events[position], filter)
                 && selection
@@ -35,6 +35,10 @@ impl Model {
                 && selection.under.is_none_or(|top| self.ancestors(id).any(|above| above == top))
                 && selection.preceded_by.as_ref().is_none_or(|kinds| is_preceded(position, kinds))
                 && selection.not_preceded_by.as_ref().is_none_or(|kinds| !is_preceded(position, kinds))
+                && selection
+                    .also
+                    .iter()
+                    .all(|also| is_preceded_by(position, &also.kinds, &also.contains) == also.is_wanted)
         };
         (0..events.len()).filter(is_selected).map(|position| events[position]).collect()
     }

@@ -13,6 +13,7 @@ pub fn passes(event: &Event, filter: &EventFilter) -> bool {
     let holds = |text: &Vec<u8>| (0..=event.body.len()).any(|at| event.body[at..].starts_with(text));
     filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
         && filter.contains.as_ref().is_none_or(holds)
+        && !filter.not_contains.as_ref().is_some_and(holds)
         && filter.regex.as_ref().is_none_or(|regex| regex.is_match(event.body))
         && filter.from_time.is_none_or(|from| event.time.is_some_and(|time| from <= time))
         && filter.to_time.is_none_or(|to| event.time.is_some_and(|time| time <= to))

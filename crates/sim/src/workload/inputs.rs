@@ -56,6 +56,7 @@ pub fn filter(dice: &Dice) -> EventFilter {
     EventFilter {
         kinds: dice.maybe(0.6, || (0..dice.pick(&[0, 1, 1, 1, 2, 3])).map(kind).collect()),
         contains: dice.maybe(0.25, || dice.pick(&[&b"disk"[..], b"k t", b"\xff", b"absent"]).to_vec()),
+        not_contains: None,
         regex: dice
             .maybe(0.1, || dice.pick(&["^(disk|ok)", "(?-u)\\xff.$", "ö|^$"]).parse().expect("a regex")),
         from_time: dice.maybe(0.1, || dice.pick(&[i64::MIN, -1, 0])),
@@ -72,6 +73,7 @@ pub fn selection(dice: &Dice, node: impl FnOnce() -> NodeId) -> Selection {
         under: dice.maybe(0.3, node),
         preceded_by,
         not_preceded_by,
+        also: Vec::new(),
         preceded_by_contains: dice.maybe(rate, || dice.pick(&[&b"disk"[..], b"k t", b"ok\nok\n"]).to_vec()),
         within: dice.maybe(rate, || dice.skewed(100) as u32),
         signature: None,
@@ -82,6 +84,7 @@ pub fn selection(dice: &Dice, node: impl FnOnce() -> NodeId) -> Selection {
 pub fn path_query(dice: &Dice, depth: u32) -> PathQuery {
     let from_depth = dice.maybe(0.25, || dice.roll(0..=depth + 1));
     PathQuery {
+        kept_parents: false,
         filter: filter(dice),
         matching_only: dice.chance(0.3),
         from_depth,

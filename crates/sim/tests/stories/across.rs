@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{ChildrenQuery, Leaves, PathQuery, PathsQuery, Payloads, SearchQuery, Selection};
 use rootline_protocol::{Code, CountsQuery, Event, EventFilter, Format, GroupBy, NodeId, OutcomesQuery};
-use rootline_protocol::{ExportQuery, reply};
+use rootline_protocol::{ExportQuery, Precedence, reply};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{ask_every_question, fall_silent};
 use rootline_sim::world::World;
@@ -82,6 +82,35 @@ fn a_snapshot_leaves_out_a_child_whose_parent_came_after_its_log_was_read() {
         let later =
             tree.cluster.call("query-0", |node| async move { node.search("main", query).await }).await;
         assert_eq!(later.unwrap().rows.len(), 2);
+    });
+}
+
+#[test]
+fn an_excluded_text_and_further_conditions_hold_in_blocks_and_in_the_levels() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        let round = [("fault", "kill"), ("crash", "a"), ("fault", "cut"), ("crash", "b"), ("log", "kill")];
+        for _ in 0..60 {
+            write(&tree, &mut pen, round.into_iter().chain(logs(4))).await;
+        }
+        let also = [("fault:kill", true), ("fault:cut", true), ("log:kill", false)];
+        let also =
+            also.map(|(text, is_wanted)| Precedence::parse(text.as_bytes(), is_wanted).unwrap()).into();
+        let selection = Selection { also, within: Some(3), ..Selection::default() };
+        for _ in 0..2 {
+            assert_eq!(tree.counts(&crashes(selection.clone())).await.unwrap().total, 60);
+            for (kinds, matching_only) in
+                [(None, false), (None, true), (EventFilter::of_kinds(["fault"]).kinds, true)]
+            {
+                let filter =
+                    EventFilter { kinds, not_contains: Some("kill".into()), ..EventFilter::default() };
+                let query = PathQuery { filter, matching_only, ..PathQuery::default() };
+                tree.narrowed_path("query-0", pen.leaf(), &query, Format::Arrow).await.unwrap();
+            }
+            fall_silent(&cluster).await;
+        }
+        assert_served_by_levels(&tree, pen.leaf()).await;
     });
 }
 

@@ -1,4 +1,4 @@
-//! Counts a snapshot's selected events in groups, each with its shallowest and its newest node.
+//! Counts a snapshot's selected events in groups, each with its shallowest, first and newest node.
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
@@ -7,13 +7,14 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Counts, CountsQuery, Group, GroupBy, NodeId, Result};
+use rootline_protocol::{Counts, CountsQuery, Group, GroupBy, Result};
 use rustc_hash::FxHashMap;
 
 use super::hits::Hits;
 use super::sieve::Sieve;
 use super::survey::Survey;
 use crate::catalog::Tree;
+use crate::format::bug_table::Commit;
 use crate::query::Queries;
 use crate::skiptree::Link;
 
@@ -27,14 +28,15 @@ type Key = (Box<[u8]>, Box<[u8]>);
 struct Members {
     count: u64,
     shallowest: Link,
-    /// Its stamp's era, time and slot, and its id.
-    newest: (usize, u64, u64, NodeId),
+    first: Commit,
+    newest: Commit,
 }
 
 impl Members {
     fn add(&mut self, other: Members) {
         self.count += other.count;
         self.shallowest = self.shallowest.min(other.shallowest);
+        self.first = self.first.min(other.first);
         self.newest = self.newest.max(other.newest);
     }
 }
@@ -71,7 +73,8 @@ fn add(
         for (row, payload) in hits.rows.payloads.iter().enumerate() {
             let (node, stamp) = (hits.link(row), hits.stamps[row]);
             let era = survey.tree.era(node.id, stamp.slot);
-            let one = Members { count: 1, shallowest: node, newest: (era, stamp.ms, stamp.slot, node.id) };
+            let commit = Commit { era, ms: stamp.ms, slot: stamp.slot, id: node.id };
+            let one = Members { count: 1, shallowest: node, first: commit, newest: commit };
             for event in payload.raw_events() {
                 let body = if group_by == GroupBy::Body { event.body } else { &[] };
                 groups.entry((event.kind, body)).and_modify(|members| members.add(one)).or_insert(one);
@@ -95,14 +98,16 @@ fn largest(groups: FxHashMap<Key, Members>, limit: usize, group_by: GroupBy) -> 
     let sorted = groups
         .into_iter()
         .sorted_unstable_by(|a, b| (Reverse(a.1.count), &a.0).cmp(&(Reverse(b.1.count), &b.0)));
-    let group = |((kind, body), Members { count, shallowest, newest }): (Key, Members)| {
+    let group = |((kind, body), Members { count, shallowest, first, newest }): (Key, Members)| {
         let mut group = Group {
             kind: String::from_utf8_lossy(&kind).into_owned(),
             count,
             shallowest: shallowest.id,
             shallowest_depth: shallowest.depth,
-            newest: newest.3,
-            newest_ms: newest.1,
+            first: first.id,
+            first_ms: first.ms,
+            newest: newest.id,
+            newest_ms: newest.ms,
             ..Group::default()
         };
         if group_by == GroupBy::Body {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, ExportPlan, ExportQuery, Format, NodeId, Result};
+use rootline_protocol::{Code, EventFilter, ExportPlan, ExportQuery, Format, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 use super::descendants::blocks_under;
@@ -127,7 +127,12 @@ pub async fn export(
             named => Candidates::new(&survey, regions, None).with(named).all(),
         })
     };
+    let (query, filter) = match query {
+        ExportQuery::OfKinds(all, kinds) => (&**all, EventFilter::of_kinds(kinds)),
+        all => (all, EventFilter::default()),
+    };
     let (sources, under) = match query {
+        ExportQuery::OfKinds(..) => return Err(Code::BadRequest.error("parameter kinds: is given twice")),
         &ExportQuery::Whole { under } => {
             let Snapshot { cut, nodes, views } = snapshot_with(&tree, under.as_slice()).await?;
             (whole(cut, views, under, nodes).await?, under)
@@ -136,7 +141,7 @@ pub async fn export(
             let ids = ids.iter().copied().sorted_unstable().dedup().collect_vec();
             let regions = snapshot_with(&tree, &ids).await?.cut.regions_since(&Cut::default(), &tree);
             let sources = Candidates::new(&survey, regions, None).with(Some(ids.clone())).all();
-            return Ok(send(survey, sources, Wanted::Among(ids), format));
+            return Ok(send(survey, sources, Wanted::Among(ids), filter, format));
         }
         ExportQuery::Part(part) => match PART.read(&tree, part).await? {
             Parcel::Subtree(cut, top) => {
@@ -149,12 +154,18 @@ pub async fn export(
         },
     };
     let wanted = subtree(&survey, under).await?.map_or(Wanted::All, Wanted::Under);
-    Ok(send(survey, sources, wanted, format))
+    Ok(send(survey, sources, wanted, filter, format))
 }
 
-fn send(survey: Arc<Survey>, sources: Sources, wanted: Wanted, format: Format) -> Chunks {
+fn send(
+    survey: Arc<Survey>,
+    sources: Sources,
+    wanted: Wanted,
+    filter: EventFilter,
+    format: Format,
+) -> Chunks {
     let ahead = survey.parts_ahead(format);
-    let scan = Scan::new(&survey, Selector::new(EventFilter::default(), false), wanted);
+    let scan = Scan::new(&survey, Selector::new(filter, false), wanted);
     let groups = scan.groups(sources, ahead);
     let begin = move |group| survey.queries.runtime.spawn_child(part(scan.clone(), Arc::new(group), format));
     chunks(groups.map_ok(begin).try_buffer_unordered(ahead).boxed(), format)

@@ -1,5 +1,6 @@
 //! The depths at which pieces match, for a question whose many paths share those pieces.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -26,6 +27,13 @@ impl Matches {
 
     /// The depth at which the piece's last `most` matches begin, and how many they are. `None` if it has none.
     pub async fn last(&self, piece: &Piece, most: u32) -> Result<Option<(u32, u32)>> {
+        let (all, inside) = self.in_piece(piece).await?;
+        let last = &all[inside.start.max(inside.end.saturating_sub(most as usize))..inside.end];
+        Ok(last.first().map(|&depth| (depth, last.len() as u32)))
+    }
+
+    /// The depths of some matches, and which of those are the piece's.
+    pub async fn in_piece(&self, piece: &Piece) -> Result<(Arc<[u32]>, Range<usize>)> {
         tokio::task::coop::consume_budget().await;
         let depths =
             if let Nodes::Span(span) = &piece.nodes { span.head.depths() } else { piece.depths.clone() };
@@ -37,7 +45,6 @@ impl Matches {
         let all = self.depths.get(key, read).await?;
         let [start, end] =
             [piece.depths.start, piece.depths.end].map(|at| all.partition_point(|&depth| depth < at));
-        let last = &all[start.max(end.saturating_sub(most as usize))..end];
-        Ok(last.first().map(|&depth| (depth, last.len() as u32)))
+        Ok((all, start..end))
     }
 }

@@ -20,6 +20,7 @@ mod counts;
 mod descendants;
 mod export;
 mod hits;
+mod kept_parents;
 mod keyed;
 mod large;
 mod last_events;

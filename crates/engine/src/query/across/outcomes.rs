@@ -81,12 +81,18 @@ pub async fn outcomes(
 
 /// The query's filter, and a second one for the kinds that its text does not narrow.
 fn filters(OutcomesQuery { filter, of, selection }: &OutcomesQuery) -> (EventFilter, Option<EventFilter>) {
-    let has_text = filter.contains.is_some() || filter.regex.is_some() || selection.signature.is_some();
+    let has_text = filter.has_text() || selection.signature.is_some();
     match filter.kinds.as_ref().filter(|kinds| has_text && !of.is_empty() && of != *kinds) {
         None => (filter.clone(), None),
         Some(kinds) => (
             EventFilter { kinds: Some(kinds & of), ..filter.clone() },
-            Some(EventFilter { kinds: Some(kinds - of), contains: None, regex: None, ..filter.clone() }),
+            Some(EventFilter {
+                kinds: Some(kinds - of),
+                contains: None,
+                not_contains: None,
+                regex: None,
+                ..filter.clone()
+            }),
         ),
     }
 }

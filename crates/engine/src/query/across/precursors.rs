@@ -60,10 +60,11 @@ impl Precursors {
         filter: EventFilter,
         within: Option<u32>,
         subjects: &EventFilter,
+        conditions: usize,
     ) -> Self {
-        // A question has up to two of these, each with three memos.
+        // A question has one of these for each condition, each with three memos.
         let spare_bytes = survey.begin_to_recall().map_or(0, |_| Recall::SPARE_BYTES / 2);
-        let memo_bytes = (survey.admission.most_bytes() + spare_bytes) / 3;
+        let memo_bytes = (survey.admission.most_bytes() + spare_bytes) / 3 / conditions.div_ceil(2);
         let selector = Arc::new(Selector::new(filter, true).with_keys(Keys::None));
         Precursors {
             survey: survey.clone(),

@@ -1,5 +1,6 @@
 //! Applies a selection to hits, and runs a scan of a whole snapshot through it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -54,11 +55,12 @@ enum Subtree {
 
 impl Sieve {
     pub async fn new(survey: &Arc<Survey>, filter: &EventFilter, selection: &Selection) -> Result<Sieve> {
-        let named = [(&selection.preceded_by, true), (&selection.not_preceded_by, false)];
-        let precursors = named.into_iter().filter(|(kinds, _)| kinds.is_some()).map(|(kinds, is_wanted)| {
-            let contains = selection.preceded_by_contains.clone();
-            let theirs = EventFilter { kinds: kinds.clone(), contains, ..EventFilter::default() };
-            (Precursors::new(survey, theirs, selection.within, filter), is_wanted)
+        let conditions = selection.conditions();
+        let precursors = conditions.iter().map(|condition| {
+            (
+                Precursors::new(survey, condition.filter(), selection.within, filter, conditions.len()),
+                condition.is_wanted,
+            )
         });
         let precursors = precursors.collect();
         let under = match selection.under {
@@ -190,7 +192,8 @@ impl Sieve {
             for (&row, first) in
                 rows.iter().zip(precursors.events_not_preceded(&hits, &rows, in_flight).await?)
             {
-                *(if *is_wanted { &mut kept[row].start } else { &mut kept[row].end }) = first;
+                let Range { start, end } = kept[row];
+                kept[row] = if *is_wanted { start.max(first)..end } else { start..end.min(first) };
             }
         }
         hits.rewrite(|row, payload, payloads| {

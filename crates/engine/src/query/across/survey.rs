@@ -241,12 +241,14 @@ impl Survey {
         selection: &Selection,
     ) -> Result<BTreeMap<String, Vec<String>>> {
         let (Survey { queries, pools, admission, tree, .. }, trace) = (self, &Trace::default());
-        let named = [&filter.kinds, &selection.preceded_by, &selection.not_preceded_by];
-        let kinds: BTreeSet<_> = named.into_iter().flatten().flatten().cloned().collect();
+        let conditions = selection.conditions();
+        let named = conditions.iter().map(|condition| &condition.kinds).chain(&filter.kinds);
+        let kinds: BTreeSet<_> = named.flatten().cloned().collect();
         let unknown = unknown_in(queries, pools, admission, tree, views, &kinds, trace).await?;
-        let Some(negated) = &selection.not_preceded_by else { return Ok(unknown) };
-        let mistyped = negated.iter().find(|kind| unknown.contains_key(*kind));
-        if mistyped.is_none() && !negated.is_empty() {
+        let negated =
+            conditions.iter().filter(|condition| !condition.is_wanted).map(|condition| &condition.kinds);
+        let mistyped = negated.clone().flatten().find(|kind| unknown.contains_key(*kind));
+        if mistyped.is_none() && !negated.clone().any(BTreeSet::is_empty) {
             return Ok(unknown);
         }
         let (_, known) = kinds::count(pools, admission, tree, views, trace).await?;

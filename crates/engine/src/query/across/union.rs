@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rootline_protocol::{Code, Format, Leaves, NodeId, PathQuery, PathsQuery, Result, Rows, limits};
 
+use super::kept_parents::KeptParents;
 use super::matches::Matches;
 use super::pieces::ids_of;
 use super::reply::{Chunks, chunks};
@@ -58,7 +59,10 @@ pub async fn union(
     };
     let spare_bytes = survey.begin_to_recall().map_or(0, |_| Recall::SPARE_BYTES);
     let selector = Arc::new(Selector::of(&query.path));
+    let kept_parents =
+        (query.path.kept_parents && query.path.matching_only).then(Arc::<KeptParents>::default);
     let gathering = Arc::new(Gathering {
+        kept_parents: kept_parents.clone(),
         matches: Matches::new(&survey, &selector, survey.admission.most_bytes() + spare_bytes),
         survey: survey.clone(),
         query: query.path.clone(),
@@ -79,10 +83,11 @@ pub async fn union(
         .collect_vec();
     let (runtime, ahead) = (queries.runtime.clone(), survey.parts_ahead(format));
     let begin = move |pieces: Vec<Piece>| {
-        let (survey, selector) = (survey.clone(), selector.clone());
+        let (survey, selector, kept_parents) = (survey.clone(), selector.clone(), kept_parents.clone());
         let bytes = pieces.iter().map(|piece| weight(piece, &selector)).sum();
         let (for_part, pieces) = (survey.clone(), Arc::new(pieces));
-        let make = move || encode(for_part.clone(), pieces.clone(), selector.clone(), format);
+        let make =
+            move || encode(for_part.clone(), pieces.clone(), selector.clone(), kept_parents.clone(), format);
         runtime.spawn_child(async move {
             let now = async {
                 let _memory = survey.room_to_decode(2 * bytes).await;
@@ -98,9 +103,14 @@ async fn encode(
     survey: Arc<Survey>,
     pieces: Arc<Vec<Piece>>,
     selector: Arc<Selector>,
+    kept_parents: Option<Arc<KeptParents>>,
     format: Format,
 ) -> Result<Bytes> {
-    let rows: Vec<Rows> = try_join_all(pieces.iter().map(|piece| survey.rows_of(piece, &selector))).await?;
+    let mut rows: Vec<Rows> =
+        try_join_all(pieces.iter().map(|piece| survey.rows_of(piece, &selector))).await?;
+    if let Some(kept_parents) = kept_parents {
+        rows.iter_mut().for_each(|rows| kept_parents.apply(rows));
+    }
     Ok(survey.encode(rows, format).await)
 }
 
@@ -130,6 +140,7 @@ struct Gathering {
     query: PathQuery,
     selector: Arc<Selector>,
     matches: Matches,
+    kept_parents: Option<Arc<KeptParents>>,
     distinct: Mutex<Distinct>,
 }
 
@@ -152,6 +163,7 @@ impl Gathering {
         if let Some(last) = query.last.filter(|_| !query.matching_only) {
             depths.start = depths.start.max(depths.end.saturating_sub(last));
         }
+        let mut highest_kept = None;
         while !depths.is_empty() && matches_left != Some(0) {
             for mut piece in survey.last_pieces(&leaf, &mut depths, Some(selector)).await?.into_iter().rev() {
                 match &mut matches_left {
@@ -162,7 +174,11 @@ impl Gathering {
                     }
                     None => {}
                 }
-                let bytes = self.distinct.lock().add(piece, selector);
+                let mut bytes = 0;
+                if let Some(kept_parents) = &self.kept_parents {
+                    bytes += kept_parents.add(&self.matches, &piece, &mut highest_kept).await?;
+                }
+                bytes += self.distinct.lock().add(piece, selector);
                 survey.keep(bytes, "ask for fewer paths at once")?;
             }
         }
