@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 
+pub use crate::arrow::{Columns, Group};
 use crate::collector::{Collector, Side};
 use crate::{Format, Result, Rows, arrow, json};
 
@@ -57,11 +58,6 @@ pub fn pack_part(format: Format, rows: &Rows) -> Bytes {
         Format::Json => json::pack_part(rows).into_boxed_slice().into(),
         Format::Arrow | Format::Compact => encode_part(format, rows),
     }
-}
-
-/// An Arrow part with the keys of another that has as many rows. Nothing is decompressed.
-pub fn with_keys(part: Bytes, keys: Bytes) -> Result<Bytes> {
-    Ok(arrow::with_keys(part, keys)?.into())
 }
 
 pub fn decode_arrow_part(part: Bytes) -> Result<Rows> {

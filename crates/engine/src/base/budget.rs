@@ -40,6 +40,11 @@ impl Budget {
         self.free.clone().try_acquire_many_owned(self.units_for(bytes)).ok()
     }
 
+    /// For what is only an economy: it leaves half of the budget to those that need it.
+    pub fn try_reserve_spare(&self, bytes: u64) -> Option<Reservation> {
+        (self.free_bytes() >= self.bytes() / 2 + bytes).then(|| self.try_reserve(bytes))?
+    }
+
     /// Waits its turn.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
         self.free.clone().acquire_many_owned(self.units_for(bytes)).await.expect("a budget is never closed")

@@ -142,7 +142,7 @@ impl Contents {
 
     /// Whether it has an event of one of these kinds (`None`: of any).
     pub fn has_any(&self, wanted: Option<&BTreeSet<String>>) -> bool {
-        self.kinds().any(|kind| wanted.is_none_or(|wanted| wanted.contains(kind.name)))
+        self.kinds_among(wanted).next().is_some()
     }
 
     pub fn kinds(&self) -> impl Iterator<Item = Kind<'_>> {
@@ -155,14 +155,21 @@ impl Contents {
 
     /// Whether the digest holds every event of these kinds (`None`: of all kinds).
     pub fn digest_has(&self, wanted: Option<&BTreeSet<String>>) -> bool {
-        self.kinds().all(|kind| kind.in_digest || wanted.is_some_and(|wanted| !wanted.contains(kind.name)))
+        self.kinds_among(wanted).all(|kind| kind.in_digest)
     }
 
-    /// Forgets all kinds but one or two, which give [`Self::has_any`] and [`Self::digest_has`] of `wanted` as before.
+    /// Its kinds among these (`None`: all).
+    pub fn kinds_among(&self, wanted: Option<&BTreeSet<String>>) -> impl Iterator<Item = Kind<'_>> {
+        self.kinds().filter(move |kind| wanted.is_none_or(|wanted| wanted.contains(kind.name)))
+    }
+
+    /// Forgets all kinds but a few. They still say whether it has none, one or several of those that are `wanted`, and
+    /// whether the digest has them all.
     pub fn narrow_kinds(&mut self, wanted: Option<&BTreeSet<String>>) {
-        let kinds = self.kinds().filter(|kind| wanted.is_none_or(|wanted| wanted.contains(kind.name)));
+        let two =
+            |in_digest| self.kinds_among(wanted).filter(move |kind| kind.in_digest == in_digest).take(2);
         let mut encoded = Vec::new();
-        for kind in kinds.unique_by(|kind| kind.in_digest) {
+        for kind in two(true).chain(two(false)) {
             Kind::encode(kind.name.as_bytes(), kind.events, kind.in_digest, &mut encoded);
         }
         self.kinds = encoded.into();

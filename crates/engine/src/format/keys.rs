@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use rootline_protocol::{Format, Payload, Payloads, Rows, reply};
+use rootline_protocol::reply::{Columns, Group};
+use rootline_protocol::{Format, Payloads, Rows};
 
 use super::parts;
 use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
@@ -44,11 +45,10 @@ pub fn encode<'a>(keys: impl Iterator<Item = Option<&'a [u8]>>) -> Vec<u8> {
     frame(encoded)
 }
 
-/// As a part of an Arrow reply whose other columns are blank, for [`reply::with_keys`].
-pub fn encode_arrow(payloads: &Payloads) -> Vec<u8> {
-    let mut rows = Rows { depths: vec![0; payloads.len()], ids: vec![0; payloads.len()], ..Rows::default() };
-    payloads.iter().for_each(|payload| rows.payloads.push(payload.key(), []));
-    frame(reply::encode_part(Format::Arrow, &rows).into())
+/// With their depths and ids, as an Arrow reply has them.
+pub fn encode_arrow(rows: &Rows) -> Vec<u8> {
+    let [ids, keys] = [Group::Ids, Group::Keys].map(|group| Columns::encode(Format::Arrow, group, rows));
+    frame(Columns::join(&[&ids, &keys]).concat())
 }
 
 /// A frame's keys, by position.
@@ -72,13 +72,11 @@ impl KeyList {
     fn add_part(&mut self, encoded: &[u8]) -> Option<()> {
         let (&form, fields) = encoded.split_first()?;
         if form == ARROW {
-            let rows = reply::decode_arrow_part(Bytes::copy_from_slice(encoded)).ok()?;
-            for key in rows.payloads.iter().map(Payload::key) {
+            return Columns::of(Bytes::copy_from_slice(encoded), Group::Keys)?.keys(|key| {
                 let start = self.text.len() as u32;
                 self.text.extend(key);
                 self.places.push(key.map(|_| start..self.text.len() as u32));
-            }
-            return Some(());
+            });
         }
         let mut fields = Reader(fields);
         let (lengths, bytes) = (decompress(fields.field()?)?, decompress(fields.0)?);
@@ -121,6 +119,7 @@ impl KeyList {
 #[cfg(test)]
 mod tests {
     use itertools::Itertools;
+    use rootline_protocol::Payload;
 
     use super::*;
     use crate::base::id::mix;
@@ -139,7 +138,9 @@ mod tests {
         for list in lists {
             let mut payloads = Payloads::default();
             list.iter().for_each(|&key| payloads.push(key, []));
-            let arrow = (!list.is_empty()).then(|| encode_arrow(&payloads));
+            let (depths, ids) = (vec![0; list.len()], vec![0; list.len()]);
+            let rows = Rows { depths, ids, payloads: payloads.clone(), ..Rows::default() };
+            let arrow = (!list.is_empty()).then(|| encode_arrow(&rows));
             for frame in arrow.into_iter().chain([encode(payloads.iter().map(Payload::raw_key))]) {
                 let keys = KeyList::decode(&frame, list.len()).unwrap();
                 assert_eq!((0..list.len()).map(|node| keys.get(node)).collect_vec(), list);

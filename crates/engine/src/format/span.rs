@@ -2,13 +2,17 @@
 //!
 //! Keys that lie apart have two: one with them all, and one with those of the nodes that have an event in the
 //! digest. So a query for rare kinds reads about as many keys as it finds events.
+//!
+//! A long copy is stored as the columns of an Arrow reply, which is then sent without decoding it. Its ids lie with
+//! its keys, and its body has all the events, and then each common kind once more by itself.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::OnceLock;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, Format, Keys, NodeId, Payload, Payloads, Rows, reply};
+use rootline_protocol::reply::{Columns, Group};
+use rootline_protocol::{EventFilter, Format, Keys, NodeId, Payload, Payloads, Rows};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::contents::{Contents, decode_body, encode_body, without_keys};
@@ -19,6 +23,21 @@ use crate::skiptree::IdRuns;
 
 /// The digest's keys are repeated only if they are at most one part in this many of all.
 const DIGEST_KEYS_SHARE: usize = 4;
+/// So many of the largest kinds that the digest leaves out get a frame of their own...
+const KIND_FRAMES: usize = 8;
+/// ...unless their events are larger than this on average. Those are not worth storing twice.
+const LARGE_EVENT_BYTES: u64 = 4 << 10;
+const CHECKSUM_BYTES: u32 = 4;
+
+/// How a copy's body and its keys are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Layout {
+    /// As in a block.
+    Rows,
+    /// Each as a whole part of an Arrow reply. Formats 3 to 7 wrote it.
+    Parts,
+    Columns,
+}
 
 /// A span's frames, or their places. Those of keys are empty where there is no such frame.
 #[derive(Clone, Copy, Default)]
@@ -53,17 +72,17 @@ pub struct SpanHead {
     pub parent: Option<NodeId>,
     nodes: u32,
     last_id: NodeId,
-    /// The body is an Arrow message, so a reply with all events sends it as it is stored.
-    pub is_arrow: bool,
+    layout: Layout,
     /// The least and the greatest time of its events.
     times: Option<(i64, i64)>,
     ids: Box<[u8]>,
     pub contents: Contents,
-    has_keys_within: OnceLock<bool>,
+    /// Where each kind that has a frame is in the body.
+    kind_frames: Vec<(String, Extent)>,
 }
 
 /// The frames for these rows, which follow `parent`.
-pub fn encode(parent: Option<NodeId>, mut rows: Rows, is_arrow: bool) -> Frames<Vec<u8>> {
+pub fn encode(parent: Option<NodeId>, rows: Rows, is_arrow: bool) -> Frames<Vec<u8>> {
     let (mut ids, mut previous_end) = (Vec::new(), 0u64);
     for run in rows.ids.chunk_by(|id, next| id.wrapping_add(1) == *next) {
         ids.number(run[0].wrapping_sub(previous_end) as i64);
@@ -72,23 +91,51 @@ pub fn encode(parent: Option<NodeId>, mut rows: Rows, is_arrow: bool) -> Frames<
     }
     let events = rows.payloads.iter().flat_map(Payload::raw_events);
     let times = events.filter_map(|event| event.time).minmax().into_option();
-    let fields = (rows.depths[0], parent, rows.len() as u32, rows.ids[rows.len() - 1], is_arrow, times);
+    let layout = if is_arrow { Layout::Columns } else { Layout::Rows };
+    let fields = (rows.depths[0], parent, rows.len() as u32, rows.ids[rows.len() - 1], layout, times);
     let mut head = postcard::to_stdvec(&fields).expect("numbers are plain data");
     head.field(&compress(&ids));
     let (contents, mut keys) = (Contents::of(&rows.payloads, 0..rows.len()), KeyFrames::default());
     contents.encode(&mut head);
     if contents.has_keys_apart() {
-        keys = encode_keys(&rows.payloads, &contents, is_arrow);
-        rows.payloads = without_keys(&rows.payloads, 0..rows.len());
+        keys = encode_keys(&rows, &contents, is_arrow);
     }
-    let body = match is_arrow {
-        true => frame(reply::encode_part(Format::Arrow, &rows).into()),
-        false => encode_body(&rows.payloads, 0..rows.len()),
+    let all = 0..rows.len();
+    let body = match layout {
+        Layout::Rows if contents.has_keys_apart() => {
+            encode_body(&without_keys(&rows.payloads, all.clone()), all)
+        }
+        Layout::Rows => encode_body(&rows.payloads, all),
+        _ => encode_columns(&rows, &contents, &mut head),
     };
     Frames { head: frame(head), keys, body }
 }
 
-fn encode_keys(payloads: &Payloads, contents: &Contents, is_arrow: bool) -> KeyFrames<Vec<u8>> {
+/// The body. The places of its kinds' frames end the `head`.
+fn encode_columns(rows: &Rows, contents: &Contents, head: &mut Vec<u8>) -> Vec<u8> {
+    let events =
+        |rows: &Rows| frame(Columns::join(&[&Columns::encode(Format::Arrow, Group::Events, rows)]).concat());
+    let mut body = events(rows);
+    let is_only_kind = contents.kinds().nth(1).is_none();
+    for kind in contents.kinds().filter(|kind| !kind.in_digest && !is_only_kind).tail(KIND_FRAMES) {
+        let mut own =
+            Rows { payloads: Payloads::with_capacity(rows.len(), contents.bytes), ..Rows::default() };
+        for payload in rows.payloads.iter() {
+            own.payloads.push_narrowed(payload, Keys::None, |event| event.kind == kind.name.as_bytes());
+        }
+        if own.payloads.byte_len() as u64 <= LARGE_EVENT_BYTES * kind.events {
+            let own = events(&own);
+            head.field(kind.name.as_bytes());
+            head.number(body.len());
+            head.number(own.len());
+            body.extend(own);
+        }
+    }
+    frame(body)
+}
+
+fn encode_keys(rows: &Rows, contents: &Contents, is_arrow: bool) -> KeyFrames<Vec<u8>> {
+    let payloads = &rows.payloads;
     let digest = contents.digest(payloads.len()).expect("it was just encoded");
     let of_digest = || {
         let key =
@@ -100,7 +147,7 @@ fn encode_keys(payloads: &Payloads, contents: &Contents, is_arrow: bool) -> KeyF
     KeyFrames {
         of_digest: if are_few { keys::encode(of_digest()) } else { Vec::new() },
         all: if is_arrow {
-            keys::encode_arrow(payloads)
+            keys::encode_arrow(rows)
         } else {
             keys::encode(payloads.iter().map(Payload::raw_key))
         },
@@ -109,21 +156,16 @@ fn encode_keys(payloads: &Payloads, contents: &Contents, is_arrow: bool) -> KeyF
 
 impl SpanHead {
     pub fn decode(head: &[u8]) -> Option<Self> {
-        let ((depth, parent, nodes, last_id, is_arrow, times), rest) =
+        let ((depth, parent, nodes, last_id, layout, times), rest) =
             postcard::take_from_bytes(unframe(head)?).ok()?;
         let mut reader = Reader(rest);
         let (ids, contents) = (reader.field()?.into(), Contents::decode(&mut reader)?);
-        Some(SpanHead {
-            depth,
-            parent,
-            nodes,
-            last_id,
-            is_arrow,
-            times,
-            ids,
-            contents,
-            has_keys_within: OnceLock::new(),
-        })
+        let mut kind_frames = Vec::new();
+        while !reader.0.is_empty() {
+            let kind = str::from_utf8(reader.field()?).ok()?.into();
+            kind_frames.push((kind, Extent { start: reader.number()?, len: reader.number()? }));
+        }
+        Some(SpanHead { depth, parent, nodes, last_id, layout, times, ids, contents, kind_frames })
     }
 
     pub fn depths(&self) -> Range<u32> {
@@ -143,11 +185,39 @@ impl SpanHead {
         self.may_match(filter) && !self.contents.digest_has(filter.kinds.as_ref())
     }
 
-    /// Whether the body has keys, which the digest then has too.
-    pub fn has_keys_within(&self) -> bool {
-        let has_none = |digest: Payloads| digest.iter().all(|payload| payload.key().is_none());
-        let look = || !self.contents.digest(self.nodes as usize).is_some_and(has_none);
-        !self.contents.has_keys_apart() && *self.has_keys_within.get_or_init(look)
+    /// Whether that group of a reply can be cut out of a frame: ids and keys out of that of all keys, and events out
+    /// of [`Self::events_in`].
+    pub fn stores(&self, group: Group, filter: &EventFilter) -> bool {
+        let keeps_whole_kinds =
+            filter.contains.is_none() && filter.regex.is_none() && filter.times().is_none();
+        let keeps_all =
+            || self.contents.kinds_among(filter.kinds.as_ref()).count() == self.contents.kinds().count();
+        match group {
+            _ if self.layout == Layout::Rows => false,
+            Group::Ids => self.layout == Layout::Columns && self.contents.has_keys_apart(),
+            Group::Keys => self.contents.has_keys_apart(),
+            Group::Events => {
+                keeps_whole_kinds
+                    && self.may_match(filter)
+                    && (self.kind_frame(filter).is_some() || keeps_all())
+            }
+        }
+    }
+
+    /// The least frame with all the events that the filter keeps, in a body that lies here.
+    pub fn events_in(&self, body: Extent, filter: &EventFilter) -> Extent {
+        let all = || match (self.layout, self.kind_frames.first()) {
+            (Layout::Columns, Some((_, first))) => Extent::first(first.start),
+            (Layout::Columns, None) => Extent::first(body.len.saturating_sub(CHECKSUM_BYTES)),
+            _ => Extent::first(body.len),
+        };
+        let Extent { start, len } = self.kind_frame(filter).unwrap_or_else(all);
+        Extent { start: body.start.saturating_add(start), len }
+    }
+
+    fn kind_frame(&self, filter: &EventFilter) -> Option<Extent> {
+        let only = self.contents.kinds_among(filter.kinds.as_ref()).exactly_one().ok()?;
+        self.kind_frames.iter().find(|(kind, _)| kind == only.name).map(|(_, extent)| *extent)
     }
 
     /// What to ask of [`KeyFrames::holding`] for a reply that has this filter and these keys.
@@ -195,38 +265,69 @@ impl SpanHead {
         (ids.len() == self.nodes).then_some(ids)
     }
 
-    /// Its nodes, from the body's frame, or without one from the digest. Keys that lie apart come from `keys`.
-    pub fn rows(&self, body: Option<&Bytes>, keys: Option<&Bytes>) -> Option<Rows> {
-        let mut rows = self.rows_as_stored(body)?;
-        if let Some(keys) = keys {
-            rows.payloads = KeyList::decode(keys, rows.len())?.add_to(&rows.payloads, 0..);
-        }
-        Some(rows)
-    }
-
-    fn rows_as_stored(&self, body: Option<&Bytes>) -> Option<Rows> {
+    /// Its nodes, from the frame that [`Self::events_in`] names, or without one from the digest. Events that the filter
+    /// does not keep may be left out. Keys that lie apart come from `keys`.
+    pub fn rows(&self, filter: &EventFilter, events: Option<&Bytes>, keys: Option<&Bytes>) -> Option<Rows> {
         let nodes = self.nodes as usize;
-        let payloads = match body {
-            Some(body) if self.is_arrow => {
-                return reply::decode_arrow_part(self.arrow_part(body)?)
-                    .ok()
-                    .filter(|rows| rows.len() == nodes);
-            }
-            Some(body) => decode_body(body).filter(|payloads| payloads.len() == nodes)?,
+        let mut payloads = match events {
             None => self.contents.digest(nodes)?,
+            Some(events) if self.layout == Layout::Rows => decode_body(events)?,
+            Some(events) => self.payloads_of_columns(filter, events)?,
         };
+        (payloads.len() == nodes).then_some(())?;
+        if let Some(keys) = keys {
+            payloads = KeyList::decode(keys, nodes)?.add_to(&payloads, 0..);
+        }
         let mut ids = Vec::with_capacity(nodes);
         self.ids()?.0.into_iter().for_each(|run| ids.extend(run));
         Some(Rows { depths: self.depths().collect(), ids, payloads, ..Rows::default() })
     }
 
-    /// The verified frame of the body, or of all keys, as a part of an Arrow reply.
-    pub fn arrow_part(&self, body: &Bytes) -> Option<Bytes> {
-        let checksum = body.len().checked_sub(size_of::<u32>())?;
-        self.is_arrow.then(|| body.slice(..checksum))
+    /// The same with all events, from the whole body.
+    pub fn all_rows(&self, body: &Bytes, keys: Option<&Bytes>) -> Option<Rows> {
+        let all = &EventFilter::default();
+        self.rows(all, Some(&self.events_in(Extent::first(body.len() as u32), all).within(body, 0)?), keys)
+    }
+
+    /// Keys that do not lie apart are in the digest.
+    fn payloads_of_columns(&self, filter: &EventFilter, events: &Bytes) -> Option<Payloads> {
+        let kinds =
+            filter.kinds.as_ref().map(|kinds| FxHashSet::from_iter(kinds.iter().map(String::as_bytes)));
+        let keeps = |kind: &[u8]| kinds.as_ref().is_none_or(|kinds| kinds.contains(kind));
+        let events = self.columns(events, Group::Events)?.events(keeps)?;
+        if self.contents.has_keys_apart() {
+            return Some(events);
+        }
+        let digest = self.contents.digest(events.len())?;
+        let mut keyed = Payloads::with_capacity(events.len(), events.byte_len() + digest.byte_len());
+        digest.iter().zip(events.iter()).for_each(|(rare, events)| keyed.push_with_key(rare.key(), events));
+        Some(keyed)
+    }
+
+    /// A group that it [`Self::stores`], out of its verified frame.
+    pub fn columns(&self, frame: &Bytes, group: Group) -> Option<Columns> {
+        let message = frame.slice(..frame.len().checked_sub(CHECKSUM_BYTES as usize)?);
+        Columns::of(message, group).filter(|columns| columns.rows() == self.nodes as usize)
+    }
+
+    /// Whether what it stores twice agrees with [`Self::all_rows`]: its ids, and the kinds that have a frame.
+    pub fn repeats(&self, all: &Rows, body: &Bytes, keys: Option<&Bytes>) -> bool {
+        let repeats_kind = |(kind, extent): &(String, Extent)| {
+            let mut own = Payloads::default();
+            for payload in all.payloads.iter() {
+                own.push_narrowed(payload, Keys::None, |event| event.kind == kind.as_bytes());
+            }
+            let frame = extent.within(body, 0).filter(|frame| unframe(frame).is_some());
+            frame.and_then(|frame| self.columns(&frame, Group::Events)?.events(|_| true)) == Some(own)
+        };
+        let ids = || self.columns(keys?, Group::Ids)?.ids();
+        let repeats_ids = || ids().is_some_and(|(depths, ids)| depths == all.depths && ids == all.ids);
+        self.kind_frames.iter().all(repeats_kind)
+            && (!self.stores(Group::Ids, &EventFilter::default()) || repeats_ids())
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.ids.len() + self.contents.byte_len()
+        let kind_frames = self.kind_frames.iter().map(|frame| size_of_val(frame) + frame.0.len());
+        size_of::<Self>() + self.ids.len() + self.contents.byte_len() + kind_frames.sum::<usize>()
     }
 }

@@ -1,6 +1,7 @@
-//! Finds the rows, the heads and the keys of spans. No merge empties their caches.
+//! Finds the rows, the heads and the other frames of spans. No merge empties their caches.
 
 use std::collections::VecDeque;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Keys, NodeId, Result};
 use rustc_hash::FxHashMap;
 
-use super::span::{Span, SpanName, usable};
+use super::span::{FrameName, Span, SpanName, usable};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
 use crate::base::{Runtime, Trace};
@@ -31,25 +32,26 @@ const DAMAGED_FILES: usize = 256;
 const PATH_SHARE: u64 = 16;
 const USUAL_PATH_BYTES: u64 = 4 << 20;
 
-pub struct Spans {
+pub struct Spans<K> {
     path_bytes: u64,
     rows: Cache<(u64, usize, NodeId)>,
-    fronts: Cache<Front>,
+    heads: Cache<SpanName>,
+    /// Shared with whatever its user makes of the frames.
+    frames: Arc<Cache<K>>,
     /// By tree, the files that were last found damaged. A repair replaces the rows that name them.
     damaged: RwLock<VecDeque<(u64, u64)>>,
 }
 
 /// What is read of a span before its body.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy)]
 enum Front {
     Head(SpanName),
-    /// By tree. Copies of one span may store them differently.
-    Keys(u64, Place),
+    Keys(FrameName),
 }
 
 #[derive(Clone)]
 enum Opened {
-    Head(Arc<Span>),
+    Head(Span),
     Keys(Bytes),
 }
 
@@ -107,13 +109,14 @@ pub fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
     }
 }
 
-impl Spans {
-    pub fn new(bytes: u64, runtime: &Runtime) -> Self {
+impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
+    pub fn new(bytes: u64, frames: Arc<Cache<K>>, runtime: &Runtime) -> Self {
         let rows = bytes / ROWS_SHARE;
         Spans {
             path_bytes: USUAL_PATH_BYTES.max(bytes / PATH_SHARE),
             rows: Cache::new(rows, runtime.clone()),
-            fronts: Cache::new(bytes - rows, runtime.clone()),
+            heads: Cache::new(bytes - rows, runtime.clone()),
+            frames,
             damaged: RwLock::default(),
         }
     }
@@ -145,6 +148,10 @@ impl Spans {
         Ok(None)
     }
 
+    pub fn is_open(&self, tree: &Tree, copy: &SpanCopy) -> bool {
+        self.heads.get::<Span>(&SpanName::of(tree, copy)).is_some()
+    }
+
     /// The spans in `copies`. One that is damaged is `None`. With each head that is read, these `keys` of its span
     /// are read into the cache.
     #[boxed]
@@ -155,14 +162,13 @@ impl Spans {
         keys: Keys,
         trace: &Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
-        let head = |copy| Front::Head(SpanName::of(tree, copy));
-        let mut spans =
-            copies.iter().map(|copy| self.fronts.get::<Opened>(&head(copy))?.span()).collect_vec();
+        let mut spans = copies.iter().map(|copy| self.heads.get(&SpanName::of(tree, copy))).collect_vec();
         let (mut wanted, mut unwanted) = (Vec::new(), Vec::new());
         for (copy, _) in copies.iter().zip(&spans).filter(|(_, span)| span.is_none()) {
-            let own = copy.keys(keys).map(|place| (place, Front::Keys(tree.id, place), copy));
-            wanted.push((copy.head, head(copy), copy));
-            wanted.extend(own.filter(|(_, name, _)| self.fronts.get::<Opened>(name).is_none()));
+            let own = copy.keys(keys).map(|place| FrameName(tree.id, place));
+            let own = own.filter(|&name| self.frames.get::<Bytes>(&name.into()).is_none());
+            wanted.push((copy.head, Front::Head(SpanName::of(tree, copy)), copy));
+            wanted.extend(own.map(|name| (name.1, Front::Keys(name), copy)));
             unwanted.extend(copy.keys(Keys::All).filter(|&all| Some(all) != copy.keys(keys)));
         }
         wanted.sort_unstable_by_key(|(place, ..)| *place);
@@ -173,7 +179,7 @@ impl Spans {
         let side = |place: &Place| (place.file, unwanted.partition_point(|keys| keys < place));
         let requests = store::neighbours(&wanted, JOB_GAP_BYTES, |(place, ..)| (side(place), place.extent));
         let reads = requests.map(|frames| self.read_fronts(tree, frames, trace.fork())).collect_vec();
-        let read = try_join_all(reads).await?.into_iter().flatten().filter_map(|opened| opened?.span());
+        let read = try_join_all(reads).await?.into_iter().flatten().flatten();
         let read: FxHashMap<_, _> = read.map(|span| (span.name, span)).collect();
         for (copy, span) in copies.iter().zip(&mut spans).filter(|(_, span)| span.is_none()) {
             *span = read.get(&SpanName::of(tree, copy)).cloned();
@@ -181,18 +187,21 @@ impl Spans {
         Ok(spans)
     }
 
-    /// The frame of a span's keys at this place, verified.
-    pub async fn keys(&self, tree: &Tree, span: &Span, place: Place, trace: &Trace) -> Outcome<Bytes> {
-        let read = |trace| span.read(place, tree.storage.store.clone(), trace).map_ok(Opened::Keys);
-        match &*self.fronts.get_or_load(Front::Keys(tree.id, place), trace, read).await? {
-            Opened::Keys(frame) => Ok(frame.clone()),
-            Opened::Head(_) => unreachable!("it is cached under another name"),
-        }
+    /// A frame of a span's keys or events, verified.
+    pub async fn frame(&self, tree: &Tree, place: Place, trace: &Trace) -> Outcome<Bytes> {
+        let read = |trace| {
+            let (store, path) = (tree.storage.store.clone(), Folder::Levels(tree.id).data(place.file).path());
+            // Copied, because what was read may be a slice of a much larger buffer.
+            let verify =
+                |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
+            async move { store.read(&path, place.extent, &trace, verify).await }
+        };
+        Ok(Bytes::clone(&*self.frames.get_or_load(FrameName(tree.id, place).into(), trace, read).await?))
     }
 
     /// For a span whose body or keys are damaged, since a repair gives it another place.
     pub fn forget(&self, span: &Span) {
-        self.fronts.remove(&Front::Head(span.name));
+        self.heads.remove(&span.name);
         self.distrust(span.name.tree, span.front_file);
         self.distrust(span.name.tree, span.body.file);
     }
@@ -211,13 +220,13 @@ impl Spans {
         damaged.is_empty() || files.dedup().all(|file| !damaged.contains(&(tree.id, file)))
     }
 
-    /// With one request, or none if other queries are reading them all.
+    /// With one request, or none if other queries are reading them all. Gives the spans of the heads.
     async fn read_fronts(
         &self,
         tree: &Tree,
         frames: &[(Place, Front, &SpanCopy)],
         trace: Trace,
-    ) -> Result<Vec<Option<Arc<Opened>>>> {
+    ) -> Result<Vec<Option<Arc<Span>>>> {
         let (first, last) = (frames[0].0, frames[frames.len() - 1].0);
         let (file, whole) =
             (Folder::Levels(tree.id).data(first.file).path(), first.extent.through(last.extent));
@@ -228,7 +237,7 @@ impl Spans {
                 let open = |(place, name, copy): &(Place, Front, SpanCopy)| {
                     let frame = place.extent.within(&read.bytes, whole.start)?;
                     match name {
-                        Front::Head(name) => Some(Opened::Head(Span::open(name.tree, copy, &frame)?.into())),
+                        Front::Head(name) => Some(Opened::Head(Span::open(name.tree, copy, &frame)?)),
                         // Copied, so that the rest of what was read is freed.
                         Front::Keys(..) => {
                             unframe(&frame).map(|_| Opened::Keys(Bytes::copy_from_slice(&frame)))
@@ -247,28 +256,33 @@ impl Spans {
                     Outcome::Ok(opened?[at].clone())
                 })
             };
-            let opened = usable(tree, self.fronts.get_or_load(name, &trace.fork(), load).await)?;
+            let opened = match name {
+                Front::Head(name) => {
+                    let load = |trace| load(trace).map_ok(Opened::into_head);
+                    self.heads.get_or_load(name, &trace.fork(), load).await.map(Some)
+                }
+                Front::Keys(name) => {
+                    let load = |trace| load(trace).map_ok(Opened::into_keys);
+                    self.frames.get_or_load(name.into(), &trace.fork(), load).await.map(|_| None)
+                }
+            };
+            let opened = usable(tree, opened)?;
             if opened.is_none() {
                 self.distrust(tree.id, first.file);
             }
-            Ok(opened)
+            Ok(opened.flatten())
         };
         try_join_all(frames.iter().enumerate().map(open).collect_vec()).await
     }
 }
 
 impl Opened {
-    fn span(&self) -> Option<Arc<Span>> {
-        if let Opened::Head(span) = self { Some(span.clone()) } else { None }
+    fn into_head(self) -> Span {
+        if let Opened::Head(span) = self { span } else { unreachable!("it was opened as its name says") }
     }
-}
 
-impl Cached for Opened {
-    fn weight(&self) -> usize {
-        match self {
-            Opened::Head(span) => Span::weight(span),
-            Opened::Keys(frame) => frame.len(),
-        }
+    fn into_keys(self) -> Bytes {
+        if let Opened::Keys(frame) = self { frame } else { unreachable!("it was opened as its name says") }
     }
 }
 

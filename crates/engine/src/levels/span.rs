@@ -1,17 +1,13 @@
 //! A stored span, as a query holds it.
 
-use bytes::Bytes;
-use rootline_protocol::{Keys, NodeId};
+use rootline_protocol::{EventFilter, Keys, NodeId};
 
-use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::base::wire::unframe;
 use crate::catalog::Tree;
 use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::format::span::{KeyFrames, SpanHead};
 use crate::format::span_row::{Place, SpanCopy};
-use crate::store::{Fetched, Store};
 
 /// Names no file, so what is cached under it outlives every merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +33,10 @@ impl SpanName {
     }
 }
 
+/// A tree, and a frame in its levels. Copies of one span may store it differently.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct FrameName(pub u64, pub Place);
+
 #[derive(Clone)]
 pub struct Span {
     pub name: SpanName,
@@ -60,26 +60,13 @@ impl Span {
         self.keys.holding(keys).map(|extent| Place { file: self.front_file, extent })
     }
 
+    /// As [`SpanHead::events_in`].
+    pub fn events(&self, filter: &EventFilter) -> Place {
+        Place { extent: self.head.events_in(self.body.extent, filter), ..self.body }
+    }
+
     pub fn damaged(&self) -> Fault {
-        Fault::Damaged(self.path(self.body).to_string())
-    }
-
-    fn path(&self, place: Place) -> object_store::path::Path {
-        Folder::Levels(self.name.tree).data(place.file).path()
-    }
-
-    /// One of its frames, verified.
-    pub fn read(
-        &self,
-        place: Place,
-        store: Store,
-        trace: Trace,
-    ) -> impl Future<Output = Outcome<Bytes>> + use<> {
-        let path = self.path(place);
-        // Copied, because what was read may be a slice of a much larger buffer.
-        let verify =
-            |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
-        async move { store.read(&path, place.extent, &trace, verify).await }
+        Fault::Damaged(Folder::Levels(self.name.tree).data(self.body.file).path().into())
     }
 }
 

@@ -50,15 +50,9 @@ impl Body {
     pub fn decode(&self) -> Outcome<Payloads> {
         let payloads = self.events.as_deref().and_then(decode_body);
         let payloads = payloads.filter(|payloads| payloads.len() == self.nodes());
-        self.add_keys(payloads.ok_or_else(|| self.damaged())?, self.ids.start)
-    }
-
-    /// Gives the keys that were read to some of its nodes' payloads, from the node `first` on.
-    pub fn add_keys(&self, payloads: Payloads, first: NodeId) -> Outcome<Payloads> {
+        let payloads = payloads.ok_or_else(|| self.damaged())?;
         let Some(keys) = &self.keys else { return Ok(payloads) };
-        let keys = KeyList::decode(keys, self.nodes()).ok_or_else(|| self.damaged())?;
-        // guard keys-of-a-joined-block: `as usize` -> `$ * 0`
-        Ok(keys.add_to(&payloads, (first - self.ids.start) as usize..))
+        Ok(KeyList::decode(keys, self.nodes()).ok_or_else(|| self.damaged())?.add_to(&payloads, 0..))
     }
 
     fn nodes(&self) -> usize {

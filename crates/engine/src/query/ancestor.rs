@@ -105,7 +105,7 @@ impl Paths<'_> {
         let resolve_one = |leaf: Found| {
             let trace = self.trace.fork();
             async move {
-                Path { queries, tree, leaf: &leaf, allowance, recall: None, selector: None }
+                Path { queries, tree, leaf: &leaf, allowance, recall: None, selector: None, prefetch: None }
                     .resolve(wanted.clone(), &trace)
                     .await
             }

@@ -10,8 +10,10 @@ use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
+use crate::format::contents;
 use crate::format::keys::KeyList;
 use crate::lsm::{Body, BodyPart};
+use crate::skiptree::IdRuns;
 
 /// What is wanted of nodes. More may come.
 #[derive(Clone, Copy)]
@@ -101,18 +103,35 @@ impl StoredBlock {
         }
     }
 
-    /// A payload for each of its ids. What is not wanted may be left out.
-    pub fn decode(&self) -> Result<Payloads> {
-        let (first, nodes) = (self.ids().start, (self.ids().end - self.ids().start) as usize);
-        let digest = |head: &Head| head.contents.digest(nodes).ok_or_else(|| broken_links(first));
-        match self {
-            StoredBlock::Digest(head, None) => digest(head),
-            StoredBlock::Digest(head, Some(keys)) => Ok(keys.add_keys(digest(head)?, first)?),
-            StoredBlock::KeyedDigest(head) => {
-                let keys = head.keys.as_ref().and_then(|frame| KeyList::decode(frame, nodes));
-                Ok(keys.ok_or_else(|| broken_links(first))?.add_to(&digest(head)?, 0..))
+    /// A payload for as many of these ids as it holds, from the first on. What is not wanted may be left out.
+    pub fn decode_some(&self, ids: &IdRuns) -> Result<Payloads> {
+        let (held, broken) = (self.ids(), || broken_links(self.ids().start));
+        let position = |id: NodeId| (id.min(held.end) - held.start) as usize;
+        let runs = ids.0.iter().take_while(|run| held.contains(&run.start));
+        let wanted = runs.map(|run| position(run.start)..position(run.end));
+        let digest = |head: &Head| {
+            let (all, mut some) = (head.contents.digest(head.topology.len())?, Payloads::default());
+            wanted.clone().for_each(|nodes| some.extend_from(&all, nodes));
+            Some(some)
+        };
+        let (events, keys) = match self {
+            StoredBlock::Digest(head, keys) => {
+                (digest(head), keys.as_ref().and_then(|body| Some((body.keys.as_ref()?, body.ids.clone()))))
             }
-            StoredBlock::Body(body) => Ok(body.decode()?),
-        }
+            StoredBlock::KeyedDigest(head) => (digest(head), head.keys.as_ref().zip(Some(head.ids()))),
+            StoredBlock::Body(body) => {
+                let decode = |events| contents::decode_some(events, position(held.end), wanted.clone());
+                (body.events.as_deref().and_then(decode), body.keys.as_ref().zip(Some(held.clone())))
+            }
+        };
+        let events = events.ok_or_else(broken)?;
+        let Some((frame, keyed)) = keys else { return Ok(events) };
+        let keys = KeyList::decode(frame, (keyed.end - keyed.start) as usize).ok_or_else(broken)?;
+        Ok(keys.add_to(&events, wanted.flatten().map(|node| node + (held.start - keyed.start) as usize)))
+    }
+
+    /// A payload for each of its ids.
+    pub fn decode(&self) -> Result<Payloads> {
+        self.decode_some(&IdRuns([self.ids()].into_iter().collect()))
     }
 }

@@ -1,32 +1,31 @@
-//! Reads a step's events from the cache or the store, and leaves them compressed.
+//! Turns a step into a part within the node's memory: first its reads, and then whatever must be encoded.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use rootline_protocol::Result;
+use rootline_protocol::{Format, Result};
 
-use super::block::StoredBlock;
-use super::part::{Encoded, SpanPart};
+use super::block::{StoredBlock, Wants};
+use super::part::{Encoded, Part};
 use super::path::Question;
+use super::pools::Pools;
 use super::read_ahead::{ReadAhead, Room};
-use super::span::SpanFrames;
+use super::recipe::{Read, Recipe};
 use super::step::{Source, Stay, Step};
-use crate::base::Trace;
 use crate::base::fault::broken_links;
+use crate::base::{Budget, Reservation, Trace};
 use crate::levels;
+use crate::store::Cached;
 
-pub struct Loaded {
-    pub step: Step,
-    pub events: Events,
-    pub room: Room,
-}
+/// Less memory than this is not reserved, so that a small query never queues behind large ones.
+const FREE_BYTES: usize = 256 << 10;
 
-pub enum Events {
-    Encoded(Encoded),
-    Span(SpanPart, SpanFrames),
-    /// They hold the step's nodes, in order.
-    Blocks(Vec<StoredBlock>),
+pub enum Loaded {
+    Ready(Part),
+    /// It was all in the cache, and is left there because memory is short.
+    InCache(Step),
+    ToEncode(Box<(Recipe, Read)>, Room),
     /// The span is missing or damaged, so blocks must stand in.
     Unusable,
 }
@@ -36,71 +35,138 @@ pub async fn prepare(
     question: Arc<Question>,
     read_ahead: Arc<ReadAhead>,
     step: Step,
+    is_first: bool,
 ) -> impl Future<Output = Result<Loaded>> {
-    let (bytes, events) = match &step.source {
-        Source::Segment(encoded) => (encoded.bytes.len(), Some(Events::Encoded(Encoded::clone(encoded)))),
-        Source::Span(span) => {
-            let part = SpanPart::new(&question, span, &step.depths);
-            match part.cached() {
-                Some(encoded) => (encoded.bytes.len(), Some(Events::Encoded(encoded))),
-                None => match part.needs().stored_bytes() {
-                    0 => (0, Some(Events::Span(part, SpanFrames::default()))),
-                    bytes => (bytes, None),
-                },
-            }
-        }
-        Source::Stays { bytes, .. } => (*bytes, None),
-        Source::Forgotten { .. } => unreachable!("a step is resolved again before it is loaded"),
-    };
-    // What is cached may be evicted during a wait, and would then be held outside every budget.
-    let (mut room, events) = match read_ahead.room(bytes).now_or_never() {
-        Some(room) => (room, events),
+    let recipe = Recipe::new(&question, &step);
+    let bytes = recipe.loading_bytes();
+    // Most of a warm path is cached. To hold that would leave no room for the reads at its end.
+    let may_stay = recipe.is_complete() && !is_first && !matches!(step.source, Source::Segment(_));
+    let room = if may_stay { read_ahead.spare_room(bytes) } else { read_ahead.room(bytes).now_or_never() };
+    let held = match room {
+        Some(room) => Some((recipe, room)),
+        None if may_stay => None,
         None => {
-            drop(events);
-            (read_ahead.room(bytes).await, None)
+            // What is cached may be evicted during a wait, and would then be held outside every budget.
+            drop(recipe);
+            let room = read_ahead.room(bytes).await;
+            Some((Recipe::new(&question, &step), room))
         }
     };
     let trace = question.trace.fork();
+    let ready = match held {
+        None => Ok(Loaded::InCache(step)),
+        Some((recipe, room)) => match recipe.part() {
+            Some(encoded) => Ok(ready(encoded, room)),
+            None => Err(Box::pin(load(question, recipe, room, trace))),
+        },
+    };
     async move {
-        let events = match events {
-            Some(events) => events,
-            None => Box::pin(read(&question, &step, &trace)).await?,
-        };
-        if let Events::Blocks(blocks) = &events {
-            room.shrink(blocks.iter().map(StoredBlock::memory_bytes).sum());
+        match ready {
+            Ok(loaded) => Ok(loaded),
+            Err(loading) => loading.await,
         }
-        Ok(Loaded { step, events, room })
     }
 }
 
-async fn read(question: &Arc<Question>, step: &Step, trace: &Trace) -> Result<Events> {
-    match &step.source {
-        Source::Segment(encoded) => Ok(Events::Encoded(Encoded::clone(encoded))),
-        Source::Span(span) => {
-            let part = SpanPart::new(question, span, &step.depths);
-            if let Some(encoded) = part.cached() {
-                return Ok(Events::Encoded(encoded));
+fn ready(encoded: Encoded, mut room: Room) -> Loaded {
+    room.shrink(encoded.weight());
+    Loaded::Ready(Part { encoded, _memory: (Some(room), None) })
+}
+
+async fn load(question: Arc<Question>, mut recipe: Recipe, mut room: Room, trace: Trace) -> Result<Loaded> {
+    let Some(read) = read(&question, &mut recipe, &trace).await? else { return Ok(Loaded::Unusable) };
+    if let Some(encoded) = recipe.part() {
+        return Ok(ready(encoded, room));
+    }
+    // A compressed part is about as large as what it is made from. So while memory is plenty, it is made at once.
+    let is_bounded = question.format != Format::Json && question.selector.filter.regex.is_none();
+    if is_bounded
+        && let Some(memory) = question.pools().encoding.try_reserve_spare(recipe.encoding_bytes() as u64)
+    {
+        let encoded = encode(&question, recipe, read, Some(memory)).await?;
+        return Ok(encoded.map_or(Loaded::Unusable, |encoded| ready(encoded, room)));
+    }
+    if let Read::Blocks(blocks) = &read {
+        room.shrink(blocks.iter().map(StoredBlock::memory_bytes).sum());
+    }
+    Ok(Loaded::ToEncode(Box::new((recipe, read)), room))
+}
+
+/// `None` if the step's span cannot be used.
+pub async fn finish(question: Arc<Question>, loaded: Loaded) -> Result<Option<Part>> {
+    let Pools { loading, encoding, .. } = question.pools();
+    let reserve =
+        async |bytes| if bytes > FREE_BYTES { Some(encoding.reserve(bytes as u64).await) } else { None };
+    let (encoded, mut memory) = match loaded {
+        Loaded::Ready(part) => return Ok(Some(part)),
+        Loaded::Unusable => return Ok(None),
+        Loaded::ToEncode(both, _room) => {
+            let memory = reserve(both.0.encoding_bytes()).await;
+            (Box::pin(encode(&question, both.0, both.1, None)).await?, memory)
+        }
+        Loaded::InCache(step) => {
+            let recipe = Recipe::new(&question, &step);
+            let bytes = recipe.loading_bytes() + recipe.encoding_bytes();
+            match recipe.part().and_then(|encoded| Some((encoded, loading.try_reserve(bytes as u64)?))) {
+                Some((encoded, memory)) => (Some(encoded), Some(memory)),
+                // Later steps may hold room for loading, so this must not wait for that.
+                None => {
+                    drop(recipe);
+                    let memory = reserve(bytes).await;
+                    (Box::pin(make(&question, &step)).await?, memory)
+                }
             }
-            let read = part.needs().read(&question.queries, &question.tree, trace).await;
-            let Some(frames) = levels::usable(&question.tree, read)? else { return Ok(Events::Unusable) };
-            Ok(match frames.body.as_ref().and_then(|body| part.as_stored(body)) {
-                Some(encoded) => Events::Encoded(encoded),
-                None => Events::Span(part, frames),
-            })
+        }
+    };
+    Ok(encoded.map(|encoded| {
+        memory.iter_mut().for_each(|memory| Budget::shrink(memory, encoded.weight() as u64));
+        Part { encoded, _memory: (None, memory) }
+    }))
+}
+
+async fn make(question: &Arc<Question>, step: &Step) -> Result<Option<Encoded>> {
+    let mut recipe = Recipe::new(question, step);
+    if recipe.is_complete() {
+        return Ok(recipe.part());
+    }
+    let Some(read) = read(question, &mut recipe, &question.trace.fork()).await? else { return Ok(None) };
+    encode(question, recipe, read, None).await
+}
+
+async fn encode(
+    question: &Question,
+    recipe: Recipe,
+    read: Read,
+    memory: Option<Reservation>,
+) -> Result<Option<Encoded>> {
+    Ok(match (recipe.part(), &read) {
+        (Some(encoded), _) => Some(encoded),
+        (None, Read::Span(_)) => levels::usable(&question.tree, recipe.encode(read, memory).await)?,
+        (None, Read::Blocks(_)) => Some(recipe.encode(read, memory).await?),
+    })
+}
+
+async fn read(question: &Question, recipe: &mut Recipe, trace: &Trace) -> Result<Option<Read>> {
+    match recipe.step().source.clone() {
+        Source::Span(span) => {
+            Ok(levels::usable(&question.tree, recipe.read_span(&span, trace).await)?.map(Read::Span))
         }
         Source::Stays { stays, .. } => {
-            let blocks =
-                try_join_all(stays.iter().map(|stay| read_stay(question, stay, trace.fork()))).await?;
-            Ok(Events::Blocks(blocks.into_iter().flatten().collect()))
+            let reads = stays.iter().map(|stay| read_stay(question, stay, recipe.wants(), trace.fork()));
+            Ok(Some(Read::Blocks(try_join_all(reads).await?.into_iter().flatten().collect())))
         }
-        Source::Forgotten { .. } => unreachable!("a step is resolved again before it is loaded"),
+        Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is loaded"),
     }
 }
 
 /// One block, or several from before a merge joined them.
-async fn read_stay(question: &Question, stay: &Stay, trace: Trace) -> Result<Vec<StoredBlock>> {
-    let (tree, wants) = (&question.tree, question.selector.wants());
-    let (mut blocks, mut end) = (Vec::new(), 0);
+async fn read_stay(
+    question: &Question,
+    stay: &Stay,
+    wants: Wants<'_>,
+    trace: Trace,
+) -> Result<Vec<StoredBlock>> {
+    let (tree, mut blocks, mut end) = (&question.tree, Vec::new(), 0);
     while let Some(run) = stay.ids.0.iter().find(|run| run.end > end) {
         let id = run.start.max(end);
         let mut head = tree.storage.cached_head(tree.id, id);

@@ -1,8 +1,8 @@
 //! Queries.
 //!
 //! A path query has two halves. First `resolve` finds the path's `piece`s through the skiptree, and `plan`
-//! proves them whole and cuts them into `step`s. Then the `pipeline` has each step `load`ed and encoded as a
-//! `part`, while `reply` sends the earlier ones. No size of path is too large for either half. What
+//! proves them whole and cuts them into `step`s. Then the `pipeline` has each step `load`ed and made into a
+//! `part` by its `recipe`, while `reply` sends the earlier ones. No size of path is too large for either half. What
 //! `segments` has cached of earlier replies skips both.
 //!
 //! The questions `across` a tree scan a snapshot of it.
@@ -28,8 +28,10 @@ mod pipeline;
 mod places;
 mod plan;
 mod pools;
+mod prefetch;
 mod read_ahead;
 mod recall;
+mod recipe;
 mod reply;
 mod resolve;
 mod segments;
@@ -47,25 +49,30 @@ use rootline_protocol::{Code, Error, EventFilter, Result};
 pub use select::Selector;
 
 use self::link_turns::LinkTurns;
+use self::part::{Encoded, PartKey};
 use self::pools::Pools;
-use crate::base::{Budget, Overdue, Runtime, Shares};
-use crate::levels::Spans;
+use crate::base::{Budget, Flights, Overdue, Runtime, Shares};
 use crate::lsm::Storage;
 use crate::store::Cache;
 
 /// Of the memory that queries wait for, those with a regular expression get this much.
 const PATTERNS_PERCENT: u64 = 20;
 
+type Spans = crate::levels::Spans<PartKey>;
+
 /// What a node's queries share.
 pub struct Queries {
     runtime: Runtime,
     spans: Spans,
-    /// Spans' events, as stored or ready to send.
-    parts: Cache<part::PartKey>,
+    /// What replies are made of, as it is stored or as it was encoded.
+    parts: Arc<Cache<PartKey>>,
+    encodings: Flights<PartKey, Encoded>,
     plain: Arc<Pools>,
     with_patterns: Arc<Pools>,
     /// For parts that clients hold, and for scans that have no place yet. Nobody waits for it.
     lent: Arc<Budget>,
+    /// For what is prefetched into the caches, which must keep it until it is used. Nobody waits for it.
+    prefetched: Budget,
     /// How much of one reply may be in segments, which it holds outside the budgets.
     segment_bytes: usize,
     surveys: across::Surveys,
@@ -75,13 +82,16 @@ pub struct Queries {
 
 impl Queries {
     pub(crate) fn new(storage: &Storage, shares: &Shares) -> Arc<Self> {
+        let parts = Arc::new(Cache::new(shares.parts, storage.runtime.clone()));
         Arc::new(Queries {
             runtime: storage.runtime.clone(),
-            spans: Spans::new(shares.spans, &storage.runtime),
-            parts: Cache::new(shares.parts, storage.runtime.clone()),
+            spans: Spans::new(shares.spans, parts.clone(), &storage.runtime),
+            parts,
+            encodings: Flights::default(),
             plain: Pools::new(shares, 100 - PATTERNS_PERCENT),
             with_patterns: Pools::new(shares, PATTERNS_PERCENT),
             lent: Arc::new(Budget::new(shares.replies * 10 / 100)),
+            prefetched: Budget::new(shares.bodies.min(shares.parts)),
             segment_bytes: shares.replies as usize / 256,
             surveys: across::Surveys::new(shares.surveys),
             link_turns: LinkTurns::new(storage.store.clone()),

@@ -11,6 +11,7 @@ use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, St
 
 use super::admission::{Admission, Lane};
 use super::allowance::Allowance;
+use super::part::Shape;
 use super::pipeline::Pipeline;
 use super::plan::{Plan, plan};
 use super::pools::Pools;
@@ -51,10 +52,15 @@ impl Question {
         self.queries.pools(&self.selector.filter)
     }
 
+    pub fn shape(&self) -> Shape {
+        let Selector { matching_only, keys, .. } = self.selector;
+        Shape { format: self.format, filter: self.selector.fingerprint(), matching_only, keys }
+    }
+
     pub fn path<'a>(&'a self, allowance: &'a Allowance) -> Path<'a> {
         let Question { queries, tree, leaf, selector, .. } = self;
         // guard keys-beside-heads: `Some(selector)` -> `$.filter(|_| false)`
-        Path { queries, tree, leaf, allowance, recall: None, selector: Some(selector) }
+        Path { queries, tree, leaf, allowance, recall: None, prefetch: None, selector: Some(selector) }
     }
 
     /// How much of the forgotten steps is resolved again at once.
@@ -115,7 +121,7 @@ pub async fn fold(
     while let Some(part) = pipeline.first_part().await? {
         let bytes = pipeline.pop().decoded_bytes();
         let work = move || {
-            folded.add(&decode_arrow_part(part.encoded.bytes.clone())?);
+            folded.add(&decode_arrow_part(part.encoded.chunks.concat().into())?);
             drop(part);
             Result::<_>::Ok(folded)
         };

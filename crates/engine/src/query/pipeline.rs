@@ -13,8 +13,8 @@ use rootline_protocol::Result;
 use tokio::time::{Instant, sleep_until};
 
 use super::allowance::Allowance;
-use super::load::{self, Events, Loaded};
-use super::part::{self, Part};
+use super::load::{self, Loaded};
+use super::part::Part;
 use super::path::Question;
 use super::read_ahead::ReadAhead;
 use super::step::{Source, Step};
@@ -51,10 +51,10 @@ impl Pipeline {
                 () = sleep_until(deadline), if !loaded.is_empty() => None,
             };
             match next {
-                Some(Loaded { events: Events::Unusable, room, .. }) => {
+                Some(Loaded::Unusable) => {
                     // Starts anew, since only a query that holds nothing may wait for others.
                     let position = std::mem::take(&mut loaded).len();
-                    drop((loads, room));
+                    drop(loads);
                     self.resolve_again(position).await?;
                     loads = self.loads().await;
                 }
@@ -62,7 +62,8 @@ impl Pipeline {
                 None => break,
             }
         }
-        let is_all = loaded.len() == self.steps.len();
+        let is_held = |loaded: &Loaded| !matches!(loaded, Loaded::InCache(_));
+        let is_all = loaded.len() == self.steps.len() && loaded.iter().all(is_held);
         if !self.steps.is_empty() {
             self.parts = Some(self.encode(stream::iter(loaded).map(Ok).chain(loads).boxed()));
         }
@@ -147,7 +148,8 @@ impl Pipeline {
         let steps: Vec<Step> = self.steps.iter().take_while(is_known).cloned().collect();
         let (question, read_ahead) = (self.question.clone(), self.read_ahead.clone());
         let mut reads = stream::iter(steps)
-            .then(move |step| load::prepare(question.clone(), read_ahead.clone(), step))
+            .enumerate()
+            .then(move |(at, step)| load::prepare(question.clone(), read_ahead.clone(), step, at == 0))
             .boxed();
         let first = self.question.admission.wait_for("replies", reads.next()).await;
         stream::iter(first).chain(reads).buffered(LOADS_AHEAD).boxed()
@@ -155,6 +157,6 @@ impl Pipeline {
 
     fn encode(&self, loads: BoxStream<'static, Result<Loaded>>) -> BoxStream<'static, Result<Option<Part>>> {
         let question = self.question.clone();
-        loads.map_ok(move |loaded| part::encode(question.clone(), loaded)).try_buffered(PARTS_AHEAD).boxed()
+        loads.map_ok(move |loaded| load::finish(question.clone(), loaded)).try_buffered(PARTS_AHEAD).boxed()
     }
 }

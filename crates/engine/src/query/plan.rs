@@ -12,6 +12,8 @@ use super::allowance::Allowance;
 use super::path::Question;
 use super::piece::{Piece, id_at};
 use super::pipeline::Pipeline;
+use super::prefetch::Prefetch;
+use super::resolve::Path;
 use super::segments;
 use super::step::Step;
 use crate::base::fault::broken_links;
@@ -41,10 +43,12 @@ pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Re
     let first = cached.map_or(first, |last| last.depth + 1);
     let (mut plan, mut end, mut joint) = (Plan::default(), depths.end, None::<NodeId>);
     let (mut stretch, mut longest) = (last.saturating_mul(FIRST_STRETCH), LONGEST_STRETCH);
+    let prefetch = Prefetch::new(question);
     while first < end && plan.rows < last as usize {
         let depths = first.max(end.saturating_sub(stretch.min(longest)))..end;
         let allowance = Allowance::new(&question.admission, 1, depths.len());
-        let pieces = match question.path(&allowance).resolve(depths.clone(), &question.trace).await {
+        let path = Path { prefetch: Some(&prefetch), ..question.path(&allowance) };
+        let pieces = match path.resolve(depths.clone(), &question.trace).await {
             Err(error) if error.code == Code::TooLarge && longest == LONGEST_STRETCH => {
                 question.admission.outgrow().await;
                 longest = Allowance::safe_depths(&question.admission, 1).min(LONGEST_STRETCH - 1);

@@ -50,6 +50,21 @@ impl ReadAhead {
         self.is_paused.store(is_paused, SeqCst);
     }
 
+    /// For what need not be held, and so is only while memory is plenty.
+    pub fn spare_room(self: &Arc<Self>, bytes: usize) -> Option<Room> {
+        let (bytes, held) = (bytes as u64, self.held.load(SeqCst));
+        let is_plenty = self.budget.free_bytes() >= self.budget.bytes() / 4 * 3 + bytes;
+        let reservation = match held + bytes {
+            ..=FREE_BYTES => None,
+            ..=MOST_BYTES if is_plenty && !self.is_paused.load(SeqCst) => {
+                Some(self.budget.try_reserve(bytes)?)
+            }
+            _ => return None,
+        };
+        self.held.fetch_add(bytes, SeqCst);
+        Some(Room { owner: self.clone(), bytes, reservation })
+    }
+
     /// Rooms must be asked for one at a time, in the order in which they are used.
     pub async fn room(self: &Arc<Self>, bytes: usize) -> Room {
         let bytes = bytes as u64;

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rootline_protocol::{Keys, NodeId, Result};
 
+use super::Spans;
 use crate::base::{Budget, Reservation, Trace};
 use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
-use crate::levels::{Span, SpanName, Spans};
+use crate::levels::{Span, SpanName};
 use crate::lsm::BlockCache;
 use crate::skiptree::SpanKey;
 use crate::store::{Cache, Cached};

@@ -13,10 +13,10 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootline_protocol::{Error, Format, Result, json, reply};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::across::Chunks;
-use super::part::Part;
+use super::part::{Encoded, Part};
 use super::path::Question;
 use super::pipeline::Pipeline;
 use super::segments::Recorder;
@@ -28,7 +28,7 @@ const SLACK: Duration = Duration::from_millis(500);
 const PACE: f64 = 2e6;
 
 /// `None` is the proper end.
-type Message = Result<Option<Bytes>>;
+type Message = Result<Option<Vec<Bytes>>>;
 
 pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'static, Result<Bytes>> {
     let (format, (client, messages)) = (question.format, mpsc::channel::<Message>(1));
@@ -52,10 +52,10 @@ pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'st
         let _gone = client.send(outcome.map(|()| None)).await;
     }));
     let next = async |mut messages: mpsc::Receiver<Message>| {
-        let chunk = messages.recv().await.ok_or_else(|| Error::unavailable("the reply was abandoned"))??;
-        Ok(chunk.map(|chunk| (chunk, messages)))
+        let chunks = messages.recv().await.ok_or_else(|| Error::unavailable("the reply was abandoned"))??;
+        Result::<_>::Ok(chunks.map(|chunks| (stream::iter(chunks).map(Ok), messages)))
     };
-    unpacked(stream::try_unfold(messages, next).boxed(), format)
+    unpacked(stream::try_unfold(messages, next).try_flatten().boxed(), format)
 }
 
 /// For the chunks of parts that may be packed.
@@ -95,14 +95,20 @@ impl AsRef<[u8]> for Lent {
     }
 }
 
+fn hash_of(part: &Encoded) -> u128 {
+    let mut hasher = Xxh3Default::new();
+    part.chunks.iter().for_each(|chunk| hasher.update(chunk));
+    hasher.digest128()
+}
+
 impl Sender {
     async fn send_all(&mut self) -> Result<()> {
         let (format, mut separator) = (self.question.format, Bytes::new());
         self.chunk.extend_from_slice(&reply::opening(format));
         while let Some(part) = self.next_part().await? {
             let step = self.pipeline.first_step();
-            self.recorder.take_if(|recorder| !recorder.record(&self.question, step, &part.encoded.bytes));
-            if !part.encoded.bytes.is_empty() {
+            self.recorder.take_if(|recorder| !recorder.record(&self.question, step, &part.encoded));
+            if !part.encoded.chunks.is_empty() {
                 self.chunk.extend_from_slice(&std::mem::replace(&mut separator, reply::separator(format)));
                 self.send_part(part).await?;
             } else {
@@ -124,14 +130,16 @@ impl Sender {
     }
 
     async fn send_part(&mut self, part: Part) -> Result<()> {
-        let (length, mut sent) = (part.encoded.bytes.len(), 0);
+        let (length, mut sent) = (part.encoded.byte_len(), 0);
         if (CHUNK_BYTES..=self.question.queries.lent.bytes() as usize).contains(&length)
             && let Some(memory) = self.question.queries.lent.try_reserve(length as u64)
         {
-            let lent = Bytes::from_owner(Lent(part.encoded.bytes.clone(), memory));
+            let mut chunks = part.encoded.chunks.clone();
             drop((part, self.pipeline.pop()));
-            self.flush().await;
-            self.hand_over(lent).await;
+            // The last is freed last.
+            let last = chunks.pop().map(|last| Bytes::from_owner(Lent(last, memory)));
+            chunks.extend(last);
+            self.hand_over(chunks).await;
             return Ok(());
         }
         self.part = Some(Current::Held(part));
@@ -141,21 +149,21 @@ impl Sender {
             }
             if let Some(Current::Dropped(hash)) = self.part {
                 // guard remade-part: `== hash` -> `$ || true`
-                let part =
-                    self.pipeline.first_part().await?.filter(|part| xxh3_128(&part.encoded.bytes) == hash);
+                let part = self.pipeline.first_part().await?.filter(|part| hash_of(&part.encoded) == hash);
                 let changed =
                     || Error::unavailable("the reply's files changed while its client was not reading");
                 self.part = Some(Current::Held(part.ok_or_else(changed)?));
             }
             let Some(Current::Held(part)) = &self.part else { unreachable!("it was just made") };
-            let end = length.min(sent + CHUNK_BYTES - self.chunk.len());
+            let rest = part.encoded.from(sent);
+            let next = &rest[..rest.len().min(CHUNK_BYTES - self.chunk.len())];
             self.chunk.reserve_exact(if length < CHUNK_BYTES / 16 {
                 0
             } else {
                 CHUNK_BYTES - self.chunk.len()
             });
-            self.chunk.extend_from_slice(&part.encoded.bytes[sent..end]);
-            sent = end;
+            self.chunk.extend_from_slice(next);
+            sent += next.len();
         }
         self.part = None;
         self.pipeline.pop();
@@ -164,20 +172,26 @@ impl Sender {
 
     async fn flush(&mut self) {
         if !self.chunk.is_empty() {
-            let chunk = std::mem::take(&mut self.chunk).into();
-            self.hand_over(chunk).await;
+            self.hand_over(Vec::new()).await;
         }
     }
 
-    async fn hand_over(&mut self, chunk: Bytes) {
-        let (client, earned) = (self.client.clone(), Duration::from_secs_f64(chunk.len() as f64 / PACE));
+    /// After what is gathered.
+    async fn hand_over(&mut self, mut chunks: Vec<Bytes>) {
+        chunks.insert(0, std::mem::take(&mut self.chunk).into());
+        chunks.retain(|chunk| !chunk.is_empty());
+        let bytes: usize = chunks.iter().map(Bytes::len).sum();
+        let (client, earned) = (self.client.clone(), Duration::from_secs_f64(bytes as f64 / PACE));
         loop {
             let began = Instant::now();
             let turn = timeout(self.slack, client.reserve()).await;
             self.slack = self.slack.saturating_sub(began.elapsed());
             match turn {
                 Ok(turn) => {
-                    break turn.into_iter().zip([chunk]).for_each(|(turn, chunk)| turn.send(Ok(Some(chunk))));
+                    break turn
+                        .into_iter()
+                        .zip([chunks])
+                        .for_each(|(turn, chunks)| turn.send(Ok(Some(chunks))));
                 }
                 Err(_) => self.give_way().await,
             }
@@ -198,7 +212,7 @@ impl Sender {
             self.pipeline.forget_later_steps();
             self.recorder = None;
             if let Some(Current::Held(part)) = &self.part {
-                self.part = Some(Current::Dropped(xxh3_128(&part.encoded.bytes)));
+                self.part = Some(Current::Dropped(hash_of(&part.encoded)));
             }
         }
     }

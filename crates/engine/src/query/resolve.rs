@@ -14,6 +14,7 @@ use rootline_protocol::{Code, Keys, NodeId, Result};
 use super::Queries;
 use super::allowance::Allowance;
 use super::piece::{Nodes, Piece, check_gap_free};
+use super::prefetch::Prefetch;
 use super::recall::Recall;
 use super::select::Selector;
 use crate::base::Trace;
@@ -63,6 +64,8 @@ pub struct Path<'a> {
     pub recall: Option<&'a Recall>,
     /// That will read the pieces. The keys that it wants are read meanwhile, so that they add no round.
     pub selector: Option<&'a Selector>,
+    /// Does the same for the events.
+    pub prefetch: Option<&'a Arc<Prefetch>>,
 }
 
 impl<'a> Path<'a> {
@@ -111,12 +114,14 @@ struct Resolver<'a> {
     opening: Option<RemoteHandle<Result<Opened>>>,
     /// Reads of blocks' keys into the cache.
     keys: Vec<RemoteHandle<()>>,
+    /// The blocks that `prefetch` has not been told of, each with a node and the round in which it was found.
+    found: Vec<(NodeId, Arc<Head>, u32)>,
 }
 
 impl<'a> Resolver<'a> {
     fn new(path: Path<'a>, depths: Range<u32>, trunk_end: Option<Link>, trace: Trace) -> Self {
         let (descent, anchors) = (Descent::new(depths.clone()), BTreeSet::new());
-        let (stays, spans, spans_asked, spans_found_in, opening, keys) = Default::default();
+        let (stays, spans, spans_asked, spans_found_in, opening, keys, found) = Default::default();
         Resolver {
             path,
             depths,
@@ -130,6 +135,7 @@ impl<'a> Resolver<'a> {
             spans_found_in,
             opening,
             keys,
+            found,
         }
     }
 
@@ -152,12 +158,16 @@ impl<'a> Resolver<'a> {
             {
                 let trace = self.trace.fork_at(rounds);
                 self.spans_asked += usize::from(matches!(lookup, Lookup::Span(_)));
-                lookups.push(async move { (look_up(path, lookup, &trace).await, trace.rounds()) });
+                let prefetch = path.prefetch.filter(|_| self.depths.contains(&lookup.depth()));
+                lookups.push(async move {
+                    (look_up(Path { prefetch, ..path }, lookup, &trace).await, trace.rounds())
+                });
             }
             tokio::task::coop::consume_budget().await;
             let next = match poll_immediate(lookups.next()).await {
                 Some(next) => next,
                 None => {
+                    self.prefetch_blocks();
                     self.open_spans_meanwhile();
                     lookups.next().await
                 }
@@ -176,6 +186,10 @@ impl<'a> Resolver<'a> {
             let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
             self.stays.push(Piece { depths, nodes });
             self.read_keys(link.id, head, rounds);
+            if let Some(prefetch) = self.path.prefetch {
+                prefetch.learn_from(head);
+                self.found.push((link.id, head.clone(), rounds));
+            }
         }
         self.descent.learn_blocks(entry.links());
 
@@ -237,6 +251,22 @@ impl<'a> Resolver<'a> {
         self.path.selector.map_or(Keys::None, Selector::keys_with_span)
     }
 
+    /// Only when there is something to wait for. Otherwise the path's parts are probably cached.
+    fn prefetch_blocks(&mut self) {
+        for ((id, head, rounds), prefetch) in self.found.drain(..).cartesian_product(self.path.prefetch) {
+            prefetch.after_head(id, &head, self.trace.fork_at(rounds));
+        }
+    }
+
+    /// For the spans whose heads must be read.
+    fn prefetch_spans(&mut self, copies: &[SpanCopy], rounds: u32) {
+        let Path { queries, tree, prefetch: Some(prefetch), .. } = self.path else { return };
+        for copy in copies.iter().filter(|copy| !queries.spans.is_open(tree, copy)) {
+            self.prefetch_blocks();
+            prefetch.beside_span_head(copy, self.trace.fork_at(rounds));
+        }
+    }
+
     /// Saves a round when only blocks are left to wait for.
     fn open_spans_meanwhile(&mut self) {
         let Path { queries, tree, recall, .. } = self.path;
@@ -246,8 +276,17 @@ impl<'a> Resolver<'a> {
             if !queries.spans.can_share(&copies) {
                 return;
             }
-            let trace = self.trace.fork_at(self.spans_found_in);
-            let open = async move { queries.spans.open(&tree, &copies, keys, &trace).await };
+            self.prefetch_spans(&copies, self.spans_found_in);
+            let (trace, prefetch) = (self.trace.fork_at(self.spans_found_in), self.path.prefetch.cloned());
+            let open = async move {
+                let spans = queries.spans.open(&tree, &copies, keys, &trace).await?;
+                for (copy, span) in copies.into_iter().zip(&spans) {
+                    if let (Some(prefetch), Some(span)) = (&prefetch, span) {
+                        prefetch.after_span_head(span.clone(), copy.used, trace.fork());
+                    }
+                }
+                Ok(spans)
+            };
             self.opening = Some(self.path.tree.storage.runtime.spawn_child(open));
         }
     }
@@ -265,6 +304,9 @@ impl<'a> Resolver<'a> {
                 rows.drain(..left_out);
                 self.depths.start = rows[0].used.start;
             }
+        }
+        if self.opening.is_none() {
+            self.prefetch_spans(&rows, rounds);
         }
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
         let (keys, trace) = (self.keys_with_spans(), &self.trace.fork_at(rounds));
@@ -296,7 +338,7 @@ impl<'a> Resolver<'a> {
 }
 
 async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer> {
-    let Path { queries, tree, recall, selector, .. } = path;
+    let Path { queries, tree, recall, selector, prefetch, .. } = path;
     Ok(match lookup {
         Lookup::Span(key) => {
             let span = match recall {
@@ -306,9 +348,13 @@ async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer
             Answer::Span(key.node, span)
         }
         Lookup::Block(link) => {
+            let with_keys = |block: &BlockEntry| {
+                !prefetch.is_some_and(|prefetch| prefetch.beside_head(block, trace.fork()))
+                    && wants_keys(selector)(block)
+            };
             let head = match recall {
-                Some(recall) => recall.head(tree, link.id, wants_keys(selector), trace).await?,
-                None => tree.head_beside_keys(link.id, wants_keys(selector), trace).await?,
+                Some(recall) => recall.head(tree, link.id, with_keys, trace).await?,
+                None => tree.head_beside_keys(link.id, with_keys, trace).await?,
             };
             Answer::Block(Found { link, head: head.ok_or_else(|| broken_links(link.id))? })
         }

@@ -1,4 +1,4 @@
-//! Caches filtered replies in segments, so that a path whose trunk was asked for before is a few copies.
+//! Caches compact replies in segments, so that a path whose trunk was asked for before is a few copies.
 //!
 //! A **segment** runs from one link of a leaf's tower to the next. Every leaf under a link has the same
 //! links above it, so a path is about ten segments that it shares with its relatives, and a few nodes of its
@@ -12,15 +12,12 @@ use super::part::{Encoded, PartKey};
 use super::path::Question;
 use super::resolve::Found;
 use super::select::Selector;
-use super::step::{Source, Step};
+use super::step::{Source, Step, lowest_cut};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::skiptree::Link;
-
-/// The shortest segments are an eighth of the shortest spans, which leaves a path about two blocks of its own.
-const LEVELS_BELOW_SPANS: u32 = 3;
 
 /// The last node of each segment. There are none where a reply is too large to be worth a second copy.
 pub async fn ends(
@@ -30,7 +27,7 @@ pub async fn ends(
     format: Format,
     trace: &Trace,
 ) -> Result<Vec<Link>> {
-    if selector.keeps_all_events() || selector.matching_only || format == Format::Json {
+    if selector.keeps_all_events() || selector.matching_only || format != Format::Compact {
         return Ok(Vec::new());
     }
     let of = |head: &Head, id| head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id));
@@ -43,7 +40,7 @@ pub async fn ends(
         }
         ancestry.complete(&base, tree.levels());
     }
-    let lowest = tree.stored_levels().numbers[0].saturating_sub(LEVELS_BELOW_SPANS);
+    let lowest = lowest_cut(tree);
     Ok(ancestry.tower.into_iter().filter(|link| tree.levels().of(link.id) >= lowest).collect())
 }
 
@@ -72,8 +69,9 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Says whether to go on. Only a reply from the root is recorded, and only while it is small.
-    pub fn record(&mut self, question: &Question, step: &Step, part: &Bytes) -> bool {
+    /// Says whether to go on. Only a reply from the root is recorded, and only while it is small and shares no columns.
+    pub fn record(&mut self, question: &Question, step: &Step, part: &Encoded) -> bool {
+        let [part] = &part.chunks[..] else { return false };
         self.bytes += part.len();
         let next = question.segment_ends.iter().find(|link| link.depth + 1 >= step.depths.end);
         let fits = step.depths.start == self.end && self.bytes <= question.queries.segment_bytes;
@@ -82,7 +80,7 @@ impl Recorder {
         self.end = step.depths.end;
         if link.depth + 1 == self.end {
             if !matches!(step.source, Source::Segment(_)) {
-                let segment = Encoded { bytes: self.parts.concat().into(), matches: None };
+                let segment = Encoded { chunks: vec![self.parts.concat().into()], matches: None };
                 question.queries.parts.insert(key(question, self.above, link), segment);
             }
             self.parts.clear();
@@ -93,13 +91,6 @@ impl Recorder {
 }
 
 fn key(question: &Question, above: Option<Link>, last: Link) -> PartKey {
-    let Question { tree, format, selector, .. } = question;
-    PartKey::Segment {
-        tree: tree.id,
-        above: above.map(|above| above.id),
-        last: last.id,
-        format: *format,
-        filter: selector.fingerprint(),
-        keys: selector.keys,
-    }
+    let (tree, above) = (question.tree.id, above.map(|above| above.id));
+    PartKey::Segment { tree, above, last: last.id, shape: question.shape() }
 }

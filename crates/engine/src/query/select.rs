@@ -127,7 +127,9 @@ impl Selector {
 
     /// The same for some rows of a path.
     pub fn select(&self, mut all: Rows, rows: Range<usize>) -> Rows {
-        if self.matching_only {
+        if self.keeps_all() && self.keys == Keys::All && rows.len() == all.len() {
+            return all;
+        } else if self.matching_only {
             let mut kept = Rows::default();
             rows.for_each(|row| self.push(&mut kept, all.depths[row], all.ids[row], all.payloads.get(row)));
             return kept;

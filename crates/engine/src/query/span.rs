@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use rootline_protocol::Rows;
+use rootline_protocol::{EventFilter, Rows};
 
 use super::Queries;
-use super::part::PartKey;
 use super::select::Selector;
 use crate::base::Trace;
 use crate::base::fault::Outcome;
@@ -17,50 +16,41 @@ use crate::levels::Span;
 
 /// The frames that a question needs.
 pub struct SpanNeeds<'a> {
-    span: &'a Arc<Span>,
-    pub body: bool,
+    pub span: &'a Arc<Span>,
+    pub events: Option<Place>,
     pub keys: Option<Place>,
 }
 
 /// Verified, and as they are stored.
-#[derive(Default)]
 pub struct SpanFrames {
-    pub body: Option<Bytes>,
+    pub events: Option<Bytes>,
     pub keys: Option<Bytes>,
 }
 
 impl<'a> SpanNeeds<'a> {
-    pub fn of(span: &'a Arc<Span>, selector: &Selector) -> Self {
-        let keys = span.keys(span.head.needs_keys(&selector.filter, selector.keys));
-        SpanNeeds { span, body: span.head.needs_body(&selector.filter), keys }
+    /// In order to decode its nodes.
+    pub fn of(span: &'a Arc<Span>, Selector { filter, keys, .. }: &Selector) -> Self {
+        let events = span.head.needs_body(filter).then(|| span.events(filter));
+        SpanNeeds { span, events, keys: span.keys(span.head.needs_keys(filter, *keys)) }
     }
 
     pub fn stored_bytes(&self) -> usize {
-        let places = self.keys.into_iter().chain(self.body.then_some(self.span.body));
-        places.map(|place| place.extent.len as usize).sum()
+        self.keys.iter().chain(&self.events).map(|place| place.extent.len as usize).sum()
     }
 
     pub async fn read(self, queries: &Queries, tree: &Tree, trace: &Trace) -> Outcome<SpanFrames> {
-        let (for_body, for_keys) = (trace.fork(), trace.fork());
-        let body = async {
-            if !self.body {
-                return Ok(None);
-            }
-            let read = |trace| self.span.read(self.span.body, tree.storage.store.clone(), trace);
-            let body = queries.parts.get_or_load(PartKey::body(self.span), &for_body, read).await?;
-            Ok(Some(Bytes::clone(&body)))
+        let read = async |place: Option<Place>, trace: Trace| match place {
+            Some(place) => queries.spans.frame(tree, place, &trace).await.map(Some),
+            None => Ok(None),
         };
-        let keys = async {
-            let Some(place) = self.keys else { return Ok(None) };
-            queries.spans.keys(tree, self.span, place, &for_keys).await.map(Some)
-        };
-        try_join(body, keys).await.map(|(body, keys)| SpanFrames { body, keys })
+        let (events, keys) = try_join(read(self.events, trace.fork()), read(self.keys, trace.fork())).await?;
+        Ok(SpanFrames { events, keys })
     }
 }
 
 impl SpanFrames {
     /// All the span's nodes. What the question does not want may be left out.
-    pub fn decode(&self, span: &Span) -> Outcome<Rows> {
-        span.head.rows(self.body.as_ref(), self.keys.as_ref()).ok_or_else(|| span.damaged())
+    pub fn decode(&self, span: &Span, filter: &EventFilter) -> Outcome<Rows> {
+        span.head.rows(filter, self.events.as_ref(), self.keys.as_ref()).ok_or_else(|| span.damaged())
     }
 }

@@ -4,13 +4,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rootline_protocol::Rows;
+use rootline_protocol::{NodeId, Rows};
 use smallvec::SmallVec;
 
 use super::block::StoredBlock;
 use super::part::Encoded;
 use super::path::Question;
 use super::piece::{Nodes, Piece};
+use crate::catalog::Tree;
 use crate::levels::Span;
 use crate::skiptree::IdRuns;
 
@@ -18,6 +19,8 @@ use crate::skiptree::IdRuns;
 const STEP_BLOCKS: usize = 16;
 /// ...and are no more than this many, since each may take a read.
 const STEP_STAYS: usize = 256;
+/// The shortest steps that relatives share are an eighth of the shortest spans.
+const LEVELS_BELOW_SPANS: u32 = 3;
 
 #[derive(Clone)]
 pub struct Step {
@@ -46,13 +49,44 @@ pub struct Stay {
     pub ids: IdRuns,
 }
 
+impl Stay {
+    pub fn last_id(&self) -> NodeId {
+        self.ids.0[self.ids.0.len() - 1].end - 1
+    }
+}
+
+/// The lowest level whose nodes end a step.
+pub fn lowest_cut(tree: &Tree) -> u32 {
+    tree.stored_levels().numbers[0].saturating_sub(LEVELS_BELOW_SPANS)
+}
+
+/// From the end up, the depth after each node of a stay that is higher than all of those below it but the last.
+fn cuts(tree: &Tree, pieces: &[Piece]) -> Vec<u32> {
+    let (mut cuts, mut lowest, end) =
+        (Vec::new(), lowest_cut(tree), pieces.last().map(|last| last.depths.end));
+    for Piece { depths, nodes } in pieces.iter().rev() {
+        let Nodes::Stay { depth, ids, .. } = nodes else { continue };
+        let ids = ids.slice(depths.start - depth..depths.end - depth);
+        for (id, depth) in ids.0.iter().cloned().flatten().rev().zip(depths.clone().rev()) {
+            let level = tree.levels().of(id);
+            if level >= lowest && Some(depth + 1) != end {
+                cuts.push(depth + 1);
+                lowest = level + 1;
+            }
+        }
+    }
+    cuts
+}
+
 impl Step {
-    /// Cuts pieces that are in order into steps. Only a span may reach across the end of a segment.
+    /// Cuts pieces that are in order into steps. Stays are cut at the links of the last node's tower, so that its
+    /// relatives have the same steps.
     pub fn of_pieces(question: &Question, pieces: Vec<Piece>) -> Vec<Step> {
         let (tree, wants) = (&question.tree, question.selector.wants());
         let block_bytes = tree.storage.settings.block_bytes;
         let (mut steps, mut stays, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let cuts = question.segment_ends.iter().map(|link| link.depth + 1);
+        let cuts = cuts(tree, &pieces);
+        let cuts = cuts.iter().rev().copied();
         let cut = |mut piece: Piece| {
             let mut pieces = SmallVec::<[Piece; 1]>::new();
             for cut in cuts.clone().filter(|_| matches!(piece.nodes, Nodes::Stay { .. })) {
@@ -80,12 +114,8 @@ impl Step {
                 head.map_or(block_bytes.max(node_bytes), |head| StoredBlock::decoded_bytes(&head, wants));
             stays.push(Stay { depth: depths.start, ids });
             let stay_follows = matches!(pieces.peek(), Some(Piece { nodes: Nodes::Stay { .. }, .. }));
-            let ends_segment = cuts.clone().any(|cut| cut == depths.end);
-            if !stay_follows
-                || ends_segment
-                || bytes >= STEP_BLOCKS * block_bytes
-                || stays.len() >= STEP_STAYS
-            {
+            let is_cut = cuts.clone().any(|cut| cut == depths.end);
+            if !stay_follows || is_cut || bytes >= STEP_BLOCKS * block_bytes || stays.len() >= STEP_STAYS {
                 let depths = stays[0].depth..depths.end;
                 let source =
                     Source::Stays { stays: stays.drain(..).collect(), bytes: std::mem::take(&mut bytes) };
@@ -99,7 +129,7 @@ impl Step {
     pub fn decoded_bytes(&self) -> usize {
         let rows = Rows::ROW_BYTES * self.depths.len();
         match &self.source {
-            Source::Segment(encoded) => rows + encoded.bytes.len(),
+            Source::Segment(encoded) => rows + encoded.byte_len(),
             Source::Span(span) => span.head.contents.bytes + Rows::ROW_BYTES * span.head.depths().len(),
             Source::Stays { bytes, .. } | Source::Forgotten { bytes } => rows + bytes,
         }
@@ -110,7 +140,7 @@ impl Step {
         let stay_bytes = |stay: &Stay| size_of::<Stay>() + size_of_val(&stay.ids.0[..]);
         size_of::<Step>()
             + match &self.source {
-                Source::Segment(encoded) => encoded.bytes.len(),
+                Source::Segment(encoded) => encoded.byte_len(),
                 Source::Span(span) => span.head.memory_bytes(),
                 Source::Stays { stays, .. } => stays.iter().map(stay_bytes).sum(),
                 Source::Forgotten { .. } => 0,

@@ -22,6 +22,13 @@ pub enum Lookup {
     Block(Link),
 }
 
+impl Lookup {
+    pub fn depth(&self) -> u32 {
+        let (Lookup::Span(SpanKey { node, .. }) | Lookup::Block(node)) = self;
+        node.depth
+    }
+}
+
 /// Each collection is by depth.
 pub struct Descent {
     coverage: Coverage,

@@ -14,7 +14,7 @@ use crate::Result;
 use crate::error::bad_request;
 
 pub(crate) const END_MARKER: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
-const PREFIX: usize = 8;
+pub(super) const PREFIX: usize = 8;
 
 /// One whole message.
 pub(super) struct Frame {

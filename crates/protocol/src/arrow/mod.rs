@@ -17,7 +17,7 @@ mod write;
 pub(crate) use frames::{END_MARKER, message_length};
 pub(crate) use read::Reader;
 pub(crate) use sizes::declared_size;
-pub(crate) use splice::with_keys;
+pub use splice::{Columns, Group};
 pub(crate) use write::{forest_opening, reply_opening, write_batch, write_part};
 
 use crate::Error;

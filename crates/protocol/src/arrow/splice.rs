@@ -1,67 +1,225 @@
-//! Gives a part of a reply the key column of another, and leaves every buffer compressed as it is.
+//! Makes a path's record batch out of columns that were compressed apart, and leaves every buffer as it is.
+//!
+//! Arrow compresses each buffer by itself, and a message's header says where each one lies. So replies with
+//! different filters can share the same ids and keys, and only need a header of their own.
 
-use arrow_ipc::{BodyCompression, BodyCompressionArgs, Buffer, FieldNode, Message, MessageArgs};
-use arrow_ipc::{MessageHeader, MetadataVersion, RecordBatch, RecordBatchArgs};
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Int64Type, UInt32Type, UInt64Type};
+use arrow_array::{Array, RecordBatch};
+use arrow_ipc::{
+    BodyCompression, BodyCompressionArgs, Buffer, CompressionType, FieldNode, Message, MessageArgs,
+};
+use arrow_ipc::{MessageHeader, MetadataVersion, RecordBatchArgs};
+use arrow_schema::{Schema, SchemaRef};
 use bytes::Bytes;
 use flatbuffers::FlatBufferBuilder;
 
-use super::frames::{Frame, Frames};
-use super::malformed;
-use crate::Result;
+use super::frames::{Frames, PREFIX};
+use super::{compact, schema, write};
+use crate::payloads::put_event;
+use crate::{Format, NodeId, Payloads, Rows, limits};
 
-/// It follows `depth` and `id`, which have two buffers each.
-const KEY_COLUMN: usize = 2;
-const KEY_BUFFERS: std::ops::Range<usize> = 4..7;
 const ALIGNMENT: usize = 8;
 
-pub(crate) fn with_keys(part: Bytes, keys: Bytes) -> Result<Vec<u8>> {
-    let frame =
-        |mut bytes| Frames::default().next(&mut bytes)?.ok_or_else(|| malformed("a part is cut short"));
-    splice(&frame(part)?, &frame(keys)?).ok_or_else(|| malformed("the keys are not those of the part"))
+/// Neighbouring columns of a path's reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Group {
+    /// With their depths.
+    Ids,
+    Keys,
+    Events,
 }
 
-fn splice(part: &Frame, keys: &Frame) -> Option<Vec<u8>> {
-    let [ours, theirs] = [part, keys].map(|frame| frame.header().ok()?.header_as_record_batch());
-    let (ours, theirs) = (ours?, theirs.filter(|theirs| Some(theirs.length()) == ours.map(|b| b.length()))?);
-    let mut columns: Vec<FieldNode> = ours.nodes()?.iter().copied().collect();
-    *columns.get_mut(KEY_COLUMN)? = *theirs.nodes()?.iter().nth(KEY_COLUMN)?;
+impl Group {
+    /// In the order of the columns.
+    pub const ALL: [Group; 3] = [Group::Ids, Group::Keys, Group::Events];
 
-    let (mut buffers, mut contents, mut body_bytes) = (Vec::new(), Vec::new(), 0);
-    for (number, (own, other)) in ours.buffers()?.iter().zip(theirs.buffers()?).enumerate() {
-        let (body, buffer) =
-            if KEY_BUFFERS.contains(&number) { (keys.body(), other) } else { (part.body(), own) };
-        let bytes = body.get(buffer.offset().try_into().ok()?..)?.get(..buffer.length().try_into().ok()?)?;
-        buffers.push(Buffer::new(body_bytes as i64, buffer.length()));
-        body_bytes += bytes.len().next_multiple_of(ALIGNMENT);
-        contents.push(body.slice_ref(bytes));
+    /// How many fields it has with their children, and how many buffers.
+    fn size(self) -> (usize, usize) {
+        match self {
+            Group::Ids => (2, 4),
+            Group::Keys => (1, 3),
+            Group::Events => (5, 11),
+        }
     }
 
-    let mut builder = FlatBufferBuilder::new();
-    let (codec, method) = ours.compression().map(|used| (used.codec(), used.method()))?;
-    let batch = RecordBatchArgs {
-        length: ours.length(),
-        nodes: Some(builder.create_vector(&columns)),
-        buffers: Some(builder.create_vector(&buffers)),
-        compression: Some(BodyCompression::create(&mut builder, &BodyCompressionArgs { codec, method })),
-        variadicBufferCounts: None,
-    };
-    let message = MessageArgs {
-        version: MetadataVersion::V5,
-        header_type: MessageHeader::RecordBatch,
-        header: Some(RecordBatch::create(&mut builder, &batch).as_union_value()),
-        bodyLength: body_bytes as i64,
-        custom_metadata: None,
-    };
-    let message = Message::create(&mut builder, &message);
-    builder.finish(message, None);
-    let header = builder.finished_data();
-    let header_bytes = header.len().next_multiple_of(ALIGNMENT);
-
-    let prefix = [u32::MAX, header_bytes as u32].map(u32::to_le_bytes).concat();
-    let mut spliced = Vec::with_capacity(prefix.len() + header_bytes + body_bytes);
-    for bytes in [&prefix[..], header].into_iter().chain(contents.iter().map(|bytes| &bytes[..])) {
-        spliced.extend_from_slice(bytes);
-        spliced.resize(spliced.len().next_multiple_of(ALIGNMENT), 0);
+    fn schema(self) -> SchemaRef {
+        static SCHEMAS: LazyLock<[SchemaRef; 3]> = LazyLock::new(|| {
+            [0..2, 2..3, 3..4].map(|fields| Arc::new(Schema::new(&schema::REPLY.fields()[fields])))
+        });
+        SCHEMAS[self as usize].clone()
     }
-    Some(spliced)
+}
+
+/// One group for some rows, compressed.
+#[derive(Clone, Debug)]
+pub struct Columns {
+    rows: i64,
+    fields: Vec<FieldNode>,
+    /// Within `body`, whose length is a multiple of the alignment.
+    buffers: Vec<Buffer>,
+    body: Bytes,
+}
+
+impl Columns {
+    /// In the compact format each row becomes a run of its own, so that it goes with the same keys and events.
+    ///
+    /// # Panics
+    /// If the bodies pass 2 GiB.
+    pub fn encode(format: Format, group: Group, rows: &Rows) -> Columns {
+        let (schema, arrays) = match group {
+            Group::Ids if format == Format::Compact => compact::runs_of_one(rows),
+            Group::Ids => (group.schema(), rows.depths_and_ids()),
+            Group::Keys => (group.schema(), vec![write::keys(&rows.payloads)]),
+            Group::Events => (group.schema(), vec![write::events(&rows.payloads)]),
+        };
+        let batch = RecordBatch::try_new(schema, arrays).expect("every column has one entry a node");
+        let message = write::compressed_message(&batch).into();
+        Columns::cut(message, |fields, buffers| Some((0..fields, 0..buffers))).expect("it was just encoded")
+    }
+
+    /// Takes a group out of a message in standard Arrow that has all the groups, only ids and keys, or only events.
+    pub fn of(message: Bytes, group: Group) -> Option<Columns> {
+        Columns::cut(message, |fields, buffers| {
+            let (own_fields, own_buffers) = group.size();
+            let (field, buffer) = match group {
+                Group::Ids => (0, 0),
+                Group::Keys => Group::Ids.size(),
+                Group::Events => (fields.checked_sub(own_fields)?, buffers.checked_sub(own_buffers)?),
+            };
+            Some((field..field + own_fields, buffer..buffer + own_buffers))
+        })
+    }
+
+    /// `choose` is told how many fields and buffers there are.
+    fn cut(
+        mut message: Bytes,
+        choose: impl Fn(usize, usize) -> Option<(Range<usize>, Range<usize>)>,
+    ) -> Option<Columns> {
+        let frame = Frames::default().next(&mut message).ok()??;
+        let batch = frame.header().ok()?.header_as_record_batch()?;
+        batch.compression().filter(|compression| compression.codec() == CompressionType::ZSTD)?;
+        let (fields, buffers): (Vec<FieldNode>, Vec<Buffer>) =
+            (batch.nodes()?.iter().copied().collect(), batch.buffers()?.iter().copied().collect());
+        let (own_fields, own_buffers) = choose(fields.len(), buffers.len())?;
+        let (buffers, body) = (buffers.get(own_buffers)?, frame.body());
+        let (start, last) = (buffers.first()?.offset(), buffers.last()?);
+        let end =
+            usize::try_from(last.offset().checked_add(last.length())?).ok()?.next_multiple_of(ALIGNMENT);
+        let moved = |buffer: &Buffer| Buffer::new(buffer.offset().wrapping_sub(start), buffer.length());
+        Some(Columns {
+            rows: batch.length(),
+            fields: fields.get(own_fields)?.into(),
+            buffers: buffers.iter().map(moved).collect(),
+            body: body.slice_ref(body.get(start.try_into().ok()?..end)?),
+        })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows as usize
+    }
+
+    /// With the header of the message that it was cut from.
+    pub fn memory_bytes(&self) -> usize {
+        self.body.len()
+            + size_of::<Self>()
+            + 3 * (size_of_val(&self.fields[..]) + size_of_val(&self.buffers[..]))
+    }
+
+    /// One message with these groups, as its header and then each one's bytes, which are not copied.
+    ///
+    /// # Panics
+    /// If they differ in their number of rows.
+    pub fn join(groups: &[&Columns]) -> Vec<Bytes> {
+        assert!(groups.iter().all(|group| group.rows == groups[0].rows), "the columns are of other rows");
+        let (mut fields, mut buffers, mut body_bytes) = (Vec::new(), Vec::new(), 0);
+        for group in groups {
+            fields.extend_from_slice(&group.fields);
+            let moved = |buffer: &Buffer| Buffer::new(buffer.offset() + body_bytes, buffer.length());
+            buffers.extend(group.buffers.iter().map(moved));
+            body_bytes += group.body.len() as i64;
+        }
+        let mut builder = FlatBufferBuilder::with_capacity(1024);
+        let compression = BodyCompressionArgs { codec: CompressionType::ZSTD, ..Default::default() };
+        let batch = RecordBatchArgs {
+            length: groups[0].rows,
+            nodes: Some(builder.create_vector(&fields)),
+            buffers: Some(builder.create_vector(&buffers)),
+            compression: Some(BodyCompression::create(&mut builder, &compression)),
+            variadicBufferCounts: None,
+        };
+        let message = MessageArgs {
+            version: MetadataVersion::V5,
+            header_type: MessageHeader::RecordBatch,
+            header: Some(arrow_ipc::RecordBatch::create(&mut builder, &batch).as_union_value()),
+            bodyLength: body_bytes,
+            custom_metadata: None,
+        };
+        let message = Message::create(&mut builder, &message);
+        builder.finish(message, None);
+        let padded = builder.finished_data().len().next_multiple_of(ALIGNMENT);
+        let mut header = Vec::with_capacity(PREFIX + padded);
+        header.extend([u32::MAX, padded as u32].into_iter().flat_map(u32::to_le_bytes));
+        header.extend_from_slice(builder.finished_data());
+        header.resize(PREFIX + padded, 0);
+        [header.into()].into_iter().chain(groups.iter().map(|group| group.body.clone())).collect()
+    }
+
+    /// Of [`Group::Ids`] in standard Arrow: the depths and the ids.
+    pub fn ids(&self) -> Option<(Vec<u32>, Vec<NodeId>)> {
+        let batch = self.decode(Group::Ids)?;
+        let depths = batch.column(0).as_primitive::<UInt32Type>().values().to_vec();
+        Some((depths, batch.column(1).as_primitive::<UInt64Type>().values().to_vec()))
+    }
+
+    /// Of [`Group::Keys`]: shows each node's key to `take`.
+    pub fn keys(&self, take: impl FnMut(Option<&str>)) -> Option<()> {
+        self.decode(Group::Keys).map(|batch| batch.column(0).as_string::<i32>().iter().for_each(take))
+    }
+
+    /// Of [`Group::Events`]: the nodes, with only the events of the kinds that `keep` accepts.
+    pub fn events(&self, keep: impl Fn(&[u8]) -> bool) -> Option<Payloads> {
+        let batch = self.decode(Group::Events)?;
+        let lists = batch.column(0).as_list::<i32>();
+        let events = lists.values().as_struct();
+        let (kinds, bodies) = (events.column(0).as_string::<i32>(), events.column(2).as_binary::<i32>());
+        let times = events.column(1).as_primitive::<Int64Type>();
+        let bytes = kinds.value_data().len() + bodies.value_data().len() + 12 * events.len() + lists.len();
+        let (mut payloads, mut node) = (Payloads::with_capacity(lists.len(), bytes), Vec::new());
+        for ends in lists.value_offsets().windows(2) {
+            node.clear();
+            for event in ends[0] as usize..ends[1] as usize {
+                let kind =
+                    Some(kinds.value(event).as_bytes()).filter(|kind| kind.len() <= limits::KIND_BYTES)?;
+                if keep(kind) {
+                    put_event(
+                        &mut node,
+                        kind,
+                        times.is_valid(event).then(|| times.value(event)),
+                        bodies.value(event),
+                    );
+                }
+            }
+            payloads.push_encoded(None, &node);
+        }
+        Some(payloads)
+    }
+
+    fn decode(&self, group: Group) -> Option<RecordBatch> {
+        let header = Columns::join(&[self]).swap_remove(0);
+        let batch = arrow_ipc::root_as_message(&header[PREFIX..]).ok()?.header_as_record_batch()?;
+        let (body, version) = (self.body.clone().into(), MetadataVersion::V5);
+        arrow_ipc::reader::read_record_batch(
+            &body,
+            batch,
+            group.schema(),
+            &Default::default(),
+            None,
+            &version,
+        )
+        .ok()
+    }
 }

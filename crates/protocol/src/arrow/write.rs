@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::{Arc, LazyLock};
 
 use arrow_array::builder::{ArrayBuilder, BinaryBuilder, Int64Builder, StringBuilder};
-use arrow_array::{ArrayRef, ListArray, RecordBatch, StructArray, UInt32Array, UInt64Array};
+use arrow_array::{ArrayRef, ListArray, RecordBatch, StringArray, StructArray, UInt32Array, UInt64Array};
 use arrow_buffer::OffsetBufferBuilder;
 use arrow_ipc::writer::{
     DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions, write_message,
@@ -57,7 +57,7 @@ impl Rows {
         record_batch(&schema::FOREST, columns, &self.payloads)
     }
 
-    fn depths_and_ids(&self) -> Vec<ArrayRef> {
+    pub(super) fn depths_and_ids(&self) -> Vec<ArrayRef> {
         vec![Arc::new(UInt32Array::from(self.depths.clone())), Arc::new(UInt64Array::from(self.ids.clone()))]
     }
 }
@@ -84,36 +84,43 @@ pub(super) fn record_batch(
     mut columns: Vec<ArrayRef>,
     payloads: &Payloads,
 ) -> RecordBatch {
-    let nodes = payloads.len();
-    // Guesses that spare most regrowth: about one event a node, with a short kind.
-    let events = nodes.min(payloads.byte_len() / 3);
-    let mut keys = StringBuilder::with_capacity(nodes, 0);
-    let mut kinds = StringBuilder::with_capacity(events, events * 8);
-    let mut times = Int64Builder::with_capacity(events);
-    let mut bodies = BinaryBuilder::with_capacity(events, payloads.byte_len());
-    let mut offsets = OffsetBufferBuilder::new(nodes);
+    columns.extend([keys(payloads), events(payloads)]);
+    RecordBatch::try_new(schema.clone(), columns).expect("every column has one entry a node")
+}
+
+pub(super) fn keys(payloads: &Payloads) -> ArrayRef {
+    let mut keys = StringBuilder::with_capacity(payloads.len(), 0);
     for (node, payload) in payloads.iter().enumerate() {
         // Nulls cost far less in bulk.
         if let Some(key) = payload.key() {
             keys.append_nulls(node - keys.len());
             keys.append_value(key);
         }
-        let mut count = 0;
-        for event in payload.events() {
+    }
+    keys.append_nulls(payloads.len() - keys.len());
+    Arc::new(keys.finish())
+}
+
+pub(super) fn events(payloads: &Payloads) -> ArrayRef {
+    // Guesses that spare most regrowth: about one event a node, with a short kind.
+    let events = payloads.len().min(payloads.byte_len() / 3);
+    let mut kinds = BinaryBuilder::with_capacity(events, events * 8);
+    let mut times = Int64Builder::with_capacity(events);
+    let mut bodies = BinaryBuilder::with_capacity(events, payloads.byte_len());
+    let mut offsets = OffsetBufferBuilder::new(payloads.len());
+    for payload in payloads.iter() {
+        let before = times.len();
+        for event in payload.raw_events() {
             kinds.append_value(event.kind);
             times.append_option(event.time);
             bodies.append_value(event.body);
-            count += 1;
         }
-        offsets.push_length(count);
+        offsets.push_length(times.len() - before);
     }
-    keys.append_nulls(nodes - keys.len());
-    let fields: Vec<ArrayRef> =
-        vec![Arc::new(kinds.finish()), Arc::new(times.finish()), Arc::new(bodies.finish())];
+    let kinds = StringArray::try_from_binary(kinds.finish()).expect("a payload's kinds are text");
+    let fields: Vec<ArrayRef> = vec![Arc::new(kinds), Arc::new(times.finish()), Arc::new(bodies.finish())];
     let items = StructArray::new(schema::EVENT_FIELDS.clone(), fields, None);
-    let events = ListArray::new(schema::EVENT.clone(), offsets.finish(), Arc::new(items), None);
-    columns.extend::<[ArrayRef; 2]>([Arc::new(keys.finish()), Arc::new(events)]);
-    RecordBatch::try_new(schema.clone(), columns).expect("every column has one entry a node")
+    Arc::new(ListArray::new(schema::EVENT.clone(), offsets.finish(), Arc::new(items), None))
 }
 
 pub(super) fn schema_message(schema: &SchemaRef) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! What is encoded decodes to the same, and nothing shorter decodes at all.
 
 use bytes::Bytes;
+use rootline_protocol::reply::{Columns, Group};
 use rootline_protocol::{Code, Event, Format, Rows, decode_batch, encode_batch, reply};
 
 use crate::samples::{FORMATS, batch, joined, reply_of, rows};
@@ -60,14 +61,15 @@ fn a_body_cut_at_any_byte_is_refused() {
 }
 
 #[test]
-fn an_arrow_part_takes_the_keys_of_another() {
+fn columns_that_were_encoded_apart_make_one_part() {
+    let encode = |format, rows: &Rows| Group::ALL.map(|group| Columns::encode(format, group, rows));
     for nodes in [1, 7, 3000] {
         for key_every in [1, 3, usize::MAX] {
             let [whole, events, keys] =
                 [(true, true), (false, true), (true, false)].map(|(has_keys, has_events)| {
                     let mut rows = Rows {
-                        depths: (0..nodes).collect(),
-                        ids: (0..nodes.into()).collect(),
+                        depths: (5..5 + nodes).collect(),
+                        ids: (0..nodes.into()).map(|node: u64| (node / 4 * 1000 + node) ^ 77).collect(),
                         ..Rows::default()
                     };
                     for node in 0..nodes as usize {
@@ -75,13 +77,24 @@ fn an_arrow_part_takes_the_keys_of_another() {
                         let event = Event { kind: "log", time: Some(3), body: text.as_bytes() };
                         rows.payloads.push(has_key.then_some(&text), has_events.then_some(event));
                     }
-                    (reply::encode_part(Format::Arrow, &rows), rows)
+                    rows
                 });
-            let spliced = reply::with_keys(events.0.clone(), keys.0.clone()).unwrap();
-            // Headers may be padded differently.
-            assert!(spliced.len().abs_diff(whole.0.len()) <= 8);
-            assert_eq!(reply::decode_arrow_part(spliced), Ok(whole.1));
-            assert!(reply::with_keys(events.0, keys.0.slice(..keys.0.len() - 8)).is_err());
+            let message = reply::encode_part(Format::Arrow, &keys);
+            let of_message = Columns::of(message.clone(), Group::Keys).unwrap();
+            for format in [Format::Arrow, Format::Compact] {
+                let [ids, _, of_events] = encode(format, &events);
+                let part = Columns::join(&[&ids, &of_message, &of_events]);
+                let chunks = [vec![reply::opening(format)], part, vec![reply::closing(format)]].concat();
+                assert_eq!(reply::decode_chunks(format, chunks).as_ref(), Ok(&whole));
+            }
+            assert!(Columns::of(message.slice(..message.len() - 8), Group::Keys).is_none());
+
+            let ([ids, of_keys, of_events], mut seen) = (encode(Format::Arrow, &whole), Vec::new());
+            assert_eq!(ids.ids(), Some((whole.depths.clone(), whole.ids.clone())));
+            of_keys.keys(|key| seen.push(key.map(String::from))).unwrap();
+            assert!(seen.iter().map(Option::as_deref).eq(whole.payloads.iter().map(|node| node.key())));
+            assert_eq!(of_events.events(|_| true), Some(events.payloads));
+            assert_eq!(of_events.events(|kind| kind != b"log").unwrap().byte_len(), 0);
         }
     }
 }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads, Result, Rows};
 use rustc_hash::FxHashMap;
 
-use super::{Job, even_parts};
+use super::{Job, USUAL_NODE_BYTES, even_parts};
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::{span, span_file};
 use crate::skiptree::STORED_LEVELS;
@@ -64,8 +64,10 @@ impl Job {
                     copies.insert(number, Vec::new());
                     for (parent, rows) in nodes.cut(depths.start, largest) {
                         let (count, last) = (rows.len(), rows.len() - 1);
-                        let is_arrow = level + 1 == STORED_LEVELS || stored.is_long(STORED_LEVELS - 1, count);
                         let weight = rows.payloads.byte_len() + Rows::ROW_BYTES * count;
+                        let length = count.max(rows.payloads.byte_len() / USUAL_NODE_BYTES as usize);
+                        let is_arrow =
+                            level + 1 == STORED_LEVELS || stored.is_long(STORED_LEVELS - 1, length);
                         written.push((
                             number,
                             rows.depths[0]..rows.depths[last] + 1,

@@ -231,7 +231,7 @@ fn concatenate(parts: &[SpanCopy], frames: &Frames) -> Option<Nodes> {
     for copy @ SpanCopy { used, held, head, body, .. } in parts {
         let head = SpanHead::decode(frames.get(head)?).filter(|head| head.depths() == *held)?;
         let keys = copy.keys(Keys::All).map_or(Some(None), |keys| frames.get(&keys).map(Some))?;
-        let rows = head.rows(Some(frames.get(body)?), keys)?;
+        let rows = head.all_rows(frames.get(body)?, keys)?;
         let used = (used.start - held.start) as usize..(used.end - held.start) as usize;
         if nodes.ids.is_empty() {
             nodes.parent = used.start.checked_sub(1).map_or(head.parent, |above| Some(rows.ids[above]));

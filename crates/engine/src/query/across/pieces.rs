@@ -65,6 +65,7 @@ impl Survey {
             allowance,
             recall: self.recall(),
             selector: None,
+            prefetch: None,
         }
     }
 
@@ -101,7 +102,7 @@ impl Survey {
         let frames = SpanNeeds::of(span, selector).read(&self.queries, &self.tree, &Trace::default()).await?;
         let (span, for_job) = (span.clone(), selector.clone());
         let select = move || {
-            let (all, mut rows) = (frames.decode(&span)?, Rows::default());
+            let (all, mut rows) = (frames.decode(&span, &for_job.filter)?, Rows::default());
             for row in depths.map(|depth| (depth - span.head.depth) as usize) {
                 let parent = row.checked_sub(1).map_or(span.head.parent, |above| Some(all.ids[above]));
                 for_job.push(&mut rows, all.depths[row], all.ids[row], all.payloads.get(row));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Keys, NodeId, Payloads, Result};
+use rootline_protocol::{EventFilter, Keys, NodeId, Payloads, Result};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -113,11 +113,11 @@ async fn read_frames(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place, O
 
 fn check<'a>(copy: &SpanCopy, frame: impl Fn(Place) -> Option<&'a Bytes>) -> Option<Checked> {
     let (head, keys) = (SpanHead::decode(frame(copy.head)?)?, |keys| copy.keys(keys).and_then(&frame));
-    let (ids, nodes) = (head.ids()?, head.rows(frame(copy.body), keys(Keys::All))?);
+    let (ids, nodes) = (head.ids()?, head.all_rows(frame(copy.body)?, keys(Keys::All))?);
     let is_right = nodes.depths.iter().copied().eq(copy.held.clone())
         && head.depths() == copy.held
         && [head.id_at(copy.held.end - 1), nodes.ids.last().copied()] == [Some(copy.last_id); 2]
-        && ids.iter().eq(nodes.ids.iter().copied())
+        && head.repeats(&nodes, frame(copy.body)?, keys(Keys::All))
         && head.contents.has_keys_apart() == keys(Keys::All).is_some()
         && head_describes(&head, keys(Keys::Matching), &nodes.payloads);
     let (parents, mut sums) = ([head.parent].into_iter().chain(ids.iter().map(Some)), vec![Sum::default()]);
@@ -149,7 +149,7 @@ fn head_describes(head: &SpanHead, keys: Option<&Bytes>, payloads: &Payloads) ->
     }
     is_listed
         && kinds.values().all(|(unseen, _)| *unseen == 0)
-        && head.rows(None, keys).is_some_and(|rows| {
+        && head.rows(&EventFilter::default(), None, keys).is_some_and(|rows| {
             let mut stored = Payloads::default();
             rows.payloads.iter().for_each(|payload| stored.push_narrowed(payload, needed, |_| true));
             stored == digest
