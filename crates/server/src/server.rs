@@ -24,6 +24,7 @@ use crate::telemetry::process;
 use crate::telemetry::requests::Requests;
 use crate::tokens::TokenArgs;
 use crate::transport::connections::{Connections, listen};
+use crate::transport::download::Queue;
 use crate::transport::is_exposed;
 use crate::transport::peers::HttpPeers;
 use crate::{TlsArgs, Tokens, host, routes};
@@ -90,6 +91,7 @@ pub(crate) struct App {
     pub requests: Arc<Pool>,
     pub bodies: Bodies,
     pub queries: Arc<Pool>,
+    pub downloads: Arc<Queue>,
     pub prover: routes::Prover,
     pub registry: RwLock<Registry>,
     pub health: Arc<Health>,
@@ -134,8 +136,21 @@ impl Server {
 
         let health = Health::new(process::role_label(role), &mut registry);
         let (node, registry, prover) = (OnceLock::new(), registry.into(), routes::Prover::new(peers.clone()));
-        let app =
-            Arc::new(App { role, url, node, tokens, requests, bodies, queries, prover, registry, health });
+        // With only one for each thread, threads idle while a turn is passed on.
+        let downloads = Queue::new(2 * tokio::runtime::Handle::current().metrics().num_workers());
+        let app = Arc::new(App {
+            role,
+            url,
+            node,
+            tokens,
+            requests,
+            bodies,
+            queries,
+            downloads,
+            prover,
+            registry,
+            health,
+        });
         let stop = CancellationToken::new();
         let router = routes::router(app.clone(), telemetry);
         let serving = tokio::spawn(connections.serve(listener, router, stop.clone()));

@@ -300,7 +300,7 @@ impl Settings {
                 [3, 22, 4, 2, 1, 2, 5, 3, 23, 9, 17, 0]
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 12, 0],
-            Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
+            Role::Query => [12, 0, 5, 4, 3, 37, 22, 10, 5, 0, 0, 0],
             Role::Compact => [2, 0, 8, 1, 1, 1, 3, 2, 1, 0, 24, 56],
         };
         // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.

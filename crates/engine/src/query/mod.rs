@@ -90,7 +90,7 @@ impl Queries {
             encodings: Flights::default(),
             plain: Pools::new(shares, 100 - PATTERNS_PERCENT),
             with_patterns: Pools::new(shares, PATTERNS_PERCENT),
-            lent: Arc::new(Budget::new(shares.replies * 10 / 100)),
+            lent: Arc::new(Budget::new(shares.replies * 20 / 100)),
             prefetched: Budget::new(shares.bodies.min(shares.parts)),
             segment_bytes: shares.replies as usize / 256,
             surveys: across::Surveys::new(shares.surveys),

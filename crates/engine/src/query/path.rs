@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,8 @@ pub struct PathReply {
     pub body: BoxStream<'static, Result<Bytes>>,
     /// Present if the body may need reads that the summary does not count. Gives the cost so far.
     pub later_cost: Option<Box<dyn Fn() -> StoreCost + Send>>,
+    /// Whoever sends the body sets this while it keeps the body waiting, so that the client does not seem slow.
+    pub is_queued: Arc<AtomicBool>,
 }
 
 /// What all the work for one reply shares.
@@ -93,7 +96,8 @@ pub async fn path(
         cost: trace.cost(),
     };
     let later_cost = (!is_loaded).then(|| Box::new(move || trace.cost()) as _);
-    Ok(PathReply { summary, body: reply::body(question, pipeline), later_cost })
+    let is_queued = Arc::<AtomicBool>::default();
+    Ok(PathReply { summary, body: reply::body(question, pipeline, is_queued.clone()), later_cost, is_queued })
 }
 
 /// Takes a path's rows in order, a part at a time.

@@ -42,10 +42,10 @@ impl Pools {
             long_paths: Lane::new("long paths", replies(15), LONG_PATH_PLACES),
             scans: Lane::new("scans", replies(15), SCAN_PLACES),
             streams: Lane::new("exports and unions of paths", surveys(25), STREAM_PLACES),
-            loading: Arc::new(Budget::new(replies(35))),
+            loading: Arc::new(Budget::new(replies(30))),
             streaming: Arc::new(Budget::new(surveys(10))),
             decoding: Budget::new(surveys(25)),
-            encoding: Budget::new(replies(20)),
+            encoding: Budget::new(replies(15)),
             sending: Budget::new(replies(5)),
             waiting_to_send: Arc::default(),
         })

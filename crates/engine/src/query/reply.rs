@@ -5,6 +5,8 @@
 //! as soon as memory is short, and holds nothing that another query needs.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,7 +32,11 @@ const PACE: f64 = 2e6;
 /// `None` is the proper end.
 type Message = Result<Option<Vec<Bytes>>>;
 
-pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'static, Result<Bytes>> {
+pub(super) fn body(
+    question: Arc<Question>,
+    pipeline: Pipeline,
+    is_queued: Arc<AtomicBool>,
+) -> BoxStream<'static, Result<Bytes>> {
     let (format, (client, messages)) = (question.format, mpsc::channel::<Message>(1));
     // A task of its own, because the body is not polled while its client does not read.
     question.queries.runtime.clone().spawn(contained(async move {
@@ -41,6 +47,7 @@ pub(super) fn body(question: Arc<Question>, pipeline: Pipeline) -> BoxStream<'st
             chunk: Vec::new(),
             part: None,
             slack: SLACK,
+            is_queued,
             recorder: Some(Recorder::default()),
         };
         let outcome = tokio::select! {
@@ -77,6 +84,7 @@ struct Sender {
     part: Option<Current>,
     /// How much longer the client may keep this waiting before it has fallen behind.
     slack: Duration,
+    is_queued: Arc<AtomicBool>,
     recorder: Option<Recorder>,
 }
 
@@ -193,6 +201,7 @@ impl Sender {
                         .zip([chunks])
                         .for_each(|(turn, chunks)| turn.send(Ok(Some(chunks))));
                 }
+                Err(_) if self.is_queued.load(Relaxed) => self.slack = SLACK,
                 Err(_) => self.give_way().await,
             }
         }

@@ -20,6 +20,8 @@ use crate::format::rows::Row;
 
 /// What the cache spends on an entry besides its value.
 const ENTRY_BYTES: usize = 160;
+/// The rest is for new values, which must last until the query that has prefetched them comes to use them.
+const HOT_SHARE: f64 = 0.9;
 const SHARDS: usize = 8;
 /// A value must fit in one shard, so a small cache has fewer.
 const SHARD_BYTES: usize = 8 << 20;
@@ -74,6 +76,7 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
         let options = OptionsBuilder::new()
             // guard small-caches: `(bytes as usize / SHARD_BYTES).clamp(1, SHARDS)` -> `SHARDS`
             .shards((bytes as usize / SHARD_BYTES).clamp(1, SHARDS))
+            .hot_allocation(HOT_SHARE)
             .weight_capacity(bytes)
             .estimated_items_capacity(items)
             .build();

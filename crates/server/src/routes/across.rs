@@ -155,7 +155,7 @@ pub(super) fn forest_format(call: &Call) -> Result<Format> {
 
 /// Keeps the permit until the last chunk.
 pub(super) fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoResponse {
-    let chunks = in_turns(chunks).inspect_ok(move |_| {
+    let chunks = in_turns(chunks, None).inspect_ok(move |_| {
         let _held = &permit;
     });
     ([(CONTENT_TYPE, format.media_type()), (VARY, "accept")], Body::from_stream(chunks))

@@ -18,7 +18,7 @@ use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
 use super::refusal::Reply;
 use crate::admission::{Permit, query_places};
 use crate::tokens::Right;
-use crate::transport::download::in_turns;
+use crate::transport::download::{Ticket, in_turns};
 
 /// The most that an id takes as a number and in JSON.
 pub(super) const ID_BYTES: usize = 32;
@@ -50,13 +50,15 @@ pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (format, held) = (call.streamed_format()?, headers::held_leaves(&call.headers)?);
     let answer = |query| node.rest_of_path(tree, leaf, &held, query, format);
     let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
-    Ok(stream(reply, format, permit))
+    let ticket =
+        Ticket { queue: call.app.downloads.clone(), since: call.since, is_queued: reply.is_queued.clone() };
+    Ok(stream(reply, format, permit, Some(ticket)))
 }
 
 /// Hands the engine's buffers to the socket as they are, and keeps the permit until the last.
-fn stream(reply: PathReply, format: Format, permit: Permit) -> impl IntoResponse {
+fn stream(reply: PathReply, format: Format, permit: Permit, ticket: Option<Ticket>) -> impl IntoResponse {
     // On an error the connection closes without the last chunk of the chunked encoding.
-    let chunks = in_turns(reply.body).map_ok(move |chunk| {
+    let chunks = in_turns(reply.body, ticket).map_ok(move |chunk| {
         let _held = &permit;
         Frame::data(chunk)
     });
@@ -130,7 +132,7 @@ pub(super) async fn render(
     let json = Bytes::from_owner(Rendered { json, _permit: permit });
     let body = match unpacked_len {
         None => Body::from(json),
-        Some(_) => Body::from_stream(in_turns(iter(unpack(json).map(Ok)))),
+        Some(_) => Body::from_stream(in_turns(iter(unpack(json).map(Ok)), None)),
     };
     Ok((
         [(CONTENT_TYPE, Format::Json.media_type())],
@@ -172,9 +174,15 @@ mod tests {
             let body = iter([Ok(opening)]).chain(failure).chain(iter([Ok(closing)])).boxed();
             let permit = queries.admit(Caller::named(0), 1).unwrap();
             stream(
-                PathReply { summary: PathSummary::default(), body, later_cost: None },
+                PathReply {
+                    summary: PathSummary::default(),
+                    body,
+                    later_cost: None,
+                    is_queued: Arc::default(),
+                },
                 Format::Arrow,
                 permit,
+                None,
             )
         };
         let observed = middleware::from_fn_with_state(Requests::new(&mut registry), observe);

@@ -32,6 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use super::download::end_turn;
 use super::parking::{Socket, Watch};
 use super::patience::Patient;
 use super::upload::{Leftover, Rest, Upload};
@@ -283,7 +284,9 @@ impl Connections {
         let (unparked, mut closing) = (self.unparked.try_acquire(), pin!(activity.close.cancelled().fuse()));
         let pause = poll_fn(|context| {
             loop {
-                if let Poll::Ready(ended) = connection.poll_unpin(context) {
+                let polled = connection.poll_unpin(context);
+                end_turn();
+                if let Poll::Ready(ended) = polled {
                     return Poll::Ready(ended.map(|()| None));
                 }
                 let (rest, is_last) = (leftover.discard(context), is_last.load(Relaxed));

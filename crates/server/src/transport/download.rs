@@ -1,37 +1,136 @@
-//! Sends a large reply in turns.
+//! Sends large replies in turns.
 //!
 //! A fast reader never fills its socket, so its task would write megabytes without a pause, and an append
 //! or a heartbeat would wait behind hundreds of such tasks.
+//!
+//! Paths also wait in a [`Queue`], which gives each turn to the oldest request that can use it. If all took turns
+//! alike, each would be as slow as the last, and the largest several times slower.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::stream::try_unfold;
 use futures::{Stream, TryStreamExt};
+use parking_lot::Mutex;
 use rootline_protocol::Result;
+use tokio::sync::oneshot;
+use tokio::task::yield_now;
+use tokio::time::Instant;
 
 /// About a tenth of a millisecond of copying to a socket.
 const TURN_BYTES: usize = 256 << 10;
+/// A reply that has had so many turns goes to the back of the queue. Any usual path needs fewer.
+const TURNS_IN_A_ROW: usize = 128;
 
-/// The same bytes, uncopied, with a pause for other tasks after each turn.
-pub fn in_turns(chunks: impl Stream<Item = Result<Bytes>> + Unpin) -> impl Stream<Item = Result<Bytes>> {
-    try_unfold((chunks, Bytes::new(), 0), async |(mut chunks, mut chunk, mut sent)| {
-        if sent >= TURN_BYTES {
-            tokio::task::yield_now().await;
-            sent = 0;
-        }
+thread_local! {
+    /// Of the connection that is being polled.
+    static HELD: Cell<Option<Turn>> = const { Cell::new(None) };
+}
+
+pub struct Queue(Mutex<Waiting>);
+
+#[derive(Default)]
+struct Waiting {
+    free_turns: usize,
+    /// By their age, and then in the order of their coming.
+    replies: BTreeMap<(Instant, u64), oneshot::Sender<Turn>>,
+    came: u64,
+}
+
+struct Turn(Arc<Queue>);
+
+/// A reply's place in the queue.
+pub struct Ticket {
+    pub queue: Arc<Queue>,
+    pub since: Instant,
+    /// Set while it waits for the node, and not for its client.
+    pub is_queued: Arc<AtomicBool>,
+}
+
+impl Queue {
+    /// So many replies are written at once.
+    pub fn new(turns: usize) -> Arc<Self> {
+        Arc::new(Queue(Mutex::new(Waiting { free_turns: turns, ..Waiting::default() })))
+    }
+
+    fn join(self: &Arc<Self>, since: Instant) -> oneshot::Receiver<Turn> {
+        let ((sender, turn), mut waiting) = (oneshot::channel(), self.0.lock());
+        waiting.came += 1;
+        let (place, free) = ((since, waiting.came), waiting.free_turns.checked_sub(1));
+        waiting.replies.insert(place, sender);
+        waiting.free_turns = free.unwrap_or(0);
+        drop(waiting);
+        drop(free.map(|_| Turn(self.clone())));
+        turn
+    }
+}
+
+impl Drop for Turn {
+    /// Passes it on.
+    fn drop(&mut self) {
+        let mut waiting = self.0.0.lock();
+        let next = std::iter::from_fn(|| waiting.replies.pop_first()).find(|(_, reply)| !reply.is_closed());
+        waiting.free_turns += usize::from(next.is_none());
+        drop(waiting);
+        drop(next.map(|(_, reply)| reply.send(Turn(self.0.clone()))));
+    }
+}
+
+/// To be called after each poll of a connection. So no turn is held while a client or a part is awaited.
+pub fn end_turn() {
+    HELD.take();
+}
+
+/// The same bytes, uncopied, with a pause for other tasks after each turn. The first turn needs no `ticket`.
+pub fn in_turns(
+    chunks: impl Stream<Item = Result<Bytes>> + Unpin,
+    ticket: Option<Ticket>,
+) -> impl Stream<Item = Result<Bytes>> {
+    try_unfold((chunks, ticket, Bytes::new(), 0), async |(mut chunks, mut ticket, mut chunk, sent)| {
         if chunk.is_empty() {
             let Some(next) = chunks.try_next().await? else { return Ok(None) };
             chunk = next;
         }
-        let piece = chunk.split_to(chunk.len().min(TURN_BYTES));
-        sent += piece.len();
-        Ok(Some((piece, (chunks, chunk, sent))))
+        if sent > 0 && sent % TURN_BYTES == 0 && !chunk.is_empty() {
+            match &mut ticket {
+                Some(ticket) => ticket.wait(sent / TURN_BYTES).await,
+                None => yield_now().await,
+            }
+        }
+        let piece = chunk.split_to(chunk.len().min(TURN_BYTES - sent % TURN_BYTES));
+        let sent = sent + piece.len();
+        Ok(Some((piece, (chunks, ticket, chunk, sent))))
     })
+}
+
+impl Ticket {
+    async fn wait(&mut self, turns_had: usize) {
+        if turns_had.is_multiple_of(TURNS_IN_A_ROW) {
+            self.since = Instant::now();
+        }
+        self.is_queued.store(true, Relaxed);
+        // It joins before its last turn ends, so that it gets the next unless an older reply waits.
+        let turn = self.queue.join(self.since);
+        end_turn();
+        yield_now().await;
+        HELD.set(turn.await.ok());
+        self.is_queued.store(false, Relaxed);
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use std::future::poll_fn;
+    use std::pin::pin;
+    use std::time::Duration;
+
+    use futures::future::join_all;
     use futures::stream::iter;
+    use futures::{FutureExt, StreamExt};
 
     use super::*;
 
@@ -39,7 +138,7 @@ mod tests {
     async fn the_bytes_are_the_same_and_no_turn_is_long() {
         let sizes = [0, 1, 5 * TURN_BYTES + 7, 0, TURN_BYTES].into_iter().chain([10_000; 200]);
         let chunks: Vec<Bytes> = sizes.map(|size| (0..size).map(|n| (n % 251) as u8).collect()).collect();
-        let mut turns = Box::pin(in_turns(iter(chunks.clone().into_iter().map(Ok))));
+        let mut turns = Box::pin(in_turns(iter(chunks.clone().into_iter().map(Ok)), None));
         let (mut received, mut turn_start) = (Vec::new(), 0);
         loop {
             match turns.try_next().now_or_never().map(Result::unwrap) {
@@ -50,5 +149,36 @@ mod tests {
             assert!(received.len() - turn_start < 2 * TURN_BYTES);
         }
         assert!(received == chunks.concat());
+    }
+
+    /// Reads replies of so many turns side by side, the oldest first, and gives the order in which they end. The
+    /// client of a `stalled` one stops after two turns.
+    async fn order_of_ends(turns: &[usize], stalled: Option<usize>) -> Vec<usize> {
+        let (queue, began, ends) = (Queue::new(1), Instant::now(), &Mutex::new(Vec::new()));
+        let read = |(number, &turns): (usize, &usize)| {
+            let since = began - Duration::from_secs(100 - number as u64);
+            let ticket = Ticket { queue: queue.clone(), since, is_queued: Arc::default() };
+            let mut read = Box::pin(async move {
+                let chunks = iter(vec![Bytes::from(vec![0; TURN_BYTES]); turns]).map(Ok);
+                let mut body = pin!(in_turns(chunks, Some(ticket)));
+                let wanted = if stalled == Some(number) { 2 } else { turns };
+                assert_eq!(body.as_mut().take(wanted).count().await, wanted);
+                ends.lock().push(number);
+                if wanted < turns {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    assert_eq!(ends.lock().len(), 3, "the others have waited for it");
+                }
+            });
+            poll_fn(move |context| (read.poll_unpin(context), end_turn()).0)
+        };
+        join_all(turns.iter().enumerate().rev().map(read)).await;
+        ends.lock().clone()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_oldest_reply_goes_first_unless_it_is_huge_or_its_client_stalls() {
+        assert_eq!(order_of_ends(&[80, 40, 20, 1], None).await, [3, 0, 1, 2]);
+        assert_eq!(order_of_ends(&[2 * TURNS_IN_A_ROW, 40, 20], None).await, [1, 2, 0]);
+        assert_eq!(order_of_ends(&[80, 40, 20], Some(0)).await, [0, 1, 2]);
     }
 }
