@@ -93,6 +93,8 @@ pub struct Settings {
     /// No copy is larger: a query holds several in memory, and reads each with one request.
     pub largest_span_bytes: u64,
 
+    /// A node that meets a tree of up to this size reads its runs whole, side by side.
+    pub small_tree_bytes: u64,
     /// A manifest in use is reread this often.
     pub manifest_refresh: Duration,
     /// A tree's descriptor is trusted this long, so that reads stop within 10 s of a drop.
@@ -228,6 +230,7 @@ impl Settings {
             window_interval: Duration::from_millis(3500),
             share_bytes: 64 * MIB,
             largest_span_bytes: 16 * MIB,
+            small_tree_bytes: 4 * MIB,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
             housekeeping_interval: Duration::from_millis(500),
@@ -284,6 +287,7 @@ impl Settings {
             window_interval: Duration::from_millis(500),
             share_bytes: 16 << 10,
             largest_span_bytes: 16 << 10,
+            small_tree_bytes: 0,
             ..Settings::for_memory(256 * MIB)
         }
     }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use rootline_macros::boxed;
@@ -262,6 +262,17 @@ impl Tree {
         let all = Some(0..self.partition_count()).filter(|all| all.len() <= RENEWED_TOGETHER);
         all.into_iter().flatten().for_each(|number| self.partition(number).renew_manifest(trace));
         self.levels_manifest.renew(trace);
+    }
+
+    /// As [`Partition::read_if_small`], for each partition.
+    pub async fn read_if_small(&self, trace: &Trace) {
+        // No one request should take much longer than its first byte.
+        let (count, bytes) = (self.partition_count(), self.storage.settings.small_tree_bytes);
+        let most = bytes / u64::from(count).max(4);
+        if most > 0 && usize::from(count) <= RENEWED_TOGETHER {
+            let read = async |number, trace: Trace| self.partition(number).read_if_small(most, &trace).await;
+            join_all((0..count).map(|number| read(number, trace.fork())).collect::<Vec<_>>()).await;
+        }
     }
 
     /// A view of each partition with the newest manifest, whatever it has of the log.

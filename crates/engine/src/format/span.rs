@@ -188,8 +188,10 @@ impl SpanHead {
     /// Whether that group of a reply can be cut out of a frame: ids and keys out of that of all keys, and events out
     /// of [`Self::events_in`].
     pub fn stores(&self, group: Group, filter: &EventFilter) -> bool {
-        let keeps_whole_kinds =
-            filter.contains.is_none() && filter.regex.is_none() && filter.times().is_none();
+        let keeps_whole_kinds = matches!(
+            filter,
+            EventFilter { kinds: _, contains: None, regex: None, from_time: None, to_time: None }
+        );
         let keeps_all =
             || self.contents.kinds_among(filter.kinds.as_ref()).count() == self.contents.kinds().count();
         match group {

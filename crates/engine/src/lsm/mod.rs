@@ -23,6 +23,7 @@ mod rows;
 pub mod run_writer;
 pub mod scan;
 mod slots;
+mod small_runs;
 mod storage;
 pub mod table;
 mod tail;

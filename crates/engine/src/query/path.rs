@@ -6,6 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::pending;
 use futures::stream::BoxStream;
 use rootline_protocol::reply::decode_arrow_part;
 use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, StoreCost};
@@ -144,10 +146,15 @@ async fn prove(
     trace: &Trace,
 ) -> Result<(Arc<Question>, Plan)> {
     let admission = Arc::new(lane.admission());
+    let is_cold = tree.levels_manifest.is_stale();
     tree.renew_manifests(trace);
     levels::read_ahead(&tree, trace);
     let selector = Selector::of(query);
-    let leaf = find_for(&tree, leaf, Some(&selector), trace).await?;
+    let leaf = tokio::select! {
+        biased;
+        never = tree.read_if_small(trace).then(|()| pending()), if is_cold => never,
+        leaf = find_for(&tree, leaf, Some(&selector), trace) => leaf?,
+    };
     let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
     let segment_ends = segments::ends(&tree, &leaf, &selector, format, trace).await?;
     let (queries, trace) = (queries.clone(), trace.clone());

@@ -17,7 +17,7 @@ use crate::base::{Reservation, Trace};
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::SpanCopy;
-use crate::levels::Span;
+use crate::levels::{Span, is_long};
 use crate::lsm::BodyPart;
 
 /// Nothing larger is read on a guess.
@@ -53,10 +53,13 @@ impl Prefetch {
         part.is_some_and(|part| self.body(block.first_id, part, bytes, trace))
     }
 
-    /// For a span whose head is about to be read. A short copy has all its events in one frame.
+    /// For a span whose head is about to be read. The highest level's copies are not worth it.
     pub fn beside_span_head(&self, copy: &SpanCopy, trace: Trace) {
         let (question, body) = (self.question.clone(), copy.body);
-        if self.guess.lock().is_some() && copy.weight as usize <= 2 * GUESSED_BYTES {
+        // Only the head of a long copy says where its frames of events are.
+        if self.guess.lock().is_some()
+            && !is_long(question.tree.stored_levels(), copy.held.len(), copy.weight as usize)
+        {
             let read = async move { question.queries.spans.frame(&question.tree, body, &trace).await };
             self.start(body.extent.len as usize, read);
         }

@@ -25,7 +25,7 @@ use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::levels::Span;
 use crate::lsm::BodyPart;
-use crate::skiptree::{Coverage, Descent, Link, Lookup};
+use crate::skiptree::{Coverage, Descent, Link, Lookup, STORED_LEVELS};
 
 /// A node that is known to exist.
 #[derive(Clone)]
@@ -258,10 +258,12 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    /// For the spans whose heads must be read.
+    /// For the spans near the leaf whose heads must be read.
     fn prefetch_spans(&mut self, copies: &[SpanCopy], rounds: u32) {
         let Path { queries, tree, prefetch: Some(prefetch), .. } = self.path else { return };
-        for copy in copies.iter().filter(|copy| !queries.spans.is_open(tree, copy)) {
+        let is_high = |copy: &&SpanCopy| tree.stored_levels().reaches(STORED_LEVELS - 1, copy.last_id);
+        let near = copies.iter().rev().take_while(|copy| !is_high(copy));
+        for copy in near.filter(|copy| !queries.spans.is_open(tree, copy)) {
             self.prefetch_blocks();
             prefetch.beside_span_head(copy, self.trace.fork_at(rounds));
         }

@@ -11,6 +11,7 @@ mod backups;
 mod bugs;
 mod causes;
 mod collection;
+mod columns;
 mod commits;
 mod cut_off_compactors;
 mod damage;

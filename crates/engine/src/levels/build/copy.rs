@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::{Job, USUAL_NODE_BYTES, even_parts};
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::{span, span_file};
-use crate::skiptree::STORED_LEVELS;
+use crate::skiptree::{STORED_LEVELS, StoredLevels};
 
 /// While a file is encoded, all its nodes are held as frames and as the file, and one draft's in three more forms.
 const FILE_COPIES: u64 = 2;
@@ -38,6 +38,12 @@ pub struct Nodes {
 
 /// By a draft's number. One that could not be read is left out, and so is a node too large for any copy.
 pub type Copies = FxHashMap<usize, Vec<SpanCopy>>;
+
+/// Whether a copy of so many nodes, which weigh so much, is stored as columns in any level.
+pub fn is_long(stored: StoredLevels, nodes: usize, weight: usize) -> bool {
+    let payloads = weight.saturating_sub(Rows::ROW_BYTES * nodes);
+    stored.is_long(STORED_LEVELS - 1, nodes.max(payloads / USUAL_NODE_BYTES as usize))
+}
 
 impl Job {
     pub(super) async fn copy<S: Send + 'static>(
@@ -65,9 +71,7 @@ impl Job {
                     for (parent, rows) in nodes.cut(depths.start, largest) {
                         let (count, last) = (rows.len(), rows.len() - 1);
                         let weight = rows.payloads.byte_len() + Rows::ROW_BYTES * count;
-                        let length = count.max(rows.payloads.byte_len() / USUAL_NODE_BYTES as usize);
-                        let is_arrow =
-                            level + 1 == STORED_LEVELS || stored.is_long(STORED_LEVELS - 1, length);
+                        let is_arrow = level + 1 == STORED_LEVELS || is_long(stored, count, weight);
                         written.push((
                             number,
                             rows.depths[0]..rows.depths[last] + 1,
