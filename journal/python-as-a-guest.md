@@ -9,7 +9,7 @@ The client runs inside programs whose whole point is to control time, chance and
 - A pickled follower held the token, and the manual advised pickling followers.
 - To catch every `os._exit`, the import rewrote three function objects of the interpreter through `ctypes`.
 
-`python/tests/test_guest.py` has 30 cases. The client of 0.7.0 fails 23 of them.
+`python/tests/test_guest.py` began with 30 cases, and the client of 0.7.0 fails 23 of them.
 
 ## Its own clock, threads and sockets
 
@@ -18,7 +18,7 @@ The client runs inside programs whose whole point is to control time, chance and
 | A private `random.Random`, and nothing else | Mends the one script, and none of its relatives |
 | Take references at import, as in `from time import monotonic` | Not built. It misses whatever was replaced before the import, and freezegun finds such references and replaces them too |
 | Do all writing in a native module or a helper process | Not built. It is immune to everything, but needs a compiler to install from git, or a second program |
-| **Load private copies of the modules** | Chosen. `host.py` has about 100 lines |
+| **Load private copies of the modules** | Chosen. `host.py` has about 120 lines |
 
 `importlib` can make a second instance of `time`, `posix`, `_thread` and `_queue`, and its functions are the real ones whatever happened to the first.
 `socket`, `ssl` and `http.client` are Python code on top of C modules that nobody replaces, so they are run again with an `__import__` that gives them each other.
@@ -30,8 +30,13 @@ Three modules cannot be copied:
 - `urllib3`. It has dozens of modules, and logs through `logging`, which reads the program's clock. The client already overrode its pool, its queue, its connection and its
   response, so `http.client` alone takes no more code. The package now depends on `pyarrow` only.
 
-**Costs.** Under gevent the client used to run on greenlets. Now it has real threads, so batches are sent while a greenlet computes, but a query blocks the hub as it blocks an
-asyncio loop. Tools that trace or record `http.client`, and `truststore`'s patch of `ssl`, no longer reach the client.
+**Two mistakes.** The first version passed every test and still broke two programs that 0.7.0 ran:
+
+- Under gevent, a greenlet that waited for a callback's hand-over got `LoopExit`, since the hub knows nothing of a real thread. gevent's patches are no model of the world, but the way in which
+  that program waits. So if they come before the import, the client uses them. If they come after it, the client's waits block the hub.
+- A callback that logged and then started a worker failed that worker on Python 3.11. `threading` had made a stand-in for our thread, which cannot be a child's main thread. It is now removed before a fork.
+
+**Costs.** Tools that trace or record `http.client`, and `truststore`'s patch of `ssl`, no longer reach the client.
 
 **What is left.** Importing `logging` reads the clock, and importing NumPy seeds its own generator. That happens once and always in the same way, so a seed still replays. pandas crashes if it is first
 imported while freezegun is active, and `pyarrow` imports it, so there the client must be imported first. eventlet, time-machine, pyfakefs and pytest-socket were tried by hand, before and after the import.

@@ -36,7 +36,17 @@ REPLACEMENTS = {
     "a frozen clock": "time.monotonic = time.time = lambda: 5.0; time.sleep = lambda _: None",
     "a racing clock": "time.monotonic = time.time = iter(range(0, 10**18, 10**6)).__next__",
     "freezegun": "import freezegun; freezegun.freeze_time('2001-02-03').start()",
-    "gevent": "import gevent.monkey; gevent.monkey.patch_all()",
+    "gevent": """
+        import gevent.monkey
+        gevent.monkey.patch_all()
+        nap = nap if "rootline" in sys.modules else time.sleep
+    """,
+    "conditions": """
+        class Condition(threading.Condition):
+            def notify_all(self):
+                used.append("Condition")
+        threading.Condition = Condition
+    """,
     "threads": """
         forbid(threading.Thread, "start"), forbid(_thread, "start_new_thread"), forbid(queue, "SimpleQueue")
     """,
@@ -50,7 +60,7 @@ USE = """
 tree = rootline.Client(sys.argv[1], retry_for=20).tree(sys.argv[2])
 w = tree.writer()
 root = w.append(None, [("log", "boot")])
-while w.durable_until == root:  # It is sent although nobody waits, and the thread never yields.
+while w.durable_until == root:  # It is sent although nobody waits.
     nap(0.01)
 leaf = w.durable(w.append(root, [("crash", "disk full")])).result()
 assert tree.path(leaf).num_rows == tree.export().read_all().num_rows == 2
@@ -107,6 +117,29 @@ import rootline
 assert states() == before
 """
     assert run(text, proxy.url, tree.name) == (0, "")
+
+
+def test_a_greenlet_can_wait_for_a_hand_over(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    import gevent.monkey; gevent.monkey.patch_all()
+    import queue, sys, rootline
+    states = queue.Queue()
+    with rootline.Client(sys.argv[1]).tree(sys.argv[2]).writer() as w:
+        w.durable(w.append(None)).add_done_callback(lambda saved: states.put(saved.result()))
+        assert states.get() == w.first_id
+    """
+    assert run(dedent(text), proxy.url, tree.name) == (0, "")
+
+
+def test_a_callback_that_logs_can_start_a_worker(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    import multiprocessing, sys, threading, rootline
+    worker = multiprocessing.get_context("fork").Process(target=int)
+    with rootline.Client(sys.argv[1]).tree(sys.argv[2]).writer() as w:
+        w.durable(w.append(None)).add_done_callback(lambda _: (threading.current_thread(), worker.start()))
+    worker.join(), sys.exit(worker.exitcode)
+    """
+    assert run(dedent(text), proxy.url, tree.name) == (0, "")
 
 
 def test_the_import_replaces_only_the_names_that_end_a_process() -> None:

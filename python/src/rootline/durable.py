@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from rootline import exits
 from rootline.errors import is_same
-from rootline.host import Thread
+from rootline.host import Thread, thread
 from rootline.senders import Senders
 
 if TYPE_CHECKING:
@@ -64,6 +64,13 @@ def _call_once(once: list[Callable[[], None]]) -> None:
     call()
 
 
+class _Lock(thread.RLock):  # type: ignore[misc]
+    """Stands in for a future's `threading.Condition`, which may be a simulation's. Nobody waits on it."""
+
+    def notify_all(self) -> None:
+        pass
+
+
 class Durable(Future[int]):
     """Gives the node's id once it is saved, or the error that ended its writer or its `close`.
 
@@ -76,6 +83,7 @@ class Durable(Future[int]):
 
     def __init__(self, outbox: "Outbox", node: int) -> None:
         super().__init__()
+        vars(self)["_condition"] = _Lock()
         self._outbox, self._node = outbox, node
         #: Gets one entry, by `setdefault`: the error, or `None` if the node is saved.
         self._outcome: dict[int, BaseException | None] = {}

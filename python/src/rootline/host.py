@@ -2,12 +2,13 @@
 
 A simulation freezes `time`, seeds `os.urandom`, or swaps `socket` and `threading` for models, before or after
 it imports the client. So the client loads private copies of the modules that it needs, and neither depends
-on the program's nor uses them up.
+on the program's nor uses them up. gevent's versions are no models, but the way in which a program waits.
 """
 
 import builtins
 import os as programs_os
 import sys
+import threading
 from collections.abc import Callable
 from importlib import import_module
 from importlib.machinery import BuiltinImporter, PathFinder
@@ -43,16 +44,24 @@ def _copy_of_python_module(name: str) -> Any:
     return copy
 
 
+def _is_run_by_gevent() -> bool:
+    monkey = sys.modules.get("gevent.monkey")
+    return monkey is not None and all(map(monkey.is_module_patched, ("threading", "socket", "time", "queue")))
+
+
 if TYPE_CHECKING:
+    import os
+else:
+    os = _copy_of_c_module(programs_os.name)
+if TYPE_CHECKING or _is_run_by_gevent():
     import _thread as thread
     import http.client as http
-    import os
     import queue
     import socket
     import ssl
     import time
 else:
-    os, queue, thread, time = map(_copy_of_c_module, (programs_os.name, "_queue", "_thread", "time"))
+    queue, thread, time = map(_copy_of_c_module, ("_queue", "_thread", "time"))
     socket, ssl, http = map(_copy_of_python_module, ("socket", "ssl", "http.client"))
 
 _running: dict[int, "Thread"] = {}
@@ -79,6 +88,7 @@ class Thread:
             self._run()
         finally:
             del self._run
+            _leave_threading()
             _running.pop(thread.get_ident(), None)
             self._alive.release()
 
@@ -92,6 +102,12 @@ def threads() -> list[Thread]:
     return list(_running.values())
 
 
+def _leave_threading() -> None:
+    """A callback that logs gives its thread a stand-in there. In Python 3.11 that stays, and fails a fork."""
+    if current_thread():
+        vars(threading)["_active"].pop(thread.get_ident(), None)
+
+
 def _import_multiprocessing() -> None:
     """Its import draws the key that tells this program's workers from another's."""
     programs_urandom, programs_os.urandom = programs_os.urandom, os.urandom
@@ -103,4 +119,4 @@ def _import_multiprocessing() -> None:
 
 _import_multiprocessing()
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_running.clear)
+    os.register_at_fork(before=_leave_threading, after_in_child=_running.clear)
