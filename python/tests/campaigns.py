@@ -15,7 +15,7 @@ FAULTS = [
 LOST, FLAKY = "lost write at index N", "flaky timeout after N"
 
 
-def fuzz(tree: rootline.Tree, *, has_second_cause: bool = True, seed: int = 1) -> None:
+def fuzz(tree: rootline.Tree, *, has_second_cause: bool = True, seed: int = 1, names: str = "012") -> None:
     """A partition and then a kill of one node lose writes, as does a full disk. Timeouts come at random."""
     dice = random.Random(seed)
     starts: list[int | None] = [None]
@@ -32,7 +32,7 @@ def fuzz(tree: rootline.Tree, *, has_second_cause: bool = True, seed: int = 1) -
                     break
                 if dice.random() < 0.1:
                     fault, target = dice.choice(FAULTS), dice.randrange(3)
-                    events.append(("fault", fault.format(target)))
+                    events.append(("fault", fault.format(names[target])))
                     if fault.startswith("partition"):
                         cut_at[target] = step
                     is_doomed |= fault.startswith("kill") and step - cut_at.get(target, -99) <= 15

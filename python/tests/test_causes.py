@@ -39,6 +39,13 @@ def test_two_bugs_with_one_message_fall_apart_and_the_new_one_is_named(today: ro
         assert cause.base_rate < cause.crashes / found.sampled
 
 
+def test_targets_may_have_names(tree: rootline.Tree) -> None:
+    fuzz(tree, has_second_cause=False, names="xyz")
+    (cause,) = tree.causes(bug(tree, LOST)).causes
+    assert (cause.events, cause.same_target) == (["partition …", "kill …"], True)
+    assert len({event.body[-1] for event in cause.example_events}) == 1
+
+
 def test_random_crashes_have_no_cause(today: rootline.Tree) -> None:
     found = today.causes(bug(today, FLAKY))
     assert (found.causes, found.unexplained) == ([], found.total)

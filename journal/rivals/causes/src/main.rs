@@ -45,6 +45,7 @@ fn main() {
     let work = || {
         while let Some(((round, search, bug), seed)) = next() {
             let mut campaign = Campaign::run(seed, search, bug, [40, 200, 8][round as usize % 3]);
+            campaign.names_targets = std::env::var("NAMED_TARGETS").is_ok();
             let (truth, crashes) = (campaign.truth(), campaign.crashes.iter().map(|crash| crash.0).collect_vec());
             let evidence = campaign.evidence(&crashes);
             let began = Instant::now();

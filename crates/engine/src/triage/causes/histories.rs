@@ -4,26 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{CauseEvent, NodeId, RawEvent, Result, Rules, Selection};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::statistics::{Fault, HISTORY_FAULTS, History, Values};
+use super::bodies;
+use super::statistics::{Fault, HISTORY_FAULTS, History};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id::mix;
 use crate::catalog::Tree;
 use crate::query::across::{LastEvents, Survey, events_of};
+use crate::skiptree::Link;
 use crate::store::{Cache, Cached};
 use crate::triage::{Grouping, Triage};
 
 const PATHS_IN_FLIGHT: usize = 512;
 /// Masking is slow, so a question remembers what it has made of so many bodies.
 const REMEMBERED_BODIES: usize = 16 << 10;
-/// Only the start of a fault's body is shown, or searched for its target.
-const BODY_BYTES: usize = 1024;
 
 /// By tree, node, and a hash of the kinds and the rules.
 pub type HistoryCache = Cache<(u64, NodeId, u64)>;
@@ -43,7 +42,7 @@ pub struct Histories {
     fingerprint: u64,
     /// The usual number of nodes for each fault.
     gap: f64,
-    last_faults: Arc<LastEvents<(u32, Values)>>,
+    last_faults: Arc<LastEvents<Fault>>,
     pub unknown_kinds: Arc<BTreeMap<String, Vec<String>>>,
 }
 
@@ -121,12 +120,12 @@ impl Histories {
             Some(history) => history,
             None => {
                 let (depth, faults) = self.last_faults.above(node).await?;
-                let faults = faults.into_iter().map(|(at, (name, values))| Fault {
+                let placed = |(at, fault): (Link, _)| Fault {
                     node: mix(at.id) as u32,
                     distance: depth - at.depth,
-                    name,
-                    values,
-                });
+                    ..fault
+                };
+                let faults = faults.into_iter().map(placed);
                 cache.insert(key, History { depth, faults: faults.collect() })
             }
         };
@@ -137,12 +136,7 @@ impl Histories {
     /// Those at these positions of the node's history.
     pub async fn events(&self, node: NodeId, positions: &[usize]) -> Result<Vec<CauseEvent>> {
         let rules = self.grouping.rules.clone();
-        let whole = move |event: RawEvent| CauseEvent {
-            kind: String::from_utf8_lossy(event.kind).into_owned(),
-            text: text_of(&event, &rules),
-            body: start_of(&event),
-            ..CauseEvent::default()
-        };
+        let whole = move |event: RawEvent| bodies::describe(&event, &rules);
         let most = positions.iter().max().map_or(0, |oldest| oldest + 1);
         let (_, events) = LastEvents::new(&self.survey, self.grouping.filter(), (most, self.gap), whole)
             .above(node)
@@ -155,56 +149,18 @@ impl Histories {
     }
 }
 
-fn last_faults(survey: &Arc<Survey>, grouping: &Grouping, gap: f64) -> Arc<LastEvents<(u32, Values)>> {
+fn last_faults(survey: &Arc<Survey>, grouping: &Grouping, gap: f64) -> Arc<LastEvents<Fault>> {
     let (rules, known) = (grouping.rules.clone(), Mutex::new(FxHashMap::default()));
     let sum_up = move |event: RawEvent| {
-        let (kind, text) = (xxh3_64(event.kind), || text_of(&event, &rules));
-        let body = xxh3_64_with_seed(event.body, kind);
-        if let Some(&summary) = known.lock().get(&body) {
-            return summary;
+        let body = xxh3_64_with_seed(event.body, xxh3_64(event.kind));
+        if let Some(&fault) = known.lock().get(&body) {
+            return fault;
         }
-        let text = text();
-        let summary =
-            (xxh3_64_with_seed(text.as_bytes(), kind) as u32, masked_values(&start_of(&event), &text));
-        let mut known = known.lock();
+        let (fault, mut known) = (bodies::fault(&bodies::describe(&event, &rules)), known.lock());
         if known.len() < REMEMBERED_BODIES {
-            known.insert(body, summary);
+            known.insert(body, fault);
         }
-        summary
+        fault
     };
     Arc::new(LastEvents::new(survey, grouping.filter(), (HISTORY_FAULTS, gap), sum_up))
-}
-
-/// An event without a body goes by its kind.
-fn text_of(event: &RawEvent, rules: &Rules) -> String {
-    rules.text(if event.body.is_empty() { event.kind } else { event.body })
-}
-
-fn start_of(event: &RawEvent) -> String {
-    String::from_utf8_lossy(&event.body[..event.body.len().min(BODY_BYTES)]).into_owned()
-}
-
-/// The words of the `body` that its `text` lacks, but for the names of fields. `n3`, `node3` and `3` are one value.
-fn masked_values(body: &str, text: &str) -> Values {
-    let is_separator = |letter: char| !letter.is_alphanumeric();
-    let kept = text.split(is_separator).collect_vec();
-    let words = body.split_inclusive(is_separator).scan(body, |rest, word| {
-        *rest = &rest[word.len()..];
-        let is_field = word.ends_with('=') || word.ends_with('"') && rest.starts_with(':');
-        Some(Some(word.trim_end_matches(is_separator)).filter(|word| !is_field && !word.is_empty()))
-    });
-    let value = |word: &str| {
-        word.trim_start_matches(char::is_alphabetic).parse().unwrap_or_else(|_| xxh3_64(word.as_bytes()))
-    };
-    Values::of(words.flatten().filter(|word| !kept.contains(word)).map(value))
-}
-
-#[test]
-fn a_target_is_one_value_however_it_is_written() {
-    let values = |body: &str| masked_values(body, &Rules::default().text(body.as_bytes()));
-    for body in ["kill node=3", "pause n3", r#"{"type": "kill", "node": 3}"#, "the disk of node3 is full"] {
-        assert_eq!(values(body), Values::of([3]), "{body}");
-    }
-    assert_eq!(values("partition 1->2 for 30"), Values::of([1, 2, 30]));
-    assert_eq!(masked_values("alpha restarts", "N restarts"), masked_values("cut off alpha", "cut off N"));
 }

@@ -7,6 +7,7 @@
 //! The samples have a fixed size, so the cost does not grow with the tree. They depend only on its nodes, so every
 //! server gives the same answer, before and after compaction.
 
+mod bodies;
 mod histories;
 mod statistics;
 
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Cause, Causes, CausesQuery, NodeId, Result, Signature, Trend};
+use rootline_protocol::{Cause, CauseEvent, Causes, CausesQuery, NodeId, Result, Signature, Trend};
 
 use self::histories::Histories;
 pub use self::histories::HistoryCache;
@@ -103,7 +104,15 @@ async fn describe(
     let examples = found.crashes.iter().map(|crash| (crash.depth, crashes[crash.position], &crash.faults));
     let (example_depth, example, faults) = examples.min().expect("a cause explains some crashes");
     let example_events = histories.events(example, faults).await?;
-    let mut events = example_events.iter().map(|event| event.text.clone()).collect_vec();
+    let mut names = found.names.clone();
+    let text = |event: &CauseEvent| match names.iter().position(|&name| name == bodies::fault(event).name) {
+        Some(at) => {
+            names.remove(at);
+            event.text.clone()
+        }
+        None => bodies::family(&event.text),
+    };
+    let mut events = example_events.iter().map(text).collect_vec();
     if !found.is_ordered {
         events.sort();
     }

@@ -111,6 +111,8 @@ pub struct Campaign {
     run_steps: u32,
     heals: bool,
     checks_last: bool,
+    /// Targets have names, which are not masked. So each fault is a family.
+    pub names_targets: bool,
     /// By lineage, the faults to draw from.
     mixes: Vec<Vec<u32>>,
     triggers: Vec<Trigger>,
@@ -179,6 +181,7 @@ impl Campaign {
             run_steps,
             heals,
             checks_last: bug == Bug::FinalCheck,
+            names_targets: false,
             mixes,
             triggers,
             nodes,
@@ -341,7 +344,15 @@ impl Campaign {
         let depth = self.nodes[at].depth;
         let fault = |at: usize| {
             let Node { depth: own, fault: (name, target), .. } = self.nodes[at];
-            Fault { node: at as u32, distance: depth - own, name, values: Values::of([target.into()]) }
+            let (family, name) =
+                (name, if self.names_targets { 100 * (1 + u32::from(target)) + name } else { name });
+            Fault {
+                node: at as u32,
+                distance: depth - own,
+                name,
+                family,
+                values: Values::of([target.into()]),
+            }
         };
         History { depth, faults: self.faults(at).take(HISTORY_FAULTS).map(fault).collect() }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A set of positions in a history is one number.
 pub const HISTORY_FAULTS: usize = u128::BITS as usize;
@@ -38,10 +38,12 @@ pub struct Fault {
     pub distance: u32,
     /// Stands for its masked body.
     pub name: u32,
+    /// Stands for the first word of that. `kill alpha` and `kill beta` are one **family**, which can be a cause too.
+    pub family: u32,
     pub values: Values,
 }
 
-/// The first values that were masked in a body, modulo 64. One of them may be the fault's target.
+/// The first values of a body, modulo 64. One of them may be the fault's target.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Values([u8; VALUES]);
 
@@ -66,33 +68,53 @@ pub struct Trail {
     pub unshared: usize,
 }
 
-/// The names that patterns are made of.
+/// The names that patterns are made of. Some may be those of families.
 pub struct Vocabulary {
     pub names: Vec<u32>,
-    /// For each, which of its values vary. The others, such as most of an address, name no target.
-    varying: Vec<[bool; VALUES]>,
+    /// For every name, which of its values vary. The others, such as most of an address, name no target.
+    varying: FxHashMap<u32, [bool; VALUES]>,
+    /// The names that come with a target.
+    with_target: FxHashSet<u32>,
     /// With those that were left out.
     pub size: usize,
 }
 
 impl Vocabulary {
     pub fn of(Evidence { crashes, nodes, .. }: &Evidence) -> Self {
-        let (in_crashes, in_nodes) = (nearness(crashes), nearness(nodes));
+        let all = || crashes.iter().chain(nodes).flat_map(|history| history.faults.iter());
+        let (mut firsts, mut varying) = (FxHashMap::default(), FxHashMap::<_, [bool; VALUES]>::default());
+        let mut families = FxHashSet::default();
+        for (fault, name) in all().flat_map(|fault| [(fault, fault.name), (fault, fault.family)]) {
+            let (first, varies): (&Fault, _) =
+                (firsts.entry(name).or_insert(*fault), varying.entry(name).or_default());
+            (0..VALUES).for_each(|at| varies[at] |= first.values.0[at] != fault.values.0[at]);
+            families.extend((first.name != fault.name).then_some(name));
+        }
+        let (in_crashes, in_nodes) = (nearness(crashes, &families), nearness(nodes, &families));
         let excess = |name: &u32| in_crashes[name] - in_nodes.get(name).unwrap_or(&0.0);
         let ranked = in_crashes.keys().copied().sorted_by(|a, b| excess(b).total_cmp(&excess(a)));
-        let names = ranked.take(MOST_NAMES).sorted().collect_vec();
-        let (mut first, mut varying) = (vec![None; names.len()], vec![[false; VALUES]; names.len()]);
-        for fault in crashes.iter().chain(nodes).flat_map(|history| history.faults.iter()) {
-            if let Ok(name) = names.binary_search(&fault.name) {
-                let first = first[name].get_or_insert(fault.values.0);
-                (0..VALUES).for_each(|at| varying[name][at] |= first[at] != fault.values.0[at]);
-            }
-        }
-        Vocabulary { names, varying, size: in_crashes.keys().merge(in_nodes.keys()).dedup().count() }
+        let mut vocabulary = Vocabulary {
+            names: ranked.take(MOST_NAMES).sorted().collect(),
+            varying,
+            with_target: FxHashSet::default(),
+            size: in_crashes.keys().merge(in_nodes.keys()).dedup().count(),
+        };
+        let aimed = firsts.into_iter().filter(|(_, first)| vocabulary.targets(first).is_some());
+        vocabulary.with_target = aimed.map(|(name, _)| name).collect();
+        vocabulary
     }
 
     pub fn has_target(&self, name: usize) -> bool {
-        self.varying[name].contains(&true)
+        self.with_target.contains(&self.names[name])
+    }
+
+    /// A bit for each value that varies among the faults of this name or, if none does, of this family.
+    fn targets(&self, fault: &Fault) -> Option<u64> {
+        [fault.name, fault.family].iter().find_map(|name| {
+            let values = fault.values.0.into_iter().zip(*self.varying.get(name)?);
+            let varying = values.filter(|&(value, varies)| varies && value != Values::NONE);
+            varying.map(|(value, _)| 1 << value).reduce(|a, b| a | b)
+        })
     }
 
     /// `shared` has the nodes of the crashes' faults.
@@ -112,28 +134,31 @@ impl Vocabulary {
     }
 
     fn trail(&self, History { depth, faults }: &History, shared: &FxHashSet<u32>) -> Trail {
-        let (mut positions, mut targets) = (vec![0; self.names.len()], vec![u64::MAX; faults.len()]);
+        let mut positions = vec![0; self.names.len()];
         for (position, fault) in faults.iter().enumerate() {
-            let Ok(name) = self.names.binary_search(&fault.name) else { continue };
-            positions[name] |= 1 << position;
-            let values = fault.values.0.into_iter().zip(self.varying[name]);
-            let bits = values
-                .filter(|&(value, varies)| varies && value != Values::NONE)
-                .map(|(value, _)| 1 << value);
-            targets[position] = bits.reduce(|a, b| a | b).unwrap_or(u64::MAX);
+            for name in
+                [fault.name, fault.family].iter().filter_map(|name| self.names.binary_search(name).ok())
+            {
+                positions[name] |= 1 << position;
+            }
         }
+        let targets = faults.iter().map(|fault| self.targets(fault).unwrap_or(u64::MAX)).collect();
         let distances = faults.iter().map(|fault| fault.distance).collect();
         let unshared = faults.iter().take_while(|fault| !shared.contains(&fault.node)).count();
         Trail { depth: *depth, distances, targets, positions, unshared }
     }
 }
 
-/// For each name, how near to these nodes its last occurrence is on average, from 0 to 1.
-fn nearness(histories: &[History]) -> BTreeMap<u32, f64> {
+/// For each name and each of these `families`, how near to these nodes its last occurrence is on average, from 0 to 1.
+fn nearness(histories: &[History], families: &FxHashSet<u32>) -> BTreeMap<u32, f64> {
     let (mut sums, farthest) = (BTreeMap::new(), (2 * HISTORY_FAULTS) as f64);
     for history in histories {
-        for (position, fault) in history.faults.iter().enumerate().unique_by(|(_, fault)| fault.name) {
-            *sums.entry(fault.name).or_default() +=
+        let names = history.faults.iter().enumerate().flat_map(|(position, fault)| {
+            let family = families.get(&fault.family).copied();
+            family.into_iter().chain([fault.name]).map(move |name| (position, name))
+        });
+        for (position, name) in names.unique_by(|&(_, name)| name) {
+            *sums.entry(name).or_default() +=
                 (1.0 - (1.0 + position as f64).log(farthest)) / histories.len() as f64;
         }
     }

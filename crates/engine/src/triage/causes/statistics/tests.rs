@@ -69,6 +69,19 @@ fn an_order_or_a_target_is_named_only_where_it_matters() {
 }
 
 #[test]
+fn faults_whose_targets_have_names_are_found_as_families() {
+    for bug in [Bug::OneFault, Bug::Pair, Bug::SameTarget] {
+        let mut campaign = Campaign::run(960_000, Search::Deepest, bug, 100);
+        campaign.names_targets = true;
+        let [cause] = &rank(&evidence(&mut campaign))[..] else { panic!("{bug:?} has one cause") };
+        assert_eq!(
+            (names(cause), cause.has_one_target),
+            (campaign.truth().remove(0).0, bug == Bug::SameTarget)
+        );
+    }
+}
+
+#[test]
 fn copies_of_two_runs_show_no_cause() {
     let mut evidence = evidence(&mut Campaign::run(930_000, Search::Deepest, Bug::Triple, 60));
     evidence.crashes = evidence.crashes[..2].iter().cycle().take(300).cloned().collect();
