@@ -190,7 +190,14 @@ impl SpanHead {
     pub fn stores(&self, group: Group, filter: &EventFilter) -> bool {
         let keeps_whole_kinds = matches!(
             filter,
-            EventFilter { kinds: _, contains: None, regex: None, from_time: None, to_time: None }
+            EventFilter {
+                kinds: _,
+                contains: None,
+                not_contains: None,
+                regex: None,
+                from_time: None,
+                to_time: None
+            }
         );
         let keeps_all =
             || self.contents.kinds_among(filter.kinds.as_ref()).count() == self.contents.kinds().count();
