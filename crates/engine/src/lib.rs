@@ -42,7 +42,7 @@ mod triage;
 mod verify;
 
 pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};
-pub use backup::{back_up_project, list_trees, restore_project};
+pub use backup::{back_up_project, list_backups, list_trees, restore_project};
 pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
     may_be_refused, run_contained,

@@ -21,7 +21,7 @@ mod transport;
 mod verify;
 
 pub use admission::Limits;
-pub use backup::{BackupArgs, RestoreArgs, run_backup, run_restore};
+pub use backup::{BackupArgs, run_backup, run_restore};
 pub use memory::cgroup_memory_limit;
 pub use serve::{Args, run};
 pub use server::{Config, Server};

@@ -121,7 +121,9 @@ async fn a_backup_of_all_trees_goes_on_past_one_that_fails() {
     client.list_trees().await.unwrap();
     assert!(failure(&mut rootline(&words("backup --all"), &[first])).await.contains("no trees"));
     node.save_path(3).await;
-    client.create_tree("a", None).await.unwrap();
+    for tree in ["a", "t-1", "t0"] {
+        client.create_tree(tree, None).await.unwrap();
+    }
     let said = success(&mut rootline(&words("backup --all"), &[first])).await;
     assert!(said.contains("backed up a: 0 nodes") && said.contains("backed up t: 3 nodes"), "{said}");
 
@@ -129,6 +131,9 @@ async fn a_backup_of_all_trees_goes_on_past_one_that_fails() {
     client.create_tree("a", None).await.unwrap();
     node.save_path(2).await;
     let said = failure(&mut rootline(&words("backup --all"), &[first])).await;
-    assert!(said.contains("a was not backed up") && said.contains("1 of 2 trees"), "{said}");
-    assert!(success(&mut rootline(&words("restore t"), &[second])).await.contains("restored t: 5 nodes"));
+    assert!(said.contains("a was not backed up") && said.contains("1 of 4 trees"), "{said}");
+    let said = success(&mut rootline(&words("restore --all"), &[second])).await;
+    let restored =
+        ["a: 0", "t: 5", "t-1: 0", "t0: 0"].map(|tree| said.contains(&format!("restored {tree} nodes")));
+    assert_eq!((restored, said.lines().count()), ([true; 4], 4), "{said}");
 }

@@ -29,6 +29,7 @@ mod shelf;
 use std::sync::Arc;
 
 use object_store::ObjectStore;
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 pub use project::{back_up_project, restore_project};
 pub use records::{Records, back_up_with_records, restore_with_records};
@@ -63,6 +64,26 @@ pub async fn list_trees(environment: Environment) -> Result<Vec<String>> {
     Catalog::new(Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest))
         .live_names()
         .await
+}
+
+/// The trees that have a backup, finished or not. It lists one object of each.
+#[boxed]
+pub async fn list_backups(environment: Environment, backups: Arc<dyn ObjectStore>) -> Result<Vec<String>> {
+    let environment = Environment { store: backups, stripes: 1, ..environment };
+    let (storage, all) =
+        (Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest), names::BACKUPS.into());
+    let (mut trees, mut after) = (Vec::new(), Path::from(names::BACKUPS));
+    while let Some(object) = storage.store.list_page(&all, &after, 1).await?.pop() {
+        after = object.location;
+        if let [_, tree, _, ..] = Vec::from_iter(after.as_ref().split('/'))[..]
+            && validate_tree_name(tree).is_ok()
+        {
+            trees.push(tree.to_owned());
+            // Every key in its folder sorts before this, since a slash does before a 0.
+            after = names::backup_folder(&format!("{tree}0"));
+        }
+    }
+    Ok(trees)
 }
 
 /// The tree's store, and the folder of its backup.

@@ -14,6 +14,7 @@ const FILE_NUMBER_BITS: u32 = 20;
 /// How many files a job may have numbered but not yet written.
 pub const FILES_IN_FLIGHT: usize = 8;
 
+pub const BACKUPS: &str = "backups";
 pub const BACKUP_RECORD: &str = "snapshot";
 pub const DISPLACED: &str = "displaced";
 pub const CATALOG: &str = "catalog";
@@ -87,7 +88,7 @@ pub fn restore_claim(tree: u64) -> Path {
 
 /// It holds the backup's record, and the tree's files under their own keys.
 pub fn backup_folder(tree: &str) -> Path {
-    Path::from_iter(["backups", tree])
+    Path::from_iter([BACKUPS, tree])
 }
 
 /// In a backup's folder: a copy for the record of this `version`, by the hash of its content.

@@ -78,6 +78,8 @@ fn add_crashes(survey: &Survey, grouping: &Grouping, all: &Mutex<Summary>, found
             }
         }
     }
+    let rarest = own.groups.values().min_by_key(|group| group.count);
+    let cure = rarest.map_or(CURE.to_owned(), |group| format!("{CURE}, such as {:?}", group.text));
     let mut all = all.lock();
-    survey.keep(own.groups.into_iter().map(|(signature, group)| all.add(signature, group)).sum(), CURE)
+    survey.keep(own.groups.into_iter().map(|(signature, group)| all.add(signature, group)).sum(), &cure)
 }

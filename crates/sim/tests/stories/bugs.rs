@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use rootline_engine::{Node, Settings};
-use rootline_protocol::{Bugs, BugsQuery, Event, MarkQuery, NodeId, Payloads, Rule, Status, Trees, Trend};
+use rootline_protocol::{
+    Bugs, BugsQuery, Code, Event, MarkQuery, NodeId, Payloads, Rule, Status, Trees, Trend,
+};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_verified, fall_silent};
 use rootline_sim::world::{Mishap, Request, World};
@@ -207,6 +209,33 @@ fn a_table_goes_with_its_tree_even_if_it_lands_after_the_collection() {
         assert_eq!(world.stored(Object::BugTable).len(), 1);
         wait(30.0).await;
         assert_eq!(world.stored(Object::BugTable), [""; 0]);
+    });
+}
+
+#[test]
+fn too_many_signatures_are_refused_with_an_example_until_a_rule_joins_them() {
+    stories(0..1, |world| async move {
+        let settings = Settings { bug_table_nodes: 1024, ..Settings::for_memory(64 << 20) };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        let (start, words) = (pen.stream, "no such user ".repeat(60));
+        for user in 0..5000u32 {
+            let name =
+                String::from_iter(user.to_string().bytes().map(|digit| char::from(digit + b'm' - b'0')));
+            let (body, mut payload) = (format!("{words}@{name}"), Payloads::default());
+            payload.push(None, [Event { kind: "crash", time: None, body: body.as_bytes() }]);
+            tree.model.lock().add(start, None, payload);
+        }
+        pen.send(start..start + 5000).await;
+        fall_silent(&cluster).await;
+        let ask = |node: Node| async move { node.bugs("main", BugsQuery::default(), &Trees::All).await };
+        let refusal = persist(|| cluster.call("query-0", ask)).await.unwrap_err();
+        assert!(refusal.code == Code::TooLarge && refusal.message.contains("no such user @"), "{refusal}");
+
+        let rules = [Rule::Mask("@[a-z]+".into())];
+        let set = |node: Node| async move { node.set_rules("main", &rules, &Trees::All).await };
+        cluster.call("query-0", set).await.unwrap();
+        assert_eq!(against(&tree, None).await.bugs[0].count, 5000);
     });
 }
 
