@@ -17,6 +17,7 @@ mod import_losses;
 mod import_parquet;
 mod import_spellings;
 mod limits;
+mod lookups;
 mod outputs;
 mod processes;
 mod reads;
