@@ -21,10 +21,11 @@ const USUAL_BYTES: usize = 1 << 20;
 const ENTRY_BYTES: usize = 256;
 /// A shorter batch is decoded sooner than it is handed to another thread.
 const ASIDE_BYTES: usize = 8 << 10;
+const MOST_COPIERS: usize = 8;
 
+static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 /// All replies of the process share one turn for each core.
-static TURNS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
+static TURNS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*CORES));
 
 /// A batch is kept once it comes a second time. Until then its entry is `None`.
 pub(crate) struct BatchCache {
@@ -163,16 +164,14 @@ fn stopped(cause: tokio::task::JoinError) -> Error {
 }
 
 pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Rows> + Clone) -> Result<Rows> {
-    let (nodes, bytes) = parts
-        .clone()
-        .fold((0, 0), |(nodes, bytes), rows| (nodes + rows.len(), bytes + rows.payloads.byte_len()));
-    if u32::try_from(bytes).is_err() {
-        return Err(Code::TooLarge.error("the reply is too large to decode at once; narrow it"));
-    }
-    let (depths, ids) = (Vec::with_capacity(nodes), Vec::with_capacity(nodes));
-    let mut all = Rows { depths, ids, parents: Vec::new(), payloads: Payloads::with_capacity(nodes, bytes) };
-    parts.for_each(|rows| all.extend_from(rows, 0..rows.len()));
-    Ok(all)
+    let payloads = Vec::from_iter(parts.clone().map(|rows| &rows.payloads));
+    let too_large = || Code::TooLarge.error("the reply is too large to decode at once; narrow it");
+    Ok(Rows {
+        payloads: Payloads::concat(&payloads, MOST_COPIERS.min(*CORES)).ok_or_else(too_large)?,
+        depths: Vec::from_iter(parts.clone().map(|rows| &rows.depths[..])).concat(),
+        ids: Vec::from_iter(parts.clone().map(|rows| &rows.ids[..])).concat(),
+        parents: Vec::from_iter(parts.map(|rows| &rows.parents[..])).concat(),
+    })
 }
 
 #[cfg(test)]

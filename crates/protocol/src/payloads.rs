@@ -223,6 +223,36 @@ impl Payloads {
         self.ends.extend(other.ends[nodes].iter().map(|end| end - theirs + ours));
     }
 
+    /// Joins the parts. `None` if they pass 4 GiB.
+    ///
+    /// Most of a large copy's time goes into faulting its pages in, which up to `most_threads` do side by side.
+    pub fn concat(parts: &[&Payloads], most_threads: usize) -> Option<Payloads> {
+        const BYTES_A_THREAD: usize = 4 << 20;
+        let length_of = |parts: &[&Payloads]| parts.iter().map(|part| part.byte_len()).sum::<usize>();
+        let length = u32::try_from(length_of(parts)).ok()? as usize;
+        let copy = |parts: &[&Payloads], mut room: &mut [u8]| {
+            for part in parts {
+                room.split_off_mut(..part.byte_len()).expect("it was measured").copy_from_slice(&part.bytes);
+            }
+        };
+        let (mut bytes, threads) = (vec![0; length], (length / BYTES_A_THREAD).min(most_threads).max(1));
+        std::thread::scope(|scope| {
+            let (mut groups, mut rest) = (parts.chunks(parts.len().div_ceil(threads).max(1)), &mut bytes[..]);
+            let own = groups.next_back().unwrap_or_default();
+            for group in groups {
+                let room = rest.split_off_mut(..length_of(group)).expect("it was measured");
+                scope.spawn(move || copy(group, room));
+            }
+            copy(own, rest);
+        });
+        let mut ends = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
+        for part in parts {
+            let start = ends.last().copied().unwrap_or(0);
+            ends.extend(part.ends.iter().map(|end| start + end));
+        }
+        Some(Payloads { ends, bytes })
+    }
+
     #[inline]
     fn start(&self, node: usize) -> usize {
         node.checked_sub(1).map_or(0, |previous| self.ends[previous] as usize)

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rootline_protocol::reply::{Columns, Group};
-use rootline_protocol::{Code, Event, Format, Rows, decode_batch, encode_batch, reply};
+use rootline_protocol::{Code, Event, Format, Payloads, Rows, decode_batch, encode_batch, reply};
 
 use crate::samples::{FORMATS, batch, joined, reply_of, rows};
 
@@ -97,4 +97,21 @@ fn columns_that_were_encoded_apart_make_one_part() {
             assert_eq!(of_events.events(|kind| kind != b"log").unwrap().byte_len(), 0);
         }
     }
+}
+
+#[test]
+fn payloads_are_joined_alike_by_any_number_of_threads() {
+    let (mut parts, mut all) = (vec![Payloads::default(); 7], Payloads::default());
+    for (number, part) in parts.iter_mut().enumerate() {
+        for node in 0..number % 4 {
+            let body = vec![(number + node) as u8; (2 << 20) + node];
+            let event = Event { kind: "log", time: None, body: &body };
+            part.push(None, [event]);
+            all.push(None, [event]);
+        }
+    }
+    for threads in [1, 2, 3, 8] {
+        assert!(Payloads::concat(&Vec::from_iter(&parts), threads).as_ref() == Some(&all));
+    }
+    assert_eq!(Payloads::concat(&[], 8), Some(Default::default()));
 }
