@@ -73,4 +73,6 @@ A first import takes less CPU because it no longer hashes several readings. A re
 | open the stream, the records and the tree's size side by side, and skip the wait in an empty tree: 5 rows | 2.25 s | 1.59 s |
 | find a key's matches through a table of hash ranges, not a binary search: the same 2M rows again | 13.1 CPU s | 10.0 CPU s |
 
+Six imports of overlapping files with 282,000 nodes in all ran at once, were killed at random and run again, while the store failed 5% of requests and lost 5% of replies. After three rounds and 40 kills, each tree ended with exactly the union, every parent and body right.
+
 The first version made ten calls in a row before its first node, which I had guessed would add 0.3 s. It added 0.7.
