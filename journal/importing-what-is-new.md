@@ -23,6 +23,9 @@ Looking and then sending is a race. Only the last two rows were built.
 The price is a small tree of records beside every imported tree, and one more commit before the first node. Imports of unrelated files into one tree now send one after another, and each
 that loses a turn looks its keys up again. An import that follows a killed one waits 4 s before it seals that one's stream.
 
+I first refused a file as soon as the comparison found a clash. But the lookups are many requests, and another import may begin to send between two of them. One then misses a parent and the next finds
+its child, so a sound file was refused for "another parent". The runs with random kills never met this; reading the code did. A refusal now counts only if the turn is still free afterwards.
+
 ## Finding the saved nodes
 
 The key index is sorted by hash, and the nodes by id. No one order of batches suits both, so there are two calls.

@@ -136,22 +136,23 @@ async fn imports_of_overlapping_files_that_start_together_save_each_node_once() 
     assert_eq!(program.content("t", "k59999").await[0][0], "k0");
 }
 
-/// A way to the node at `url` that lets `passed` appends to the target through, and holds the others until it is opened.
+/// A way to the node at `url` that lets `passed` requests for one call on the target through, and holds the others until
+/// it is opened.
 struct Gate {
     url: String,
-    appends: watch::Receiver<usize>,
+    requests: watch::Receiver<usize>,
     is_open: watch::Sender<bool>,
 }
 
 impl Gate {
-    async fn before(url: &str, passed: usize) -> Gate {
+    async fn before(url: &str, call: &'static str, passed: usize) -> Gate {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (own_url, url) = (format!("http://{}", listener.local_addr().unwrap()), url.to_owned());
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let ((counter, appends), (is_open, opened)) = (watch::channel(0), watch::channel(false));
+        let ((counter, requests), (is_open, opened)) = (watch::channel(0), watch::channel(false));
         let relay = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
-            if uri.path().ends_with("/nodes") && !uri.path().contains("rootline-copies") {
-                counter.send_modify(|appends| *appends += 1);
+            if uri.path().ends_with(call) && !uri.path().contains("rootline-copies") {
+                counter.send_modify(|requests| *requests += 1);
                 if *counter.borrow() > passed {
                     opened.clone().wait_for(|&is_open| is_open).await.unwrap();
                 }
@@ -164,7 +165,7 @@ impl Gate {
             (status, headers, reply.bytes().await.unwrap())
         };
         tokio::spawn(axum::serve(listener, axum::Router::new().fallback(relay)).into_future());
-        Gate { url: own_url, appends, is_open }
+        Gate { url: own_url, requests, is_open }
     }
 }
 
@@ -178,10 +179,11 @@ async fn a_stalled_import_neither_doubles_nor_mixes_with_one_that_overtakes_it()
     }
     let overtake = async |(passed, overtaking): (usize, &str)| {
         let (tree, file) = (&format!("{overtaking}-{passed}"), &format!("{overtaking}.csv"));
-        let (mut gate, program) = (Gate::before(world.cluster.url(), passed).await, world.program());
+        let (mut gate, program) =
+            (Gate::before(world.cluster.url(), "/nodes", passed).await, world.program());
         let (stalled, args) = (Program::new(&gate.url, world.dir.path()), ["import", tree, "one.csv"]);
         let (ended, ()) = tokio::join!(stalled.run(&args), async {
-            gate.appends.wait_for(|&appends| appends > passed).await.unwrap();
+            gate.requests.wait_for(|&requests| requests > passed).await.unwrap();
             program.ok(&["import", tree, file]).await;
             gate.is_open.send_replace(true);
         });
@@ -196,6 +198,25 @@ async fn a_stalled_import_neither_doubles_nor_mixes_with_one_that_overtakes_it()
         assert!(path["nodes"].as_array().unwrap().iter().all(|node| node["events"][0]["body"] == overtaking));
     };
     join_all([(0, "one"), (1, "one"), (0, "other"), (1, "other")].map(overtake)).await;
+}
+
+/// Some of its keys are looked up before the other import has saved them, and the rest after.
+#[tokio::test]
+async fn an_import_that_is_overtaken_while_it_compares_does_not_refuse_its_file() {
+    let world = World::start().await;
+    let (program, parents) = (world.program(), parents(100_000));
+    world.write("root.csv", shuffled_csv(&parents[..1], 1));
+    world.write("tree.csv", shuffled_csv(&parents, 1));
+    program.ok(&["import", "t", "root.csv"]).await;
+    let mut gate = Gate::before(world.cluster.url(), "/keys", 1).await;
+    let (slow, args) = (Program::new(&gate.url, world.dir.path()), ["import", "t", "tree.csv"]);
+    let (said, ()) = tokio::join!(slow.ok(&args), async {
+        gate.requests.wait_for(|&requests| requests > 1).await.unwrap();
+        program.ok(&args).await;
+        gate.is_open.send_replace(true);
+    });
+    assert!(said.starts_with("Nothing to add"), "{said}");
+    assert_eq!(nodes(&world).await, 100_000);
 }
 
 #[tokio::test]

@@ -150,6 +150,11 @@ impl Target<'_> {
             None => Overlap::default(),
         };
         if let (Source::File(_), Some(clash)) = (source, &clash) {
+            // While a later turn sends, one lookup may miss a parent and the next find its child.
+            ensure!(
+                records.count().await? == turn.number,
+                Code::Conflict.error("another process has taken this turn")
+            );
             bail!(self.refusal(clash));
         }
 

@@ -151,8 +151,10 @@ pub async fn saved_nodes(client: &Client, tree: &str, first_id: NodeId, nodes: u
     let holds = |count: u32| exists(client, tree, first_id + u64::from(count) - 1);
     if nodes == 0 || holds(nodes).await? {
         return Ok(nodes);
+    } else if !holds(1).await? {
+        return Ok(0);
     }
-    let (mut saved, mut unsaved) = (0, nodes);
+    let (mut saved, mut unsaved) = (1, nodes);
     while saved + 1 < unsaved {
         let middle = saved.midpoint(unsaved);
         *(if holds(middle).await? { &mut saved } else { &mut unsaved }) = middle;
