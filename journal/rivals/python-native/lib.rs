@@ -19,7 +19,12 @@ fn export(batches: Vec<RecordBatch>) -> FFI_ArrowArrayStream {
 
 /// The Rust client's decoder, for standard Arrow or the compact form.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn shared(body: *const u8, length: usize, is_compact: bool, out: *mut FFI_ArrowArrayStream) {
+pub unsafe extern "C" fn shared(
+    body: *const u8,
+    length: usize,
+    is_compact: bool,
+    out: *mut FFI_ArrowArrayStream,
+) {
     let body = Bytes::from_static(unsafe { std::slice::from_raw_parts(body, length) });
     let rows = reply::decode(if is_compact { Format::Compact } else { Format::Arrow }, body).unwrap();
     unsafe { out.write(export(vec![rows.to_record_batch()])) }

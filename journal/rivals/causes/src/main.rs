@@ -22,7 +22,10 @@ fn main() {
     let args = std::env::args().collect_vec();
     let method: Method = match &*args[1] {
         "chosen" => |evidence| {
-            stats::rank(evidence).into_iter().map(|cause| cause.names.into_iter().sorted().collect()).collect()
+            stats::rank(evidence)
+                .into_iter()
+                .map(|cause| cause.names.into_iter().sorted().collect())
+                .collect()
         },
         "last-fault" => rivals::last_fault,
         "every-path" => rivals::every_path,
@@ -46,7 +49,8 @@ fn main() {
         while let Some(((round, search, bug), seed)) = next() {
             let mut campaign = Campaign::run(seed, search, bug, [40, 200, 8][round as usize % 3]);
             campaign.names_targets = std::env::var("NAMED_TARGETS").is_ok();
-            let (truth, crashes) = (campaign.truth(), campaign.crashes.iter().map(|crash| crash.0).collect_vec());
+            let (truth, crashes) =
+                (campaign.truth(), campaign.crashes.iter().map(|crash| crash.0).collect_vec());
             let evidence = campaign.evidence(&crashes);
             let began = Instant::now();
             let named = method(&evidence);
@@ -59,7 +63,12 @@ fn main() {
                     5..10 => "5 to 9",
                     _ => "over 9",
                 };
-                let rows = ["".into(), format!(" by {search:?}"), format!(" of {bug:?}"), format!(" with {triggers} triggers")];
+                let rows = [
+                    "".into(),
+                    format!(" by {search:?}"),
+                    format!(" of {bug:?}"),
+                    format!(" with {triggers} triggers"),
+                ];
                 score(&rows.map(|row| format!("found{row}")), named.contains(names));
                 is_wrong |= !named.contains(names);
             }
@@ -69,7 +78,16 @@ fn main() {
             if is_verbose && (is_wrong || extra && crashes.len() >= 30) {
                 println!("{seed} {search:?} {bug:?} {truth:?}");
                 for c in stats::rank(&evidence) {
-                    println!("      {:?} o={} t={} span={} within={} n={} base={:.4}", c.names, c.is_ordered, c.has_one_target, c.span, c.within, c.crashes.len(), c.base_rate);
+                    println!(
+                        "      {:?} o={} t={} span={} within={} n={} base={:.4}",
+                        c.names,
+                        c.is_ordered,
+                        c.has_one_target,
+                        c.span,
+                        c.within,
+                        c.crashes.len(),
+                        c.base_rate
+                    );
                 }
             }
             let sort = MADE_UP[(seed + round) as usize % MADE_UP.len()];
@@ -81,7 +99,16 @@ fn main() {
             if is_verbose && !named.is_empty() {
                 println!("{seed} {search:?} {bug:?} {truth:?} MADE UP {sort:?} {}", group.len());
                 for c in stats::rank(&evidence) {
-                    println!("      {:?} o={} t={} span={} within={} n={} base={:.4}", c.names, c.is_ordered, c.has_one_target, c.span, c.within, c.crashes.len(), c.base_rate);
+                    println!(
+                        "      {:?} o={} t={} span={} within={} n={} base={:.4}",
+                        c.names,
+                        c.is_ordered,
+                        c.has_one_target,
+                        c.span,
+                        c.within,
+                        c.crashes.len(),
+                        c.base_rate
+                    );
                 }
             }
         }
