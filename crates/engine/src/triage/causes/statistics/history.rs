@@ -164,3 +164,13 @@ fn nearness(histories: &[History], families: &FxHashSet<u32>) -> BTreeMap<u32, f
     }
     sums
 }
+
+impl History {
+    /// That of an ancestor, above the nearer half of the faults.
+    pub fn older_half(&self) -> Option<History> {
+        let (near, far) = self.faults.split_at(self.faults.len() / 2);
+        let climb = near.last()?.distance.midpoint(far[0].distance);
+        let faults = far.iter().map(|fault| Fault { distance: fault.distance - climb, ..*fault }).collect();
+        Some(History { depth: self.depth - climb, faults })
+    }
+}

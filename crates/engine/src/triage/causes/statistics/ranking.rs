@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::history::{Evidence, Trail, Vocabulary};
+use super::history::{Evidence, History, Trail, Vocabulary};
 use super::pattern::{Combination, MOST_FAULTS, Pattern, SPANS, Spans, WINDOWS};
 use super::scoring::{Study, compare};
 
@@ -19,6 +19,8 @@ const DETAIL_COST: f64 = 1.5;
 const REFINEMENT_COST: f64 = 2.0;
 /// What a pattern that is chosen already must show against other controls.
 const CONFIRMATION_COST: f64 = 4.0;
+/// Crashes are late if over this share have their faults in the older half of their histories.
+const LATE_SHARE: f64 = 0.25;
 const LEAST_CONTROLS: f64 = 10.0;
 /// Only the best pairs get a third fault.
 const EXTENDED_PAIRS: usize = 8;
@@ -58,10 +60,11 @@ pub struct Explained {
 /// Those that explain most come first.
 pub fn rank(evidence: &Evidence) -> Vec<Association> {
     let vocabulary = Vocabulary::of(evidence);
-    let (crashes, shared) = vocabulary.trails_of_crashes(&evidence.crashes);
-    let [nodes, ends, earlier] = [&evidence.nodes, &evidence.ends, &evidence.earlier_crashes]
-        .map(|all| vocabulary.trails(all, &shared));
-    let mut controls = [&nodes[..], &ends];
+    let ((crashes, shared), none) = (vocabulary.trails_of_crashes(&evidence.crashes), Default::default());
+    let nodes = vocabulary.trails(&evidence.nodes, &shared);
+    let ancestors = evidence.crashes.iter().filter_map(History::older_half).collect_vec();
+    let ends = vocabulary.trails(&evidence.ends, &shared);
+    let mut controls = [&nodes[..], &ends, &vocabulary.trails(&ancestors, &none)];
     let mut search = Search { spans: Spans::of(&crashes), vocabulary, found: Vec::new() };
     if search.come_at_ends(&search.studies(&crashes, controls)) {
         controls.swap(0, 1);
@@ -71,6 +74,7 @@ pub fn rank(evidence: &Evidence) -> Vec<Association> {
     {
         search.found.push(pattern);
     }
+    let earlier = search.vocabulary.trails(&evidence.earlier_crashes, &none);
     search.describe(&crashes, controls[0], &earlier)
 }
 
@@ -83,30 +87,37 @@ struct Search {
 /// A pattern, and how far its evidence exceeds its cost.
 type Scored = (f64, Pattern);
 
-/// The crashes against the main controls, which are nodes or ends, and against the others.
-type Studies<'a> = [Study<'a>; 2];
+/// The crashes against the main controls, against the other of nodes and ends, and against their own ancestors.
+type Studies<'a> = [Study<'a>; 3];
 
-/// Whether the other controls have the pattern about as often as the crashes do.
-fn is_shared_by_others([main, other]: &Studies, pattern: &Pattern) -> bool {
+/// False if other controls have the pattern much as the crashes do. Then it marks the end of a run, or a lineage.
+fn is_confirmed([main, other, ancestors]: &Studies, pattern: &Pattern) -> bool {
     let [of_crashes, of_controls] = main.shares(pattern);
-    other.controls.size() >= LEAST_CONTROLS && other.shares(pattern)[1] > of_crashes.midpoint(of_controls)
-}
-
-fn is_confirmed(studies: &Studies, pattern: &Pattern) -> bool {
-    !is_shared_by_others(studies, pattern)
-        || studies[1].evidence(&pattern.combination)[pattern.span][pattern.window] >= CONFIRMATION_COST
+    let agrees = |other: &Study| {
+        other.controls.size() < LEAST_CONTROLS
+            || other.shares(pattern)[1] < of_crashes.midpoint(of_controls)
+            || other.evidence(&pattern.combination)[pattern.span][pattern.window] >= CONFIRMATION_COST
+    };
+    // The ancestors of a late crash have its very cause above them.
+    let find = pattern.finder(main.spans);
+    let late =
+        main.crashes.only(|trail| find(trail).is_some_and(|faults| 2 * faults[0] >= trail.distances.len()));
+    let is_late = late.size() > LATE_SHARE * of_crashes * main.crashes.size();
+    agrees(other) && (is_late || agrees(ancestors))
 }
 
 impl Search {
-    fn studies<'a>(&self, crashes: &'a [Trail], controls: [&'a [Trail]; 2]) -> Studies<'a> {
+    fn studies<'a>(&self, crashes: &'a [Trail], controls: [&'a [Trail]; 3]) -> Studies<'a> {
         controls.map(|controls| Study::new(self.unexplained(crashes), self.unexplained(controls), self.spans))
     }
 
     /// Whether the crashes follow a fault that ends every run, such as a healing before the last check.
-    fn come_at_ends(&self, studies: &Studies) -> bool {
-        let singles = self.best_first(&studies[0], self.singles().collect(), |single| self.cost(single));
+    fn come_at_ends(&self, [main, ends, _]: &Studies) -> bool {
+        let singles = self.best_first(main, self.singles().collect(), |single| self.cost(single));
         let mut claims = singles.iter().take_while(|(score, _)| *score > CLAIM_COST);
-        claims.any(|(_, single)| is_shared_by_others(studies, single))
+        ends.controls.size() >= LEAST_CONTROLS
+            && claims
+                .any(|(_, single)| ends.shares(single)[1] > main.shares(single).iter().sum::<f64>() / 2.0)
     }
 
     fn next(&self, studies: &Studies) -> Option<Pattern> {

@@ -23,7 +23,7 @@ pub struct Study<'a> {
     pub crashes: Cohort<'a>,
     /// With weights that give them the crashes' depths.
     pub controls: Cohort<'a>,
-    spans: Spans,
+    pub spans: Spans,
 }
 
 pub struct Cohort<'a>(Vec<Member<'a>>);
