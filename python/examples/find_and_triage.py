@@ -71,66 +71,41 @@ class State:
 class Fuzzer:
     def __init__(self, w: rootline.Writer, seed: int) -> None:
         self.w, self.rng = w, random.Random(seed)
-        #: The root and the ends of the runs that passed, and the state at every node that did not crash.
-        self.checkpoints = [w.append(None, key="start")]
-        self.states = {self.checkpoints[0]: State()}
+        #: The states at the root and at the ends of the runs that passed.
+        self.checkpoints = {w.append(None, key="start"): State()}
 
     def run_from(self, node: int) -> None:
         """One `append` for each step is all the instrumentation. Every run ends in a crash or a pass."""
-        state = self.states[node]
+        state = copy.deepcopy(self.checkpoints[node])
         for _ in range(RUN_STEPS):
-            state = copy.deepcopy(state)
             events = state.step(self.rng)
             node = self.w.append(node, events)
             if events[-1].kind == "crash":
                 return
-            self.states[node] = state
-        self.checkpoints.append(node)
+        self.checkpoints[node] = state
         self.w.append(node, [("pass", "passed")])
 
 
 def explore(tree: rootline.Tree, runs: int, seed: int) -> None:
     with tree.writer() as w:
         fuzzer = Fuzzer(w, seed)
-        tried: set[int] = set()
         for _ in range(runs):
-            fuzzer.run_from(fuzzer.rng.choice(fuzzer.checkpoints))
-        # Branches off each bug's shortest reproduction show from where on it is bound to crash.
-        while True:
-            w.wait_durable()
-            shortest = [bug.shallowest for bug in tree.counts("crash", group_by="body").groups]
-            if tried >= set(shortest):
-                return
-            for crash in (crash for crash in shortest if crash not in tried):
-                for row in tree.path(crash, last=25).to_pylist()[:-1] * 6:
-                    fuzzer.run_from(row["id"])
-            tried |= set(shortest)
+            fuzzer.run_from(fuzzer.rng.choice(list(fuzzer.checkpoints)))
 
 
 def triage(tree: rootline.Tree) -> None:
-    bugs = tree.counts("crash", group_by="body")
-    print(f"{bugs.total} crashes in {tree.describe().nodes} nodes are {bugs.total_groups} bugs.")
-    for bug in bugs.groups:
+    found = tree.bugs()
+    print(f"{found.total} crashes in {tree.describe().nodes} nodes are {found.total_bugs} bugs.")
+    for bug in found.bugs:
+        assert bug.shallowest is not None
         print(f"\n{bug.text}: {bug.count} crashes. The shortest has {bug.shallowest_depth} steps, and ends:")
         for event in rootline.events(tree.path(bug.shallowest, last=4), text=True).to_pylist():
             print(f"  {event['depth']:>3}  {event['kind']:<5}  {event['body']}")
-
-        outcomes = tree.outcomes(bug.shallowest, ["crash", "pass"], contains=bug.body)
-        turn = outcomes.turning_points.get("crash")
-        if turn is None:
-            print("The runs show no place where it became likely.")
-            continue
-        forks = outcomes.forks[0], outcomes.forks[turn.fork]
-        before, after = (fork.counts["crash"] / sum(fork.counts.values()) for fork in forks)
-        faults = tree.path(bug.shallowest, kinds="fault", matching_only=True, to_depth=turn.to_depth, last=1)
-        (fault,) = rootline.events(faults, text=True).to_pylist()
-        print(f"Its share went from {before:.0%} to {after:.0%} at depth {fault['depth']}: {fault['body']}")
-        name = fault["body"].split()[0]
-        same = tree.counts("crash", contains=bug.body, preceded_by="fault", preceded_by_contains=name)
-        print(f"{same.total} of its {bug.count} crashes follow a {name}.")
+        for cause in tree.causes(bug).causes:
+            print(f"{cause.crashes} of them come within {cause.within} steps of: {' + '.join(cause.events)}")
 
 
 if __name__ == "__main__":
     campaign = rootline.Client().create_tree(sys.argv[1] if len(sys.argv) > 1 else "ring-buffer")
-    explore(campaign, runs=600, seed=1)
+    explore(campaign, runs=1500, seed=1)
     triage(campaign)

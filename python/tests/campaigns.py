@@ -12,10 +12,13 @@ FAULTS = [
     "skew <b>{}</b>",
     "drop to={}",
 ]
+NAMES = ["north", "south", "west"]
 LOST, FLAKY = "lost write at index N", "flaky timeout after N"
 
 
-def fuzz(tree: rootline.Tree, *, has_second_cause: bool = True, seed: int = 1, names: str = "012") -> None:
+def fuzz(
+    tree: rootline.Tree, *, has_second_cause: bool = True, seed: int = 1, has_names: bool = False
+) -> None:
     """A partition and then a kill of one node lose writes, as does a full disk. Timeouts come at random."""
     dice = random.Random(seed)
     starts: list[int | None] = [None]
@@ -32,7 +35,8 @@ def fuzz(tree: rootline.Tree, *, has_second_cause: bool = True, seed: int = 1, n
                     break
                 if dice.random() < 0.1:
                     fault, target = dice.choice(FAULTS), dice.randrange(3)
-                    events.append(("fault", fault.format(names[target])))
+                    named = f"{fault.split()[0]} {NAMES[target]}"
+                    events.append(("fault", named if has_names else fault.format(target)))
                     if fault.startswith("partition"):
                         cut_at[target] = step
                     is_doomed |= fault.startswith("kill") and step - cut_at.get(target, -99) <= 15

@@ -40,10 +40,10 @@ def test_two_bugs_with_one_message_fall_apart_and_the_new_one_is_named(today: ro
 
 
 def test_targets_may_have_names(tree: rootline.Tree) -> None:
-    fuzz(tree, has_second_cause=False, names="xyz")
+    fuzz(tree, has_second_cause=False, has_names=True)
     (cause,) = tree.causes(bug(tree, LOST)).causes
     assert (cause.events, cause.same_target) == (["partition …", "kill …"], True)
-    assert len({event.body[-1] for event in cause.example_events}) == 1
+    assert len({event.body.split()[1] for event in cause.example_events}) == 1
 
 
 def test_random_crashes_have_no_cause(today: rootline.Tree) -> None:

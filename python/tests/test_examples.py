@@ -28,7 +28,7 @@ def test_the_example_finds_both_bugs_and_their_causes(cluster: Cluster) -> None:
     for message, cause in (("an item is lost", "resize"), ("items are out of order", "restart")):
         (bug,) = (bug for bug in bugs if bug.startswith(message))
         assert re.search(rf"has (\d+) steps.*\n +\1  crash  {message}\n", bug, re.DOTALL), report
-        assert re.search(rf"to (9\d|100)% at depth \d+: {cause} ", bug), report
+        assert [line.split()[0] for line in re.findall(r"steps of: (.*)", bug)] == [cause], report
 
 
 def blocks(page: str, language: str) -> list[str]:

@@ -21,6 +21,8 @@ const REFINEMENT_COST: f64 = 2.0;
 const CONFIRMATION_COST: f64 = 4.0;
 /// Crashes are late if over this share have their faults in the older half of their histories.
 const LATE_SHARE: f64 = 0.25;
+/// Fewer crashes than this cannot show that a part of a known cause is enough.
+const STRAGGLERS: f64 = 10.0;
 const LEAST_CONTROLS: f64 = 10.0;
 /// Only the best pairs get a third fault.
 const EXTENDED_PAIRS: usize = 8;
@@ -125,10 +127,13 @@ impl Search {
         let pattern = self.refine(studies, best_claim(studies, self.candidates(main))?);
         // A part of a known cause is that cause's slower crashes, if it holds for them with a longer window.
         let wholes = self.found.iter().filter(|found| found.combination.includes(&pattern.combination));
-        let again = wholes
-            .map(|whole| fit(main, whole.combination.clone()))
-            .find(|(score, _)| *score > CONFIRMATION_COST);
-        Some(again.map_or(pattern, |(_, whole)| whole))
+        let again =
+            wholes.map(|whole| fit(main, whole.combination.clone())).max_by(|a, b| a.0.total_cmp(&b.0));
+        match again {
+            Some((evidence, whole)) if evidence > CONFIRMATION_COST => Some(whole),
+            Some(_) if main.given(&pattern).crashes.size() < STRAGGLERS => None,
+            _ => Some(pattern),
+        }
     }
 
     fn unexplained<'a>(&self, trails: &'a [Trail]) -> Vec<&'a Trail> {
