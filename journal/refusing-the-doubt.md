@@ -5,11 +5,10 @@
 Six known issues had been left open because the damaged file has the same bytes as a sound one, so that refusing one refuses the other. The program guessed that the file was sound, and saved wrong nodes for good with status 0.
 Since an import now adds only what is new, a wrong node costs more: the right file is refused for that key ever after.
 
-So the sound twin is refused too, and the message names the option that lets it in.
+So, with one exception below, the sound twin is refused too, and the message names the option that lets it in.
 
 | doubt | the guess that was deleted | now | who pays |
 |---|---|---|---|
-| a last row without a line end | a rule for which missing cells look like a cut | refused; `--whole` | files from editors and programs that write no last line end |
 | `1.77236000012e+12` | which digit counts R, pyarrow and `printf` write | any number that leaves places out is refused; `--exact-numbers` | float columns that pyarrow, R or Java wrote |
 | an unnamed column | whole numbers below a billion are row numbers | it must be empty, or count from 0 or 1; `--columns skip=` | filtered or sorted data frames |
 | `\\` in an export | exports are never rewritten | trusted only under a quoted header with bare depths, which we write and Spark cannot | 0.7.0's own `path` and `paths` files with such cells; `--quoting double` |
@@ -35,6 +34,8 @@ Parquet and the HTTP reply keep the null.
 These are in [docs/limits.md](../docs/limits.md).
 
 - **A cut at a line's end** leaves the bytes of a whole, shorter file, which nearly every file is. Only a trailer tells them apart, and other programs' CSV has none.
+- **A cut inside the last cell** of a CSV file leaves the bytes of a whole file without a last line end. I first refused every such file, with an option `--whole`. But RFC 4180 allows that form, editors and spreadsheets save it,
+  and the generated variants count it as ordinary, so that was undone. A last row that lacks cells is still refused.
 - **A number that was rounded and written in full** is the bytes of an exact one. So is R's `1e+05`, and refusing it would refuse any R file with a time of 100,000.
 - **An unnamed column of 0, 1, 2** is what `to_csv` writes by default. Leaving it out loses nothing that the order of the rows does not hold.
 - **Nodes without keys** have only their content and their ancestors' to be known by. An export's ids belong to a tree that the file does not name.

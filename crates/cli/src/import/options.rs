@@ -29,9 +29,6 @@ pub struct Options {
     /// Take numbers such as 1.2e+07 as exact, although they leave digits out
     #[arg(long)]
     pub exact_numbers: bool,
-    /// Take a text table as whole, although its last row has no line end
-    #[arg(long)]
-    pub whole: bool,
     /// The word for an empty cell in a text table, or '' if there is none
     #[arg(long, value_name = "WORD")]
     pub null: Option<String>,

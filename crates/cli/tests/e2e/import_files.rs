@@ -91,7 +91,7 @@ async fn every_spelling_of_a_file_is_the_same_tree() {
     let spellings: [(&str, Vec<u8>); 23] = [
         ("Windows", format!("\u{feff}{}", CSV.replace('\n', "\r\n")).into()),
         ("old Mac", CSV.replace('\n', "\r").into()),
-        ("a blank last line without its end", format!("{CSV} ").into()),
+        ("no last line end", CSV.trim_end().into()),
         ("semicolons", format!("sep=;\n{}", delimited(";")).into()),
         (
             "UTF-16 with tabs",

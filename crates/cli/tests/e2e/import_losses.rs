@@ -110,9 +110,9 @@ async fn text_is_neither_trimmed_nor_mended() {
 
     let body = "😀".repeat(50_000);
     let whole =
-        Vec::from_iter(format!("\u{feff}{CSV}z,,log,{body}\n").encode_utf16().flat_map(u16::to_be_bytes));
+        Vec::from_iter(format!("\u{feff}{CSV}z,,log,{body}").encode_utf16().flat_map(u16::to_be_bytes));
     assert_eq!(imported(&world, &whole, &[]).await[0][1][0][2], body);
-    for cut in [3, 4] {
+    for cut in [1, 2] {
         assert_refused(&world, &whole[..whole.len() - cut], &[], &["UTF-16"]).await;
     }
 }

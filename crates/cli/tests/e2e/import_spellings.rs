@@ -84,7 +84,6 @@ async fn what_is_ambiguous_is_refused_with_the_option_that_settles_it() {
         (format!(",{CSV}0,a,,NA,NA,NA\n1,z,a,,,\n"), "--null NA", pair()),
         (format!(",{CSV}0,a,,,,\n20,z,a,,,\n"), "--columns skip=", pair()),
         (format!(",{CSV}1,a,,,,\n1,z,a,,,\n"), "--columns skip=", pair()),
-        (format!("{CSV}z,,k,1,disk is fu"), "--whole", event(1, "disk is fu")),
         (csv("z,,k,1.77236000012e+12,x\n"), "--exact-numbers", event(1_772_360_000_120, "x")),
         (
             r#"{"key":"z","kind":"k","time":1.2e7,"body":"x"}"#.into(),

@@ -143,8 +143,8 @@ impl Table {
         });
         self.check_length(record)?;
         ensure!(
-            rows.options.whole || !lines.stops_in_row(),
-            "the last row has no line end, so the file may be cut short; if it is whole, add a line end or --whole"
+            !(lines.stops_in_row() && self.may_be_cut(record)),
+            "the file ends inside this row, so it may be cut short; if the row is whole, add a line end"
         );
         // Otherwise such a row is refused for its parent.
         if rows.options.roots == Some(Roots::Unlisted) {
@@ -197,6 +197,22 @@ impl Table {
             cells.set(column, cell.as_bytes());
         }
         rows.emit(&cells, links, line)
+    }
+
+    /// For a row without a line end. Any row may have lost the end of its last cell, which nothing shows.
+    fn may_be_cut(&self, record: &ByteRecord) -> bool {
+        let columns = &self.header.columns;
+        let cell = |column| record.get(columns.iter().position(|&other| other == Some(column))?);
+        let has = |column| cell(column).is_some_and(|cell| !cell.is_empty());
+        let is_short = self.names.iter().skip(record.len()).any(|name| !name.trim().is_empty());
+        (is_short && [Column::Kind, Column::Time, Column::Body].into_iter().any(has))
+            || match columns.last() {
+                Some(Some(Column::Parent)) => !has(Column::Parent) && cell(Column::Depth) != Some(b"0"),
+                Some(Some(Column::BodyBase64)) => {
+                    self.header.links != Links::Keys && has(Column::Kind) && !has(Column::Body)
+                }
+                _ => false,
+            }
     }
 
     fn check_length(&self, record: &ByteRecord) -> Result<()> {
