@@ -32,6 +32,17 @@ Cold is the median of three new query nodes, and warm of five more questions.
 The worst runs at a billion were 0.38 s for `bugs` and 1.95 s for `causes`. The reads of `causes` still grow, though its samples do not: probably their paths share fewer blocks.
 The first question after the load, which ran at several million nodes a second, took 1.95 s on the ingest node.
 
+Those trees had 8 partitions. Once trees began with one partition and grew with their load, the same script gave this, at a load of 46 to 74:
+
+| nodes | `bugs` cold | warm | its cold reads | `causes` cold | warm | its cold reads | `bugs` cold, table deleted |
+|---|---|---|---|---|---|---|---|
+| 10M | 0.47 s | 0.25 s | 116 | 2.66 s | 0.54 s | 6,605 | 0.41 s |
+| 100M | 0.29 s | 0.11 s | 19 | 2.58 s | 0.26 s | 12,518 | 1.53 s |
+| 1,000M | 0.45 s | 0.17 s | 509 | 3.22 s | 0.40 s | 22,970 | 10.1 s |
+| 1,000M in one load, which left 41 partitions | 0.57 s | 0.27 s | 555 | 2.55 s | 0.53 s | 22,738 | 10.6 s |
+
+So a cold snapshot costs about 13 reads for each partition, and that is now nearly all of `bugs`. The worst run of `causes` took 3.5 s.
+
 These nodes are almost bare, so that a billion fit in 660 MB and 278 files. A real billion has about ten times the files, which matters only without the table. Keeping the table took 30 ns a node here, two thirds of the compact node's CPU.
 
 So the benchmark's `search` tree, with real events, was measured too: 61M nodes and 30,777 crashes. There the table took 5 ns a node, which was 0.8% of compaction's CPU. While 500,000 nodes/s were appended, `bugs` took 0.45 to 0.82 s in twelve tries.
@@ -41,6 +52,10 @@ So the benchmark's `search` tree, with real events, was measured too: 61M nodes 
 - **A tree without crashes needs no table.** But the controls come from all its files, so the first crash of a clean campaign would have caused a scan of everything. Now every large tree has one.
 - **A mark's time tells whether a fixed bug has returned.** The next campaign has often run before anyone marks the bug. So the mark holds the time of the bug's last crash in the tree that was named.
 - **A mark can be seen by whoever may read its tree, and that is all.** Then one team's `known` hides another team's new bug from a job with a wider token. So a mark also holds its author's rights.
+
+## Testing
+
+6,000 seeds of the simulation asked for bugs while tables were written 69,000 times, lost and damaged. No count was wrong. Seed 1500000000509 failed as others do where nodes share a link of 20 kB/s: an append waited for over 90 s.
 
 ## What is left
 

@@ -88,7 +88,7 @@ try:
         call(store["url"] + "/_faults", "PUT", {"profile": "s3"})
         table_s = metric(nodes["compact"], "stage_cpu", "triage") / 1e6
         print(
-            f"{tree['nodes']:,} nodes, {tree['files']} files, {tree['bytes']:,} bytes, load {os.getloadavg()[0]}"
+            f"{tree['nodes']:,} nodes, {tree['partitions']} partitions, {tree['files']} files, {tree['bytes']:,} bytes, load {os.getloadavg()[0]}"
         )
         print(
             f"  the compact node's CPU: {cpu_s(nodes['compact']['pid'])} s, {table_s:.1f} s of it for the table"

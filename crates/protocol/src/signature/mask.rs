@@ -122,7 +122,9 @@ fn is_part_of_value(before: &str, word: &str, after: &str) -> bool {
         |separators: &[char]| before.strip_suffix(separators).is_some_and(|before| before.ends_with(MASK));
     let next = after.trim_start_matches([' ', ',', ':', '-']);
     let next = &next[..next.find(|next: char| !is_of_word(next)).unwrap_or(next.len())];
-    if UNITS.contains(&word) {
+    if after.starts_with('=') {
+        return false;
+    } else if UNITS.contains(&word) {
         return follows_value(&[' ']);
     } else if DATES.contains(&word) {
         return follows_value(&[' ', '-', '/'])
