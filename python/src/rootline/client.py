@@ -38,7 +38,7 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         caller: str | None = None,
         retry_for: float = 30.0,
-        cache_bytes: int = 128 << 20,
+        cache_bytes: int = 256 << 20,
     ) -> None:
         if cache_bytes < 0:
             raise BadRequest(f"cache_bytes is {cache_bytes}; use 0 for no cache")

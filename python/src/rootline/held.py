@@ -89,7 +89,7 @@ class HeldPaths:
             is_related = any(path.has_middle_of(nodes) for path in latest)
             self._misses[sort] = 0 if is_related else self._misses.get(sort, 0) + 1
         if is_worth_holding:
-            used.insert(0, Held(sort, leaf, nodes, nodes.get_total_buffer_size()))
+            used.insert(0, Held(sort, leaf, nodes, _memory_of(nodes)))
         self._keep(used + [path for path in self._paths if path is not base])
         return nodes
 
@@ -103,3 +103,15 @@ class HeldPaths:
                 room -= path.size
                 kept.append(path)
         self._paths = kept
+
+
+def _memory_of(nodes: pa.Table) -> int:
+    """A buffer that came uncompressed keeps the whole part of the reply that it lies in."""
+    sizes = {}
+    for column in nodes.columns:
+        for chunk in column.chunks:
+            for buffer in filter(None, chunk.buffers()):
+                while buffer.parent:
+                    buffer = buffer.parent
+                sizes[buffer.address] = buffer.size
+    return sum(sizes.values())
