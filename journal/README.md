@@ -33,6 +33,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Compaction: tiered against levelled](compaction.md)
 - [A tree that ages](ageing.md)
+- [Light and idle trees](many-trees.md)
 - [Names that never come back, and one gate for deletes](names-and-deletes.md)
 
 ## Path queries
@@ -58,6 +59,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [One scheme for the store's traffic](store-traffic.md)
 - [Throttling, and one write a second to a name](throttling.md)
+- [Hot objects, and a full store](hot-objects.md)
 - [What requests cost](requests.md)
 - [A doubt is not an absence](doubt.md)
 

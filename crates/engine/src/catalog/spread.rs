@@ -13,8 +13,10 @@ use tokio::time::Instant;
 use super::{Tree, lifecycle};
 use crate::base::{Refresher, Settings, Trace};
 
-/// One node opens so many streams for each partition in a `PERIOD` before it adds more.
-const STREAMS_OF_A_PARTITION: usize = 32;
+/// So many streams are opened for each partition in a `PERIOD` before more are added. Each node counts its own part of
+/// them, which is at least a few: in a large cluster, two streams at one node say nothing of the others.
+const STREAMS_OF_A_PARTITION: usize = 64;
+const LEAST_PART: usize = 4;
 const PERIOD: Duration = Duration::from_secs(60);
 
 pub(super) struct Spread {
@@ -74,6 +76,6 @@ impl Tree {
 /// It doubles, up to the same number for each ingest node and at least two. More come only with load.
 fn wanted_partitions(streams: usize, ingest_nodes: usize, settings: &Settings) -> u16 {
     let most = usize::from(settings.partitions).max(2 * ingest_nodes).next_multiple_of(ingest_nodes.max(1));
-    streams.div_ceil(STREAMS_OF_A_PARTITION).next_power_of_two().min(most).min(limits::PARTITIONS.into())
-        as u16
+    let part = (STREAMS_OF_A_PARTITION / ingest_nodes.max(1)).max(LEAST_PART);
+    streams.div_ceil(part).next_power_of_two().min(most).min(limits::PARTITIONS.into()) as u16
 }

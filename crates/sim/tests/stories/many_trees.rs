@@ -130,7 +130,8 @@ fn a_tree_has_one_partition_until_many_streams_are_opened_and_then_spreads_them_
             let streams = join_all((0..workers).map(start)).await;
             streams.into_iter().counts_by(|first_id| world.partition_of(name, first_id))
         };
-        assert_eq!(start_fleet("small", 50).await.len(), 1);
+        assert_eq!(start_fleet("small", 60).await.len(), 1);
+        assert_eq!(start_fleet("medium", 120).await.len(), 2);
 
         let began = world.now();
         let streams = start_fleet("large", 4000).await;

@@ -1,0 +1,72 @@
+# Light and idle trees
+
+## The problem
+
+With 100 trees that each got one node every 2 s, an append cost 40 requests, 25.6 of them by compact nodes. The owner nudged the keeper each second, which read the descriptor and probed the log.
+It merged every 10 s. After each merge, the levels' builder read all 9 partitions' manifests every 2 s, until its garbage was collected. And when a compact node restarted beside 2,000 idle trees,
+the store got 2,305 requests a second for at least 45 s.
+
+## The changes
+
+1. **The owner says when a light log is worth a merge:** after a minute, 256 slots or 4 MiB, or after a silence of twice its writers' longest recent pause. It has the log in memory, so waiting costs nothing.
+   A fixed silence cannot work: a short one merges after every append of a slow writer, and a long one keeps a finished import waiting.
+2. **One driver rests.** The partition's loop and the levels' loop each had their own retries, rule for lost claims, and polling. Both are now planners of `jobs/driver.rs`, which sleeps until a request comes or garbage is due.
+3. **A tree starts with one partition.**
+4. **A sweep takes one idle tree a second,** and trees in use at once.
+
+In the simulation: 20 such trees for 300 s, with collection (`an_append_to_a_light_tree_costs_compact_nodes_few_requests`). Each row leaves one change out.
+
+| | compact nodes' requests for each append | a month, for all nodes |
+|---|---|---|
+| **all changes** | **5.5** | **$557** |
+| the owner tells at once | 15.3 | $804 |
+| no rest | 6.2 | $564 |
+| 9 partitions | 7.4 | $608 |
+| none of these three | 23.3 | $988 |
+
+The last row is not 0.7.0: its keeper still does not poll a light log. With processes, the script's 100 trees went from 25.6 to 5.7, and from 40 to 22 in all. The other 16 are the commit's own.
+
+Uneven trees, from `examples/bill --writers 2000 --batch-nodes 25 --batch-interval 1000 --warmup 80 --seconds 60`, which is 50,000 nodes/s.
+
+| | compact nodes | ingest nodes |
+|---|---|---|
+| 1 tree | $451 | $2,773 |
+| 200 trees with 8 partitions | $10,668 | $60,023 |
+| 200 trees that grow by themselves | $4,495 | $32,652 |
+
+**That is far from twice one tree's bill.** Commits are nearly all of it, since each partition has its own log. Of the compact nodes' part, $2,774 is reads of slots: a merge reads each one's start and then all of it,
+and its probes pass the log's end. The rest is $9 for each tree.
+
+## Growing from one partition
+
+Growth by load takes 30 s, and a stream never leaves its partition. So 4,000 workers that start together would all stay in the first. The only earlier sign is the number of streams. I first meant the owner to count
+them, but it cannot send an opening back cheaply: thousands are on their way before any sender hears of the growth. So each node counts those that it is asked for, grows the tree before it routes more,
+and fills the new partitions first. The count was at first 32 for each node, which in a large cluster would have put hundreds of streams into one partition. It is now a node's part of 64. 4,000 streams opened in a second end with 400 to 490 in each of 9.
+
+`bench --ingest 3 --phases ingest --warmup 0` on a new tree, single runs on a busy machine:
+
+| writers, and nodes/s offered | 0.7.0 | now |
+|---|---|---|
+| 4,000, 1.5M, the first 12 s | 1.46M | 1.46M |
+| 16, 1.5M, 8 s | 1.54M | **0.72M** |
+| 16, 4M, 8 s | 2.26M | **0.82M** |
+
+**A few very heavy writers lose.** When they open their streams they look like a few light ones, and the table above shows what partitions cost those. They need `?partitions=N`, or new streams once the tree has grown.
+A real cure is for a client's writer to go on in a new stream when its owner says so.
+
+## The sweep
+
+| option | verdict |
+|---|---|
+| 20 trees a second, as before | 9,498 requests in the 45 s after a restart beside 500 idle trees |
+| **1 a second, newest first** | 820 to 844. With processes and 2,000 trees, 25 a second |
+| the same, and no more | two stories with 300 and 1,000 busy trees never fell silent in time. So a nudge now sweeps its tree at once, and the sweep passes over it |
+| each node stores the names of the trees that it works on | not built. It would make a restart nearly free, but adds an object, and a write that lands late still needs a sweep to be found |
+
+**An idle tree is therefore cheap at a restart, and not free:** it costs about 20 requests, some time in the next half hour if there are 2,000. The price is that work which a dead node leaves in a tree that
+nobody appends to waits as long. That slows the queries for its newest nodes, and changes no answer.
+
+## What I had wrong
+
+The outbox looked at its news once a second, so the first merge of every tree came a second late, which only a story about the sizes of reads noticed. It now wakes when news is due.
+Of the stories that then failed, four did so in one seed of 24 and one in one of 8. Any change in the order of requests picks new ones among such stories.
