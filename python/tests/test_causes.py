@@ -36,6 +36,7 @@ def test_two_bugs_with_one_message_fall_apart_and_the_new_one_is_named(today: ro
         assert {(event.id, event.depth, event.body) for event in cause.example_events} <= on_path
         assert [event.text for event in cause.example_events] == cause.events
         assert cause.example_depth - cause.example_events[0].depth <= cause.within
+        assert 10 <= cause.unrelated <= cause.crashes
         assert cause.base_rate < cause.crashes / found.sampled
 
 

@@ -55,6 +55,8 @@ pub struct Cause {
     pub within: u32,
     /// The sampled crashes that they explain.
     pub crashes: u64,
+    /// How many are left if those that share these very events count once. Below about ten, the cause is uncertain.
+    pub unrelated: u64,
     /// The share of random nodes at such depths that have them too.
     pub base_rate: f64,
     /// The shallowest of those crashes.

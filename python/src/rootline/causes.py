@@ -31,6 +31,8 @@ class Cause:
     within: int
     #: The sampled crashes that they explain.
     crashes: int
+    #: How many are left if those that share these very events count once. Below about ten, it is uncertain.
+    unrelated: int
     #: The share of random nodes at such depths that have them too.
     base_rate: float
     #: The shallowest of those crashes, and the events on its path.

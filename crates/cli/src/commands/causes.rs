@@ -47,6 +47,12 @@ pub fn print_causes(found: &Causes) -> Result<()> {
         print(format!(
             "   Before {crashes} of {sampled} crashes ({share}), and before {base_rate} of all nodes."
         ))?;
+        if 2 * cause.unrelated < crashes {
+            print(format!(
+                "   Most of those share these very faults, so they count as only {}.",
+                cause.unrelated
+            ))?;
+        }
         print(format!("   The shortest example is {}:", cause.example))?;
         for event in &cause.example_events {
             let (kind, body) = (Escaped(event.kind.as_bytes()), Escaped(event.body.as_bytes()));

@@ -25,6 +25,8 @@ export function causeCard(cause, at, sampled, pathTo) {
       rate("Before these crashes", cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
       rate("Before any node", cause.base_rate, ""),
     ),
+    2 * cause.unrelated < cause.crashes &&
+      h("div", { class: "muted" }, `Most of those crashes share these very faults, so they count as only ${cause.unrelated}.`),
   );
 }
 

@@ -123,6 +123,7 @@ async fn describe(
         span: found.span,
         within: found.within,
         crashes: found.crashes.len() as u64,
+        unrelated: found.unrelated as u64,
         base_rate: found.base_rate,
         example,
         example_depth,

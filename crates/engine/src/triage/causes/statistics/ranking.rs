@@ -44,6 +44,8 @@ pub struct Association {
     pub within: u32,
     /// Those that it explains. No crash has two causes.
     pub crashes: Vec<Explained>,
+    /// Those of them that share none of these faults with one before them. Only they are evidence.
+    pub unrelated: usize,
     /// The share of the nodes at such depths that have these faults above them.
     pub base_rate: f64,
     /// Whether it also predicts the earlier crashes.
@@ -265,6 +267,10 @@ impl Search {
                 is_ordered,
                 has_one_target: alike.iter().all(|pattern| pattern.combination.has_one_target),
                 within,
+                unrelated: explained
+                    .iter()
+                    .filter(|crash| crash.faults[0] < crashes[crash.position].unshared)
+                    .count(),
                 crashes: explained,
                 base_rate,
                 is_in_earlier: (in_earlier > 0.0 && earlier.is_empty())

@@ -82,8 +82,11 @@ fn faults_whose_targets_have_names_are_found_as_families() {
 }
 
 #[test]
-fn copies_of_two_runs_show_no_cause() {
+fn copies_of_a_run_count_once() {
     let mut evidence = evidence(&mut Campaign::run(930_000, Search::Deepest, Bug::Triple, 60));
+    evidence.crashes = evidence.crashes.iter().take(20).cycle().take(300).cloned().collect();
+    let causes = rank(&evidence);
+    assert!(causes[0].crashes.len() > 250 && (10..=20).contains(&causes[0].unrelated), "{causes:?}");
     evidence.crashes = evidence.crashes[..2].iter().cycle().take(300).cloned().collect();
     assert_eq!(rank(&evidence), []);
 }
