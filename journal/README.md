@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [When does a path show where a bug became likely?](turning-point.md)
 - [Signatures: from crashes to bugs](signatures.md)
 - [Counting bugs at a cost that does not grow](bug-table.md)
+- [Which faults does a bug need?](causes.md)
 - [Letting campaigns end: close, prune and retain](retention.md)
 - [Triage from the clients](triage-clients.md)
 - [The page as a tool for triage](web-triage.md)
