@@ -33,3 +33,5 @@ path took 198 ms in place of 698, and 61 in place of 133 for faults.
 ## What is left
 Python's lock. Twelve threads in one process were no faster than one: 100 paths for faults took one thread 0.5 s, and 200
 took twelve 1.3 to 2.1 s, with about 100 context switches a reply. Only native code would remove that, and the package has none.
+
+**Later.** The Python client [no longer keeps batches](python-read-path.md). It holds whole paths, and fetches only the rest.

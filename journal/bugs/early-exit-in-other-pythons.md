@@ -17,3 +17,5 @@ changing the object needs `ctypes`.
 **Tests.** The script `early_exit_without_the_global_lock_loses_nodes`, `test_an_exit_that_was_imported_earlier_saves_in_a_python_without_ctypes` and
 `test_an_exit_that_a_function_took_earlier_saves_in_a_python_without_ctypes`.
 `test_an_exit_that_was_looked_up_earlier_saves_or_fails_without_ctypes` is expected to fail.
+
+**Later.** `redirect.py` and `references.py` have since [been removed](../python-as-a-guest.md#os_exit-and-osexec), with their tests.

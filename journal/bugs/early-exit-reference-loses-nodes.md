@@ -17,3 +17,5 @@ that holds the wrapper. No callback of `ctypes` is involved, so exceptions pass 
 
 **On the way.** The first fix asked the garbage collector for the holders, and reached closures and default arguments, but no running frame, container or attribute. A profile
 function would see the call, but slows the whole program and has only one slot. With a plain function as `self`, `os._exit` would no longer be pickled by its name.
+
+**Later.** `redirect.py` and `references.py` have since [been removed](../python-as-a-guest.md#os_exit-and-osexec), with their tests.

@@ -17,3 +17,5 @@
 **What is exact.** `table.to_pandas()["parent"]`, and `to_pandas(integer_object_nulls=True)`.
 
 **Test.** `test_a_lone_parent_column_keeps_its_ids_in_pandas`, which is expected to fail.
+
+**Later.** What is open here is now listed in [the limits](../../docs/limits.md), and its tests that were expected to fail are gone.
