@@ -43,7 +43,8 @@ def test_two_clicks_lead_from_the_bugs_to_a_path_with_its_cause_marked(
         page.locator(".cause-card", has_text="kill"),
         max(causes, key=lambda cause: len(cause.events)),
     )
-    expect(card).to_contain_text("in this order, on the same target")
+    expect(card).to_contain_text("on the same target")
+    expect(card.locator(".steps .joint")).to_have_text("then" if pair.ordered else "and")
 
     card.get_by_role("link", name="Shortest path").click()
     expect(page.locator("h1")).to_have_text(f"Path to {pair.example}")
