@@ -63,3 +63,14 @@ for point in range(1000):
     break
 """
     assert printed_by(text) == "True\n"
+
+
+def test_the_caller_does_all_the_work_where_no_thread_can_start() -> None:
+    text = """
+from rootline import host, parallel
+def refuse(*_):
+    raise RuntimeError("can't start new thread")
+host.thread.start_new_thread = refuse
+print(parallel.map_on_threads(abs, range(-3, 0), 5))
+"""
+    assert printed_by(text) == "[3, 2, 1]\n"

@@ -3,6 +3,7 @@
 import atexit
 import sys
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from typing import Any, TypeVar
@@ -60,8 +61,9 @@ def map_on_threads(call: Callable[[T], R], arguments: Iterable[T], threads: int)
         for number, argument in enumerate(arguments):
             waiting.put((number, argument))
             if 0 < number < threads and not sys.is_finalizing():
-                helpers.append(host.Thread(work, READER_THREAD))
-                helpers[-1].start()
+                with suppress(RuntimeError):  # Python 3.12 starts no thread in an exit hook.
+                    (helper := host.Thread(work, READER_THREAD)).start()
+                    helpers.append(helper)
     finally:
         for _ in range(threads):
             waiting.put(None)
