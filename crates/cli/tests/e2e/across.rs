@@ -123,6 +123,7 @@ async fn outcomes_name_a_turning_point_only_where_the_data_shows_one() {
     let gap = "outcomes gap c-0 --kinds crash,pass --show";
     ends(&format!("{gap} warn"), "Between depths 1 and 3, crash became likely").await;
     ends(&format!("{gap} warn"), "2    warn: late").await;
+    ends(&format!("{gap} fault"), "0    fault: early").await;
 }
 
 #[tokio::test]

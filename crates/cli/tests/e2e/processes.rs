@@ -190,6 +190,12 @@ async fn the_demo_finds_its_planted_bugs_and_cleans_up() {
     let planted = ["election_timeout + partition node=N", "power_loss node=N + slow_disk node=N"];
     assert_eq!(Vec::from_iter(causes(lost)), planted, "{text}");
     assert_eq!(Vec::from_iter(causes(torn)), ["disk_full node=N"], "{text}");
+    let rows = path.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+    let events: Vec<(u32, &str)> =
+        rows.filter_map(|row| Some((row.first()?.parse().ok()?, row[2]))).collect();
+    assert!(events.is_sorted_by_key(|(depth, _)| depth), "{text}");
+    let [(_, "fault"), .., (depth, "crash")] = events[..] else { panic!("{text}") };
+    assert!(bugs.lines().any(|bug| bug.split_whitespace().nth(5) == Some(&depth.to_string())), "{text}");
     assert!(lost.contains("on the same target") && path.contains("lost writes"), "{text}");
     assert!(killpg(group, None).is_err(), "a process is left");
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
