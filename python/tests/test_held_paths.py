@@ -46,6 +46,16 @@ def test_only_the_rest_of_a_path_is_fetched(tree: Tree, trunk: list[int], proxy:
     assert rows == [TRUNK, 6, 8, 1, TRUNK, 1, 1, 1]
 
 
+def test_paths_share_the_read_only_memory_of_their_trunk(tree: Tree, trunk: list[int]) -> None:
+    with tree.writer() as w:
+        leaves = [append_chain(w, trunk[-1], nodes)[-1] for nodes in (5, TRUNK)]
+    paths = [tree.path(leaf) for leaf in (trunk[-1], *leaves, leaves[-1])]
+    first_ids = [path["id"].chunk(0).buffers()[1] for path in paths]
+    assert len({buffer and buffer.address for buffer in first_ids}) == 1
+    chunks = [chunk for path in paths for column in path.columns for chunk in column.chunks]
+    assert not any(buffer.is_mutable for chunk in chunks for buffer in chunk.buffers() if buffer)
+
+
 def test_nothing_is_offered_while_the_paths_are_unrelated(tree: Tree, proxy: Proxy) -> None:
     with tree.writer() as w:
         leaves = [append_chain(w, None, TRUNK)[-1] for _ in range(5)]

@@ -74,7 +74,7 @@ class HeldPaths:
                 self._bell.ring()
 
     def join(self, sort: Hashable, leaf: int, base: Held | None, rest: pa.Table) -> pa.Table:
-        """The whole path, which is held from now on if `rest` adds enough to `base`."""
+        """The whole path, read-only, which is held from now on if `rest` adds enough to `base`."""
         rest_bytes, used = rest.get_total_buffer_size(), [base] if base else []
         is_worth_holding = rest_bytes >= (WORTH_HOLDING_BYTES // 8 if base else WORTH_HOLDING_BYTES)
         nodes = rest
@@ -91,7 +91,7 @@ class HeldPaths:
         if is_worth_holding:
             used.insert(0, Held(sort, leaf, nodes, _memory_of(nodes)))
         self._keep(used + [path for path in self._paths if path is not base])
-        return nodes
+        return _read_only(nodes)
 
     def _latest(self, sort: Hashable) -> list[Held]:
         return [path for path in self._paths if path.sort == sort][:OFFERED_PATHS]
@@ -103,6 +103,11 @@ class HeldPaths:
                 room -= path.size
                 kept.append(path)
         self._paths = kept
+
+
+def _read_only(nodes: pa.Table) -> pa.Table:
+    """The same memory, which Arrow's C data interface hands over as immutable."""
+    return pa.RecordBatchReader.from_stream(nodes).read_all()
 
 
 def _memory_of(nodes: pa.Table) -> int:
