@@ -83,6 +83,8 @@ impl Ingest {
         };
         let request = Request::Command { tree: tree.name.clone(), command: command.clone() };
         match self.membership.messenger.ask(owner, request, COMMAND_DEADLINE).await? {
+            // guard incarnation-of-the-owner: `Ok((value, incarnation`
+            //   -> `Ok((value, if incarnation == 0 { 0 } else { tree.id }`
             Reply::Executed { value, incarnation } => Ok((value, incarnation)),
             _ => Err(Error::unavailable(format!("{} sent an unexpected reply", owner.url))),
         }

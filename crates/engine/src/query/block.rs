@@ -127,6 +127,7 @@ impl StoredBlock {
         let events = events.ok_or_else(broken)?;
         let Some((frame, keyed)) = keys else { return Ok(events) };
         let keys = KeyList::decode(frame, (keyed.end - keyed.start) as usize).ok_or_else(broken)?;
+        // guard keys-of-a-joined-block: `as usize` -> `$ * 0`
         Ok(keys.add_to(&events, wanted.flatten().map(|node| node + (held.start - keyed.start) as usize)))
     }
 

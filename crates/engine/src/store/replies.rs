@@ -57,6 +57,7 @@ pub fn is_full(error: &rootline_protocol::Error) -> bool {
 /// `None` if the store says that the object is absent.
 pub fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match &result {
+        // guard absence-is-named: `!is_other_404(error)` -> `$ || true`
         Err(error @ StoreError::NotFound { .. }) if !is_other_404(error) => Ok(None),
         _ => result.map(Some),
     }
