@@ -41,6 +41,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Keys apart](keys.md)
 - [Keys' index rows](key-rows.md)
 - [What a rare-kind query costs its node](rare-kind-queries.md)
+- [Replies from shared columns, sent oldest first](shared-columns.md)
 - [Streaming paths, and admitting queries by cost](streaming-and-admission.md)
 - [Work that outlives its request](abandoned-work.md)
 
