@@ -11,7 +11,7 @@ All loaded figures here are from `compare-reads`, on an otherwise idle virtual m
 
 ## The roofline
 A reply of the mix has 11 MB. Whatever the format, this machine moves about 7.3 GB/s through its sockets beside the appends: 11 MB in Arrow at 660
-to 700 queries a second, 9.6 MB in the compact format at 725, and 48 MB of JSON at 151. Two thirds of a query node's CPU is then in the kernel. Queriers ask again
+to 700 queries a second, 9.6 MB in the compact format at 725, and 48 MB of JSON at 151. In a profile on another machine, two thirds of a query node's CPU was in the kernel. Queriers ask again
 at once, so the mean latency is 200 over the rate: **0.3 s, however the node works**. A p99 of 0.3 s is out of reach here without fewer bytes.
 
 ## What is stored
@@ -57,7 +57,7 @@ On the chain of large logs, the first query for logs took 59 ms of CPU in place 
 | | `shuffle`, cold p50 and p99 | 2.18 s, 2.58 s | 1.78 s, 1.95 s |
 | the oldest reply first | `search`, p50 and p99 | 0.23 s, 0.93 s | 0.32 s, 0.54 s |
 
-The lent memory was doubled and the cache grew by half, which is what fits the node's budget.
+The first row also gave new entries more of the cache, which was not full. The lent memory was nearly doubled and the cache grew by half, which is what fits the node's budget.
 
 **The queue** was the surprise. With everything cached and sent as stored, the p99 in `search` had hardly moved. All replies took turns alike, so one with all
 events took twice as long as the mean, and one that had waited for the store then began at the back. In the order of arrival every class of leaf and filter has the
@@ -83,8 +83,8 @@ The node takes twice its threads. That was a guess from these three.
 | reading every short span's body beside its head | Short spans of the highest level are columns, so their events were read twice |
 
 ## What is left
-- **Many lineages overflow the cache.** One takes 24 MB for the three filters, so a node of 4 GiB holds about 45. Routing by trunk would add the nodes' caches up.
+- **Many lineages overflow the cache.** One takes 24 MB for the three filters, so a node of 4 GiB holds about 50. Routing by trunk would add the nodes' caches up.
 - **A cold burst is its rounds and then its bytes,** 0.3 s each. Nothing is sent before the path is proven.
-- **Short spans are still rows,** and are a fifth of what is cached for a lineage whose leaves are spread out.
+- **Short spans are still rows,** and by estimate are a fifth of what is cached for a lineage whose leaves are spread out.
 - **Fresh leaves** wait for the log's tail, which was not touched.
 - The lanes and budgets of `query/` are all still there, with one more for prefetching.

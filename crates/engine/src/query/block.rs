@@ -105,6 +105,11 @@ impl StoredBlock {
 
     /// A payload for as many of these ids as it holds, from the first on. What is not wanted may be left out.
     pub fn decode_some(&self, ids: &IdRuns) -> Result<Payloads> {
+        if let (StoredBlock::Body(body), [all]) = (self, &ids.0[..])
+            && *all == body.ids
+        {
+            return Ok(body.decode()?);
+        }
         let (held, broken) = (self.ids(), || broken_links(self.ids().start));
         let position = |id: NodeId| (id.min(held.end) - held.start) as usize;
         let runs = ids.0.iter().take_while(|run| held.contains(&run.start));
