@@ -114,8 +114,8 @@ struct Resolver<'a> {
     opening: Option<RemoteHandle<Result<Opened>>>,
     /// Reads of blocks' keys into the cache.
     keys: Vec<RemoteHandle<()>>,
-    /// The blocks that `prefetch` has not been told of, each with a node and the round in which it was found.
-    found: Vec<(NodeId, Arc<Head>, u32)>,
+    /// The blocks that `prefetch` has not been told of, each with one of its nodes.
+    found: Vec<(NodeId, Arc<Head>)>,
 }
 
 impl<'a> Resolver<'a> {
@@ -188,7 +188,7 @@ impl<'a> Resolver<'a> {
             self.read_keys(link.id, head, rounds);
             if let Some(prefetch) = self.path.prefetch {
                 prefetch.learn_from(head);
-                self.found.push((link.id, head.clone(), rounds));
+                self.found.push((link.id, head.clone()));
             }
         }
         self.descent.learn_blocks(entry.links());
@@ -253,19 +253,19 @@ impl<'a> Resolver<'a> {
 
     /// Only when there is something to wait for. Otherwise the path's parts are probably cached.
     fn prefetch_blocks(&mut self) {
-        for ((id, head, rounds), prefetch) in self.found.drain(..).cartesian_product(self.path.prefetch) {
-            prefetch.after_head(id, &head, self.trace.fork_at(rounds));
+        for ((id, head), prefetch) in self.found.drain(..).cartesian_product(self.path.prefetch) {
+            prefetch.after_head(id, &head);
         }
     }
 
     /// For the spans near the leaf whose heads must be read.
-    fn prefetch_spans(&mut self, copies: &[SpanCopy], rounds: u32) {
+    fn prefetch_spans(&mut self, copies: &[SpanCopy]) {
         let Path { queries, tree, prefetch: Some(prefetch), .. } = self.path else { return };
         let is_high = |copy: &&SpanCopy| tree.stored_levels().reaches(STORED_LEVELS - 1, copy.last_id);
         let near = copies.iter().rev().take_while(|copy| !is_high(copy));
         for copy in near.filter(|copy| !queries.spans.is_open(tree, copy)) {
             self.prefetch_blocks();
-            prefetch.beside_span_head(copy, self.trace.fork_at(rounds));
+            prefetch.beside_span_head(copy);
         }
     }
 
@@ -278,13 +278,13 @@ impl<'a> Resolver<'a> {
             if !queries.spans.can_share(&copies) {
                 return;
             }
-            self.prefetch_spans(&copies, self.spans_found_in);
+            self.prefetch_spans(&copies);
             let (trace, prefetch) = (self.trace.fork_at(self.spans_found_in), self.path.prefetch.cloned());
             let open = async move {
                 let spans = queries.spans.open(&tree, &copies, keys, &trace).await?;
                 for (copy, span) in copies.into_iter().zip(&spans) {
                     if let (Some(prefetch), Some(span)) = (&prefetch, span) {
-                        prefetch.after_span_head(span.clone(), copy.used, trace.fork());
+                        prefetch.after_span_head(span.clone(), copy.used);
                     }
                 }
                 Ok(spans)
@@ -308,7 +308,7 @@ impl<'a> Resolver<'a> {
             }
         }
         if self.opening.is_none() {
-            self.prefetch_spans(&rows, rounds);
+            self.prefetch_spans(&rows);
         }
         let (mut pieces, mut damaged) = (Vec::new(), Vec::new());
         let (keys, trace) = (self.keys_with_spans(), &self.trace.fork_at(rounds));
@@ -351,8 +351,7 @@ async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer
         }
         Lookup::Block(link) => {
             let with_keys = |block: &BlockEntry| {
-                !prefetch.is_some_and(|prefetch| prefetch.beside_head(block, trace.fork()))
-                    && wants_keys(selector)(block)
+                !prefetch.is_some_and(|prefetch| prefetch.beside_head(block)) && wants_keys(selector)(block)
             };
             let head = match recall {
                 Some(recall) => recall.head(tree, link.id, with_keys, trace).await?,
