@@ -71,6 +71,31 @@ same p99, within 12%. The price is the median, and some of the rate:
 
 The node takes twice its threads. That was a guess from these three.
 
+**Small trees,** whose runs are now read whole. A lone path of 2,000 nodes on a node that has just started, as medians of five for each filter:
+
+| | ms | rounds | reads | MB read |
+|---|---|---|---|---|
+| 0.7.0 | 246 to 299 | 8 to 9 | 66 to 81 | 0.2 to 0.6 |
+| all the other changes | 275 to 295 | 8 to 11 | 60 to 64 | 0.2 to 0.5 |
+| and whole runs, in a tree that now starts with one partition | 135 to 164 | 5 to 6 | 8 to 10 | 1.0 to 1.2 |
+
+## Before and after
+The later column is of a trial build, with one turn for each thread and without the reading of small trees, and has other seeds. The run that should have
+compared the finished code with 0.7.0 failed to build it.
+
+| p99 in s, and queries a second | 0.7.0 | after | target |
+|---|---|---|---|
+| `search`, warm | 1.00 (0.82 to 1.06 in three runs); 541 | 0.54; 591 | 0.3 |
+| `search`, cold burst | 0.89 (0.83 to 0.95) | 0.75 | 0.5 |
+| `islands`, warm | 7.3; 103 | 0.77; 421 | 0.6 |
+| `islands`, cold burst | 3.9 | 1.53 | 1.0 |
+| `shuffle`, warm | 10.9; 68 | 2.6; 256, before the queue and the larger cache | 0.6 |
+| `shuffle`, cold burst | 5.1 | 1.95, likewise | 1.0 |
+| CPU ms a query: `search`, `islands` | 15, 109 | 13, 20 | 7 |
+
+On a busy machine, with one querier and 100,000 appends a second, a fresh leaf took 66 ms at the median in place of 72. A lone cold path took 413, 310 and 377 ms for
+rare kinds, logs and all events, in place of 372, 559 and 424. Its rounds did not fall. Rare kinds on a tree without keys took 0.53 ms of CPU in place of 0.59.
+
 ## What failed
 | tried | result |
 |---|---|
@@ -80,6 +105,7 @@ The node takes twice its threads. That was a guess from these three.
 | better compression of depths and of the keys' offsets | They take 5.2 of a node's 22.7 bytes, and ZSTD's optimal parser gets them to 2.0. But that takes 420 ns a node in place of 14, and decoding twice as long. No cheap level gains anything. Hex keys are at their 16 bytes |
 | holding cached parts from the start, as before | They filled the budget for reading ahead, so the reads for the path's end began only once its trunk was sent. Found by reading, and not timed |
 | encoding as soon as a step is read, with its memory held by the waiting future | A deadlock: nothing polled that future while an earlier part waited for the same memory. The job now holds it |
+| counting a prefetch as a strand of the query | A body that was read beside its head counted as a further round, so the headers said 10 in place of 8 |
 | reading every short span's body beside its head | Short spans of the highest level are columns, so their events were read twice |
 
 ## What is left
