@@ -27,7 +27,7 @@ def client(cluster: Cluster) -> rootline.Client:
 
 @pytest.fixture
 def tree(client: rootline.Client) -> rootline.Tree:
-    return client.create_tree(f"t-{uuid.uuid4().hex[:12]}")
+    return client.create_tree(f"t-{uuid.uuid4().hex[:12]}", partitions=8)
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ import glob
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -30,6 +31,9 @@ def call(url, method, path, body=None, headers=None, timeout=60, keep=True):
     conn.timeout = timeout
     if conn.sock:
         conn.sock.settimeout(timeout)
+    if method == "PUT" and re.fullmatch(r"/v1/trees/[^/?]+", path) and not headers:
+        # A few streams would share one partition, and many faults need parents and owners in several.
+        path += "?partitions=8"
     if isinstance(body, dict):
         body = json.dumps(body).encode()
     try:

@@ -258,7 +258,7 @@ async fn an_operator_lists_describes_and_drops_trees() {
     for process in &world.cluster.processes()[1..] {
         assert!(status.contains(&format!("{} {}", process.role.name(), process.url)), "{status}");
     }
-    assert!(status.contains("pack lag t 8 1"), "{status}");
+    assert!(status.contains("pack lag t 8 8"), "{status}");
     assert!(words(program.ok(&["status", "t"]).await).contains("partition owner compactor"));
     assert_eq!(program.ok(&["drop", "t"]).await, "Dropped t.\n");
     assert_eq!(program.ok(&["trees"]).await, "");

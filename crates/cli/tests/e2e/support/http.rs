@@ -62,9 +62,9 @@ impl Http {
         self.call("GET", path).await.ok()
     }
 
-    /// Creates the tree if need be, and opens a stream.
+    /// Creates the tree if need be, and opens a stream. A few streams then lie in different partitions.
     pub async fn open(&self, tree: &str) -> u64 {
-        self.call("PUT", tree).await.assert_ok();
+        self.call("PUT", &format!("{tree}?partitions=8")).await.assert_ok();
         id(&self.call("POST", &format!("{tree}/streams")).await.ok()["first_id"])
     }
 
