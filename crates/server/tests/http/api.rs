@@ -247,12 +247,14 @@ async fn appends_and_lag_are_counted_by_tree_until_the_tree_is_gone() {
         rig.server.start(vec![store.clone()], settings).await.unwrap();
         rig
     };
-    let (compact, ingest) = (start(Role::Compact).await, start(Role::Ingest).await);
+    let ingest = start(Role::Ingest).await;
     json(ingest.request(Method::PUT, "/v1/trees/t")).await;
     let batch = chain(ingest.open_stream().await, 3, b"x");
     for _ in 0..2 {
         json(ingest.append(Format::Json, &batch)).await;
     }
+    // One that had looked at the log before the first commit would look next when it merges, and never show a lag.
+    let compact = start(Role::Compact).await;
     let appended = r#"rootline_tree_appended_nodes_total{tree="t"}"#;
     let lags = LAGS_BY_TREE.map(|name| format!(r#"{name}{{tree="t"}}"#));
     assert_eq!(ingest.metric(appended).await, Some(3.0));
