@@ -28,6 +28,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An ingest node in 256 MiB](ingest-memory.md)
 - [Reading untrusted Arrow](arrow-input.md)
 - [Who may acknowledge a batch](receipts-and-hints.md)
+- [Hand-overs: a batch waits for a parent that is not saved yet](hand-overs.md)
 
 ## Compaction and age
 
@@ -69,6 +70,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [A store that goes back in time](restores.md)
 - [Strays and holes](strays-and-holes.md)
+- [Accidents of the log, before and after its redesign](log-accidents.md)
 - [Backups while appends go on](backups.md)
 - [One backup folder, several histories](backups-of-several-histories.md)
 
@@ -86,6 +88,8 @@ Each file records one design decision: the problem, the options with their numbe
 ## Clients
 
 - [Decoding paths in the clients](client-decoding.md)
+- [The main job through Python](python-read-path.md)
+- [A long path in the command line and the Rust client](paths-at-the-command-line.md)
 - [When the client retries](client-retries.md)
 - [The Python writer](python-writer.md)
 - [The Python writer's callers hold no lock](python-writer-without-locks.md)
@@ -93,6 +97,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The Python client as a guest in a simulation](python-as-a-guest.md)
 - [64-bit numbers in pandas](exact-numbers-in-pandas.md)
 - [Importing an edge list](import.md)
+- [Importing only what is new](importing-what-is-new.md)
+- [Refusing the doubt in `import`, and exact text](refusing-the-doubt.md)
 - [Copying paths into a tree that has some of them](copying-twice.md)
 
 ## Building and testing

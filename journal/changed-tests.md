@@ -124,3 +124,106 @@ A tester, a model that wrote none of the changes, gave each verdict, from b7bca7
 | Seed 1000000811563 | It has joined `failed-seeds.txt` | stricter, and it passes. It shows no fix of the last slow-link changes, since 1c3ba1d1 passes it too |
 | `tests/check` | 17 scripts run at once on 32 cores, in the place of 10 | as strict. No script's limits, workload or verdict have changed, and none is skipped for load. Each has less of the machine, so a deadline is harder to meet, and a race may strike more or less often |
 | Five scripts of the last testers' finds | They are no longer expected to fail | stricter, and nothing else in them has changed |
+
+## From 0.7.0 to the new import, triage and shared columns
+
+Three testers, each a model that wrote none of the changes that it judged, gave these verdicts. Three findings were then mended: the tests' trees have eight partitions again, the three guards are marked again, and Python's held paths are read-only again.
+
+### Import, the API, the page and the fault checker
+
+Judged by a model that wrote none of these changes, from `git diff f36e2c8b 87e74dba`, by reading. None of these tests was run for this, but the commands below the table were.
+
+| test | change | verdict |
+|---|---|---|
+| e2e `an_interrupted_import_is_continued_…` | A changed file is refused where it was saved beside the first. It now also checks the resumed path | Stricter. The changed file no longer has a changed leaf, but import_growth.rs has that refusal |
+| e2e `a_stalled_import_neither_doubles_nor_mixes_…` | One copy in all four cases, the loser is refused, and every body is the winner's | Stricter |
+| e2e `files_that_start_alike_are_told_apart` | Deleted, with the behaviour. import_growth.rs has eight tests of the new one | As strict, but for its last line: that the writer whose node an import met can still append |
+| e2e `nodes_that_a_stream_has_in_another_order_…` | A file that differs only in which keyless twin a node hangs from must now add nothing | **Weaker.** A different shape is dropped with status 0. docs/limits.md says so |
+| e2e `nothing_is_added_that_the_target_has_below_a_twin` | Its twins come from an export | As strict |
+| e2e `an_index_that_does_more_than_count_…`, and the index in Parquet's metadata | More indexes are refused | Stricter |
+| e2e `what_has_one_meaning_needs_no_option` | `3.0E5` and the indexes -1 and 0.0 are replaced, since they are now refused | As strict for the new rule. Java's `3.0E5` now needs an option |
+| e2e `what_is_ambiguous_is_refused_…` | Four more cases; samples gain a line end | Stricter. The added line ends are no longer needed, so no case there ends in a quote without one |
+| e2e `what_may_be_cut_rounded_or_misnamed_…` | The refusal "fits two" is gone | As strict for today's behaviour; it guarded a reading of 0.5.0 |
+| unit tests of digests and of former readings (4), and six scripts `import_…after_0_4_0/0_5_0…` | Deleted | **Weaker.** Nothing imports into a tree that an old release wrote. Where that spelled a key otherwise, nodes are added again, as the changelog says |
+| `csv_cut_in_its_last_cell_is_imported` | Deleted; now a limit | **Weaker:** not fixed, and no test |
+| `json_lines_of_a_path_are_misread` | No longer open; it reads with the documented option | **Weaker:** not fixed. It tests the advice, and its name now misleads |
+| `pandas_rounds_parents_in_text` | No longer open; the assertion is unchanged | Stricter |
+| `numbers_cut_to_12_digits…`, `index_of_small_times…`, `export_rewritten_by_spark…`, `keyless_export_with_other_ids…` | Open scripts replaced by e2e cases that must pass | Stricter |
+| `changed_export_is_compared_for_each_namesake` | A refusal and N nodes, in the same time | As strict |
+| `retention_recipe_drops_corpus`, and Python's test of the recipe | Deleted with the recipe | Nothing left to test |
+| protocol `json_input`, `arrow_input` | Unknown fields are refused at every level | Stricter. The hint "did you mean" is no longer asserted |
+| protocol `arrow_expansion`, `deep_nesting…`, `json/utf8`, two fixtures | The ignored field is now `depth` or `since` | As strict |
+| protocol `queries_come_back_unchanged` | More fields; an empty kind in place of an empty set | As strict |
+| `newest_is_not_the_commit_that_came_last` | Replaced by a story that asserts the old behaviour, and that it survives a restart | **Weaker:** the promise was changed to fit, and api.md says so |
+| the simulation, `chaos` and the recorder, on `not_preceded_by` | A 400 is accepted only if a named kind was not saved when the call began | As strict. None requires the refusal; e2e and Python tests do |
+| five `should_panic` seeds | Moved to the seeds that must pass, since they no longer reach their bugs | **Weaker:** five open bugs have no failing test |
+| e2e `the_demo_…` | It must find exactly the planted causes | Stricter on causes. **Weaker** on the printed path, whose order and length are no longer checked |
+| e2e `outcomes_name_a_turning_point…` | `--show` lists events. The case with no fault in the range is gone | **Slightly weaker** |
+| Python `test_the_tutorial_runs_and_its_sql_agrees` | The SQL for a path left the tutorial, with its check. A cause and a mark are checked | As strict for the new page |
+| Python `test_the_example_finds_both_bugs…` | Exactly one cause for each bug | Stricter |
+| web tests (3) | They follow the page's new views; an unknown kind must give an error and no groups | As strict; stricter for the kind |
+| chaos `check/model.rs` | A batch that got 400 may be saved, only if its tree may have been dropped and created again during that call | Looser, and rightly: a doctored record without the drop still fails, and a new test shows both |
+| chaos `--faults basic` in the old test | Same seed, time and load. The cards, the shuffle and the lengths draw as before, so the plan is the same | As strict, and stricter by the closing `verify`. The second run does not assert that no promise was "untried" |
+| chaos proxy | It parses requests. Cuts still hold bytes in both directions, in the middle of a message too | As strict. A head that is only partly sent is now held back until it is whole, so no node sees one. Each new effect has a test |
+| `scripts/test` | Every earlier step is still there, doc tests included, and any failure gives status 1 | As strict. Stages overlap from 16 cores on, so timed tests meet more load |
+
+**Tried as a user,** on a release build of dfb28e8a: a file that has grown, a saved parent, a changed event, a changed parent, a missing parent, exports of a tree and a subtree read back, pandas' defaults on both text formats,
+the negative filters, `bugs`, `causes` on three crashes, an unknown field, and `--last` in two formats. No answer was wrong. One surprise: a subtree's export is refused by the tree that it came from, since its top has no parent there.
+
+### The Python client
+
+Read against f36e2c8b. Five files were run (decoding, held paths, notes, exits, endings): 135 cases passed and one failed, which is in the last row. `test_failures.py` and the Rust tests were only read.
+
+| test | change | verdict |
+|---|---|---|
+| `test_an_exit_that_a_function_took_before_the_import_saves` (3 cases), `test_an_exit_that_was_looked_up_before_the_import_saves` (6), `test_an_exit_that_a_function_took_earlier_saves_in_a_python_without_ctypes` (4) | deleted | **Weaker, and the behaviour is gone too.** Run: `lambda end=os._exit: end(0)` and `os._exit(work() or 0)` now end with status 0 and lose the node, where 0.7.0 saved it. It is the price of not rewriting function objects, and docs/limits.md lists it. But that page says that no change can remove its limits, and 0.7.0 shows one for this row |
+| `test_an_exit_that_was_imported_earlier_saves_in_a_python_without_ctypes` | now calls `os._exit` after the import | Weaker by itself. `from os import _exit` is still tested with `ctypes`, and saved its node when run |
+| `test_the_functions_that_end_a_process_are_otherwise_as_they_were` | no `repr` and no identity | Weaker, by design: the functions are now wrappers |
+| `early_exit_without_the_global_lock_loses_nodes` (by hand) | deleted | Weaker only in that no free-threaded Python is tried. Its case is the one in the row two above |
+| `test_known_issues.py` (6 cases that were expected to fail) | deleted | Weaker: nothing shows these any more, and none is fixed. The new test checks the advice for two of the three pandas cases. The advice for a plain worker has no new test |
+| `test_compact.py` | deleted with the format's reader | As strict. `test_failures.py` still damages Arrow replies in seven ways, and `test_reading.py` compares narrowed paths with the whole |
+| `test_decoding.py`: the same table for any cut; a cut stream; another schema | rewritten | As strict, and stricter for noise and the error's type. Chunk sizes are no longer varied, since the reader now fills a buffer |
+| `test_decoding.py`: threads and the cache's size; a batch that only begins alike | replaced by `test_held_paths.py` | As strict: 400 questions from 4 threads equal an uncached client's, and a false continuation is refused |
+| `test_paths_share_the_read_only_memory_of_their_trunk` | deleted | **Weaker, and it can change an answer.** Run: after a write through `np.frombuffer(path["id"].chunk(0).buffers()[1])`, a later `tree.path` returns the altered id. `to_numpy` and pandas are safe, and python.md warns of it |
+| `test_an_unused_client_can_be_sent_to_another_process` | deleted | As strict: `test_guest.py` pickles clients, and the old line passes when run |
+| `test_a_refused_writer_is_freed` | `host.threads()` | Slightly weaker: a thread is listed only once it runs, so the set that must end could be empty. The check that the writer is freed is unchanged |
+| `test_a_collected_writer_saves_its_nodes_and_ends_its_threads` | `host.threads()`, after waiting for them | Stricter: it now proves that there were threads |
+| two tests in `test_failures.py` | the new pool in place of urllib3 | As strict; one names a narrower error |
+| two calls in bench's `check/tests.rs` | a finished body | As strict |
+| `bad_settings_and_names_are_refused_before_anything_is_sent` | one more assertion | Stricter |
+| new: `test_the_held_paths_stay_within_their_size_and_out_of_pickles` | | **Failed in 4 of 4 runs** with the server of 8faba017: the client held 2,446,912 bytes with `cache_bytes` of 2 MiB. 87e74dba fixed that, and the file then passed |
+
+### The store, the read path and the test kits
+
+Model-labelled, by reading the diffs. I ran none of the changed tests for this, and no guard removal. Of the 70-odd scripts whose key names changed I read about half.
+
+| test | change | verdict |
+|---|---|---|
+| **the store** | | |
+| Every test that creates a tree without `partitions` (not edited) | A tree now starts with 1 partition, not 8, until 33 streams open | **weaker**. 157 scripts in tests/repro do so, as do e2e's `Http::open` and Python's `create_tree`. They no longer have parents in other partitions or several owners. `stored/single_tree_restore_takes_lost_parent` and `append_on_lost_parent_after_short_restore` say "in two partitions", and `newest_is_wrong_under_skewed_clocks` and `copy_synced_over_the_prefix_counts_orphans` need several. Cure: create those trees with `?partitions=8`. Stories and seeds name their partitions |
+| Four `should_panic` seeds in seeds.rs | Moved to failed-seeds.txt, where they must pass | **weaker**. The bugs are not fixed. Three now have no failing test, and docs/known-issues.md still names all four |
+| `fall_silent` | Also waits out the grace and the longest merge wait | as strict with `Settings::tiny`. With longer settings it demands a longer silence, under the same 90 s |
+| `reads::a_trunk_that_was_sent_before…` | Each leaf has 1 node of its own, not 5; same bound | **slightly weaker**. The workload was changed to avoid a real, if harmless, case: a high-level node below the fork |
+| e2e `an_operator_lists…` | Expects 1 partition | as strict |
+| Three tests and three scripts for nodes of 0.4.0 | Deleted with that code | removed with their feature |
+| Guard `absence-is-named` | The mark is gone; the code is now `is_other_404` | **weaker** as a mutation check. Its test is unchanged |
+| Guard `incarnation-of-the-owner` | The mark is gone; `route.rs` still returns the owner's incarnation | **weaker** as a mutation check |
+| Guards `lost-builders`, `lost-mergers` | One mark, `lost-holders`, in the shared driver | as strict |
+| traffic/tests.rs, races.rs, schedule/tests.rs | New constructors | as strict |
+| `Bill` | Many trees; `requests.rs` keeps one tree, 2 partitions and its bounds | as strict |
+| **the read path** | | |
+| `keys::a_path_reads_the_keys…` | Compares the fewest of four readings, not one | **slightly weaker**. It still fails if keys always add a read, but not if they do so only sometimes. The reason given is plausible; I did not trace it |
+| `an_arrow_part_takes_the_keys_of_another` | Became `columns_that_were_encoded_apart…` | stricter on content (two formats, ids, cut input). The bound on the part's size is gone |
+| bench.rs: shapes | `mixed` with keys, in place of `all` without | as strict: more filters and keys, but fewer unkeyed shapes |
+| bench.rs: uneven writers | Now without keys | as strict together with the row above. Keys with restarts are no longer run together |
+| rig_bench.py | Passes `--keys false` | as strict: it keeps the old workload |
+| Guard `keys-of-a-joined-block` | The mark is gone; the offset is now in `query/block.rs` | **weaker** as a mutation check |
+| **the test kits** | | |
+| Formats 1 to 6 | One program; generators deleted | as strict. The assertions are the same, and all 534 files of the buckets were moved unchanged. Format 7 adds tests |
+| guards.toml | Marks in the source | as strict, by its author's token comparison, which I did not repeat |
+| Key names in stories and scripts | Helpers in place of literals | as strict. Two in `overtaken` are stricter, since they name the whole key |
+| `earlier_release_strips_the_ties` | No longer marked Open | stricter. It runs only with PREVIOUS_ROOTLINE |
+| e2e `refused` | `parent_pending` is retryable | as strict |
+
+**As a user**, on a release build of dfc9f56c: 360 random paths through the Python client, over three trees of up to 120,000 nodes with three writers, before and after merges, with random kinds, text,
+keys, depths and `last`. All equalled a plain walk. These trees had one partition. I did not try hand-overs or many trees.

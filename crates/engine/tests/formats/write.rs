@@ -1,5 +1,5 @@
 //! How release 0.7.0 wrote the buckets of format 7, as a pattern for the next format's:
-//! `cargo test --test formats write:: -- --ignored --nocapture`.
+//! `cargo test --workspace --test formats write:: -- --ignored --nocapture`.
 
 use std::sync::Arc;
 use std::time::Duration;
