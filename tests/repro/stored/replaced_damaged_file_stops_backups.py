@@ -21,7 +21,8 @@ ids = iter(range(stream(url, "t"), 1 << 64))
 
 
 def grow():
-    append(url, "t", [node(next(ids), None, ("log", os.urandom(50).hex())) for _ in range(1500)])
+    # A lighter log would wait up to a minute for its merge.
+    append(url, "t", [node(next(ids), None, ("log", os.urandom(3000).hex())) for _ in range(1500)])
     assert wait_for(
         lambda: not any(part["log_slots"] for part in must(url, "GET", "/v1/trees/t/status")["partitions"]),
         60,
