@@ -80,18 +80,25 @@ The node takes twice its threads. That was a guess from these three.
 | and whole runs, in a tree that now starts with one partition | 135 to 164 | 5 to 6 | 8 to 10 | 1.0 to 1.2 |
 
 ## Before and after
-The later column is of a trial build, with one turn for each thread and without the reading of small trees, and has other seeds. The run that should have
-compared the finished code with 0.7.0 failed to build it.
+These are of the finished code, on seeds that no trial had used. In `search` they are medians of three runs that alternated with 0.7.0's, under one generator. The other
+rows are single runs, and 0.7.0's were on another machine of the same kind. The later build also has the other changes of its release.
 
-| p99 in s, and queries a second | 0.7.0 | after | target |
+| | 0.7.0 | after | target |
 |---|---|---|---|
-| `search`, warm | 1.00 (0.82 to 1.06 in three runs); 541 | 0.54; 591 | 0.3 |
-| `search`, cold burst | 0.89 (0.83 to 0.95) | 0.75 | 0.5 |
-| `islands`, warm | 7.3; 103 | 0.77; 421 | 0.6 |
-| `islands`, cold burst | 3.9 | 1.53 | 1.0 |
-| `shuffle`, warm | 10.9; 68 | 2.6; 256, before the queue and the larger cache | 0.6 |
-| `shuffle`, cold burst | 5.1 | 1.95, likewise | 1.0 |
-| CPU ms a query: `search`, `islands` | 15, 109 | 13, 20 | 7 |
+| `search`: warm p99, s | 0.84 (0.83 to 0.95) | 0.54 (0.50 to 0.56) | 0.3 |
+| warm p50, s | 0.29 | 0.29 | |
+| cold burst p99, s | 0.90 (0.90 to 0.96) | 0.65 (0.64 to 0.69) | 0.5 |
+| queries a second; CPU ms for each | 623; 15 | 650; 12 | 7 |
+| `islands`: warm and cold p99, s | 7.3, 3.9 | 0.70, 1.52 | 0.6, 1.0 |
+| queries a second; CPU ms for each | 103; 109 | 519; 18 | 7 |
+| live bytes for a byte of body; compaction's µs a node in the load | 2.1; 2.8 | 2.8; 4.6 | |
+| `shuffle`: warm and cold p99, s | 10.9, 5.1 | 1.12, 2.08 | 0.6, 1.0 |
+| queries a second; CPU ms for each | 68; 142 | 320; 21 | 7 |
+| million nodes a second, of 1.5 offered | 1.2 | 1.1 | 1.5 |
+| rare kinds without keys in `search`: p99, s; queries a second | 0.062; 17,200 | 0.075; 12,700 | |
+
+Every target is missed. The last row may be a real loss. But the host took 59 s of CPU from that run and the one before it, against 2 s for 0.7.0's, and the
+comparison below shows none.
 
 On a busy machine, with one querier and 100,000 appends a second, a fresh leaf took 66 ms at the median in place of 72. A lone cold path took 413, 310 and 377 ms for
 rare kinds, logs and all events, in place of 372, 559 and 424. Its rounds did not fall. Rare kinds on a tree without keys took 0.53 ms of CPU in place of 0.59.
