@@ -227,3 +227,13 @@ Model-labelled, by reading the diffs. I ran none of the changed tests for this, 
 
 **As a user**, on a release build of dfc9f56c: 360 random paths through the Python client, over three trees of up to 120,000 nodes with three writers, before and after merges, with random kinds, text,
 keys, depths and `last`. All equalled a plain walk. These trees had one partition. I did not try hand-overs or many trees.
+
+### Three late changes
+
+A fourth model judged these, by reading, and ran the last on 0.7.0.
+
+| test | change | verdict |
+|---|---|---|
+| `appends_and_lag_are_counted_by_tree_…` | The compact node starts after the appends. The assertions are the same | **Weaker.** It no longer checks that a running compact node shows a new lag. By the code, the gauge can read 0 for a minute while a light log waits, or two if its owner has died. A stuck merge still shows. The manual now says so |
+| The tests' trees | Three helpers ask for eight partitions again | **Weaker than 0.7.0.** Trees from `import`, `demo`, a direct `create_tree` in Python or Rust, and the server's HTTP tests still start with one |
+| `replaced_damaged_file_stops_backups` | Bodies of 3,000 random bytes, not 50, so that merges come promptly | As strict: the same flipped bit, the same replacement and the same demand. It was not run on a build that has the defect |
