@@ -17,11 +17,15 @@ Single builds. Those marked "busy" ran beside other builds, which inflates CPU t
 | The entry points of the engine, the server and the tools return boxed futures, and the request loop erases its answer's type | 34.7 | 104 MB |
 | About 85 of the engine's I/O functions are boxed too, and `Flights` is not generic in its work | 21.6 for the workspace's own crates, busy | 100 MB |
 | The simulation is left out of a plain build, release builds have 4 codegen units, and 13 cold crates are optimised for size | 29.8, busy | 83 MB |
+| With triage and the shared columns added, without the size-optimised crates | 32.3 | 91 MB |
+| The same with the default 16 codegen units: **kept** | 35.9 | 106 MB |
+
+Four units save a tenth of the CPU, but take 4 min 23 s on 32 cores, where 16 take 2 min 45 s. So the build takes 60% of the CPU that it did, and misses the aim of a third and of 60 MB.
 
 The size-optimised crates shrank by about 3 MB in all, and some of them are on `import`'s path, so that part was dropped.
 Leaving the simulation out also keeps tokio's `test-util` feature, and its pausable clock, out of the released program.
 
-Symbols are 20 MB of what is left. They stay, since a panic's backtrace and a profile need them. Arrow's casts, Parquet and destructors are the largest parts of the code.
+Symbols are about a quarter of what is left. They stay, since a panic's backtrace and a profile need them. Arrow's casts, Parquet and destructors are the largest parts of the code.
 
 ## Wrong guesses
 
