@@ -10,8 +10,9 @@
 //! | `format` | the bytes of every stored object. No I/O |
 //! | `store` | the object store with retries, hedging, caching and counting |
 //! | `cluster` | who is alive, who does what, and messages between nodes |
-//! | `lsm` | a partition's log and runs, and lookups by id or row |
-//! | `catalog` | trees, their lives, and fences |
+//! | `log` | the commit protocol: each node's log, and its fences |
+//! | `lsm` | a partition's pieces and runs, and lookups by id or row |
+//! | `catalog` | trees, their lives, and snapshots |
 //! | `jobs` | background work: requests for it, claims and collection |
 //! | `levels` | the skiptree's stored levels: building and reading them |
 //! | `ingest` | streams, the parent check and group commit |
@@ -30,6 +31,7 @@ mod format;
 mod ingest;
 mod jobs;
 mod levels;
+mod log;
 mod lsm;
 mod node;
 mod query;

@@ -24,7 +24,6 @@ use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged, lifecycle
 use crate::cluster::{Address, Call, Command, Membership, Reply, Request};
 use crate::compact::Compactor;
 use crate::format::descriptor::{Descriptor, State};
-use crate::format::names::PartitionKey;
 use crate::format::names::{self, Folder};
 use crate::format::record::Record;
 use crate::format::roster::Member;
@@ -412,15 +411,15 @@ impl Node {
                 };
                 self.0.catalog.with_tree(&tree, Freshness::Refusals, &Trace::default(), execute).await
             }
-            Request::Ancestries { tree, ids, .. } => {
-                Ok(Reply::Ancestries(match self.0.catalog.opened(tree) {
-                    Some(tree) => confirmed_ancestries(&tree, &ids).await?,
-                    None => Default::default(),
-                }))
+            Request::Ancestries { tree, ids } => match self.0.catalog.opened(tree) {
+                Some(tree) => confirmed_ancestries(&tree, &ids).await,
+                None => Ok(Reply::Ancestries(Bytes::new(), None)),
+            },
+            Request::Tail { partition, epoch, from, with_keys } => {
+                Ok(self.0.ingest.tail(partition, epoch, from, with_keys).map_or(Reply::Done, Reply::Tail))
             }
-            Request::Tail { tree, partition, from, with_keys } => {
-                let tail = self.0.ingest.tail(PartitionKey { tree, number: partition }, from, with_keys);
-                Ok(tail.map_or(Reply::Done, Reply::Tail))
+            Request::Release { partition, epoch } => {
+                Ok(Reply::Released(self.0.storage.logs.release(partition, epoch).await))
             }
             Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),
             Request::Offer { nudge, load } => {
@@ -471,6 +470,7 @@ impl Node {
             catalog.forget_idle();
             ingest.forget_idle();
             ingest.owned().iter().for_each(|(tree, number)| compactor.look_at_own_log(tree, *number));
+            compactor.collect_own_logs();
             compactor.report_lag();
             sleep(storage.settings.housekeeping_interval).await;
         }

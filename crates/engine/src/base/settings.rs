@@ -164,8 +164,8 @@ pub(crate) struct Shares {
 }
 
 impl Settings {
-    /// About the longest that keeps the p99 of acknowledgements under 0.3 s on S3.
-    pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 140;
+    /// About the longest that keeps the p99 of acknowledgements under 0.25 s on S3.
+    pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 70;
     /// What S3's Replication Time Control and Google's turbo replication aim at.
     pub const DEFAULT_REPLICA_LAG_S: u64 = 900;
 

@@ -2,7 +2,7 @@
 //!
 //! A drop has three steps, and anyone may finish one that was interrupted:
 //! 1. The descriptor says `Dropping`: reads end once nodes reread it.
-//! 2. Each log gets a closing fence: no append can commit, not even a stalled owner's. The tree's records of
+//! 2. Each manifest is closed, and its writer stopped: no append can commit, not even a stalled owner's. The tree's records of
 //!    copies take step 1.
 //! 3. The descriptor says `Absent`. It keeps the banks and the count of streams, so that a new tree of the
 //!    same name starts after them. The old incarnation is left to the collector.

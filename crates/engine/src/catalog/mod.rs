@@ -1,12 +1,11 @@
-//! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and a `fence`
-//! ends the writing of a partition's log by whoever wrote it before. A `snapshot` is a whole tree at one moment,
+//! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and `closing`
+//! stops a dropped one's writers. A `snapshot` is a whole tree at one moment,
 //! and `ties` show if that lacks a parent.
 
 mod bulk;
 mod closing;
 mod damaged;
 mod directory;
-mod fence;
 mod latest;
 pub mod lifecycle;
 mod snapshot;
@@ -16,7 +15,6 @@ mod used_names;
 
 pub use damaged::incarnation_if_damaged;
 pub use directory::{Catalog, Freshness, unknown_tree};
-pub use fence::fence;
 pub use snapshot::{Cut, History, Snapshot};
 pub use tree::Tree;
 pub use used_names::{load_descriptor, note_name, noted_incarnation};

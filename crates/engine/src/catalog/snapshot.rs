@@ -29,7 +29,6 @@ use serde::{Deserialize, Serialize};
 use super::Tree;
 use crate::base::fault::broken_links;
 use crate::base::{Trace, id};
-use crate::format::names::FileName;
 use crate::format::tally::Tally;
 use crate::lsm::{Region, RegionFile, StampedHead, View};
 
@@ -161,7 +160,7 @@ impl Tree {
 async fn commits_in(file: RegionFile, with_parents: bool) -> Result<Vec<Commit>> {
     let (partition, mut commits) = (usize::from(file.region.partition.key.number), Vec::new());
     for blocks in file.open().await? {
-        if let (FileName::Slot(slot), false) = (blocks.file.name, with_parents) {
+        if let (Some(slot), false) = (blocks.file.name.piece(), with_parents) {
             let commit = |(_, ids)| Commit { partition, slot, ids, parents: Vec::new() };
             commits.extend(blocks.wanted.into_iter().map(commit));
             continue;

@@ -9,10 +9,11 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
+use object_store::path::Path;
 use rootline_protocol::{Code, Result};
 use rustc_hash::FxHashMap;
 
-use super::{Cut, Tree, load_descriptor};
+use super::{Cut, Tree, load_descriptor, unknown_tree};
 use crate::base::{Trace, id};
 use crate::format::names;
 use crate::format::ties::{Tie, Ties};
@@ -63,21 +64,22 @@ impl Tree {
         fewer.flatten().collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    /// Whether the store has all the parents that these ties stand for, whatever this node remembers.
-    pub async fn store_has_parents(&self, ties: &Ties) -> Result<bool> {
+    /// Succeeds if the store has all the parents that these ties stand for, whatever this node remembers. Otherwise it stops.
+    pub async fn confirm_parents(&self, ties: &Ties) -> Result<()> {
         let trace = &Trace::default();
         let descriptor = load_descriptor(&self.storage.store, &self.name, trace).await?;
-        // An earlier release does not say which parent is the youngest.
-        if !self.learn(&descriptor) || ties.iter().any(|tie| tie.epoch == 0) {
-            return Ok(false);
+        if !self.learn(&descriptor) {
+            return Err(unknown_tree(&self.name));
         }
         let afresh = Tree::new(self.storage.clone(), &self.name, &descriptor);
-        let has = async |tie: Tie| {
-            let is_found = afresh.has_parent(tie, trace).await?;
-            // Its owner may have passed on slots that are lost.
-            afresh.partition_of(tie.parent, trace).await?.confirm_view(trace).await.map(|()| is_found)
+        let confirm = async |tie: Tie| {
+            if !afresh.has_parent(tie, trace).await? {
+                return Err(self.storage.store.has_lost(&self.holder_of(tie)));
+            }
+            // Its owner may have passed on pieces that are lost.
+            afresh.partition_of(tie.parent, trace).await?.confirm_view(trace).await
         };
-        Ok(try_join_all(ties.iter().map(has).collect_vec()).await?.into_iter().all(|is_found| is_found))
+        try_join_all(ties.iter().map(confirm).collect_vec()).await.map(drop)
     }
 
     async fn has_parent(&self, tie: Tie, trace: &Trace) -> Result<bool> {
@@ -92,11 +94,15 @@ impl Tree {
         Ok(partition.despite_compaction(trace, || partition.locate(tie.parent, trace)).await?.is_some())
     }
 
-    fn broken(&self, Tie { parent, .. }: Tie) -> String {
-        let holder = match self.known_partition_of(parent) {
+    fn holder_of(&self, tie: Tie) -> Path {
+        match self.known_partition_of(tie.parent) {
             Some(number) => self.key(number).folder().path(),
             None => names::descriptor(&self.name),
-        };
+        }
+    }
+
+    fn broken(&self, tie: Tie) -> String {
+        let (parent, holder) = (tie.parent, self.holder_of(tie));
         format!(
             "node {parent} is lost, and other partitions still have its children: {holder} has gone back without \
              them. Put its newest objects back, or restore the whole tree"

@@ -140,7 +140,6 @@ impl Tree {
         let mut size = self.size.write();
         if is_live && descriptor.banks.partitions.len() > size.banks.partitions.len() {
             *size = Size::of(descriptor);
-            self.partitions.read().values().for_each(|known| known.set_partition_count(size.partitions));
         }
         is_live
     }
@@ -204,11 +203,9 @@ impl Tree {
         if let Some(partition) = self.partitions.read().get(&number) {
             return partition.clone();
         }
-        let (size, new) = (self.size.read(), Partition::new(self.storage.clone(), self.key(number)));
+        let new = Partition::new(self.storage.clone(), self.key(number));
         new.tree_name.get_or_init(|| self.name.clone());
-        let partition = self.partitions.write().entry(number).or_insert(new).clone();
-        partition.set_partition_count(size.partitions);
-        partition
+        self.partitions.write().entry(number).or_insert(new).clone()
     }
 
     /// The number of the partition for `id`, as far as this node has heard of the tree's growth.

@@ -8,6 +8,9 @@ use rootline_protocol::{Batch, Error, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
+use crate::format::file::Extent;
+use crate::format::names::{LogId, PartitionKey};
+use crate::format::slot::Mark;
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId, StoredRoster};
 
@@ -37,7 +40,6 @@ pub enum Request {
     Ancestries {
         tree: u64,
         ids: Vec<NodeId>,
-        salt: u64,
     },
     /// To a compact node.
     Nudges(Vec<Nudge>),
@@ -47,10 +49,10 @@ pub enum Request {
         url: String,
         call: Bytes,
     },
-    /// To an owner: its log from this slot on.
+    /// To an owner: the pieces of its epoch from this one on.
     Tail {
-        tree: u64,
-        partition: u16,
+        partition: PartitionKey,
+        epoch: u64,
         from: u64,
         with_keys: bool,
     },
@@ -69,6 +71,11 @@ pub enum Request {
     ReadRoster,
     /// From the coordinator, which cannot call this node: can you?
     Reach(Member),
+    /// To an owner: add no more pieces to this epoch of this log, or to any of the partition.
+    Release {
+        partition: PartitionKey,
+        epoch: Option<(LogId, u64)>,
+    },
 }
 
 /// What an owner has committed lately.
@@ -76,15 +83,21 @@ pub enum Request {
 pub struct Tail {
     /// Consecutive, from the slot that was asked for. None if the owner no longer has that one at hand.
     pub slots: Vec<SlotStart>,
-    /// The first slot that it has not committed.
+    /// The first piece that it has not committed.
     pub end: u64,
+    /// The slots of its log before this one are saved, and hold no later piece.
+    pub cursor: u64,
+    /// No later piece is on its way.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SlotStart {
-    /// The slot's index and heads, as they are stored.
+    /// The piece's index and heads, as they are stored.
     pub bytes: Bytes,
-    pub slot_bytes: u64,
+    /// Where the piece lies in its log.
+    pub slot: u64,
+    pub extent: Extent,
     /// Each block's frame of keys, which may be empty. There are none unless they are asked for.
     pub keys: Vec<Bytes>,
 }
@@ -172,8 +185,9 @@ pub enum Reply {
         value: NodeId,
         incarnation: u64,
     },
-    /// Compressed, a field for each id asked for: its packed ancestry, or nothing if that is not at hand.
-    Ancestries(Bytes),
+    /// Compressed, a field for each id asked for: its packed ancestry, or nothing if that is not at hand. The
+    /// store has kept them all if it has the mark.
+    Ancestries(Bytes, Option<Mark>),
     Failed(Error),
     /// One for each nudge.
     Accepted(Vec<bool>),
@@ -194,6 +208,8 @@ pub enum Reply {
     Reached(bool),
     /// Since 1970, unless it is only a guess.
     Time(Option<Duration>),
+    /// The slot before which all the epoch's pieces lie, unless one may still land.
+    Released(Option<u64>),
 }
 
 impl Record for Call {

@@ -54,7 +54,12 @@ impl Roster {
 
     /// Whether this life of a node is given work.
     pub fn serves(&self, id: MemberId) -> bool {
-        self.members.iter().any(|member| member.id == id)
+        self.member(id).is_some()
+    }
+
+    /// The same, with its address.
+    pub fn member(&self, id: MemberId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
     }
 
     pub(super) fn gives_work_at(&self, url: &str) -> bool {

@@ -82,7 +82,7 @@ impl Root for Manifest {
 
     fn names(&self, file: FileName) -> bool {
         match file {
-            FileName::Slot(number) => number >= self.floor,
+            FileName::Slot(number) | FileName::Piece(number, _) => number >= self.floor,
             FileName::Data(name) => self.named_files().contains(&name),
         }
     }
@@ -99,6 +99,7 @@ impl Root for Manifest {
                 // guard fence-in-a-strays-place: `slot(number), 0` -> `slot(number), bytes`
                 return Ok(collect::is_fence(&files.storage, files.folder.slot(number), 0).await?);
             }
+            FileName::Piece(..) => return Ok(true),
             FileName::Data(name) => name,
         };
         // guard archived-files-stay: if $ && false

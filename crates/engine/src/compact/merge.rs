@@ -69,8 +69,8 @@ impl Merged {
     pub fn publish(&self, manifest: &mut Manifest) {
         manifest.replace_runs(self.run.clone());
         if let Some(log) = &self.log {
-            log.publish(manifest);
             manifest.floor = self.run.slots.end;
+            log.publish(manifest);
         }
     }
 }
@@ -108,15 +108,9 @@ pub async fn merge(
 
     let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
     let read_slots = try_join_all(slots.iter().map(|slot| view.whole_slot_source(&storage, slot)));
-    // Once the floor has passed a slot that has taken a lost one's place, the lost one cannot be put back.
-    let confirm = async {
-        // guard merges-read-the-record: if false
-        if runs.is_empty() {
-            tree.partition(view.key.number).confirm_by_stored_record().await?;
-        }
-        Ok(())
-    };
-    let (read_slots, ()) = try_join(read_slots, confirm).await?;
+    let (partition, epochs) = (tree.partition(view.key.number), view.manifest.log.unmerged.iter());
+    let begun = epochs.filter(|logged| runs.is_empty() && claimed.contains(&logged.epoch.start));
+    let (read_slots, _) = try_join(read_slots, try_join_all(begun.map(|logged| partition.ensure_receipt(logged)))).await?;
     let from_slots = slots.iter().zip(read_slots);
     let from_slots = from_slots.map(|(slot, read)| (vec![read], slot.index.sum, [slot.header.written_ms; 2]));
     let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();

@@ -3,10 +3,11 @@
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
 //! It hears of work from the partition's owner, and sweeps all trees when members change, in case a node died
 //! before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
-//! `merge` runs or `archive` them.
+//! `merge` runs or `archive` them. `logs` collects the slots that all their partitions have merged.
 
 mod archive;
 mod jobs;
+mod logs;
 mod merge;
 mod policy;
 mod stamina;
@@ -34,7 +35,7 @@ use crate::base::{Shares, Trace};
 use crate::catalog::{Catalog, Tree, lifecycle, unknown_tree};
 use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
-use crate::format::names::{self, PartitionKey};
+use crate::format::names::{self, LogId, PartitionKey};
 use crate::jobs::{Chores, Load, Outbox, collect};
 use crate::levels::Builder;
 use crate::lsm::{Partition, Storage};
@@ -76,6 +77,7 @@ enum Chore {
         tree: String,
         id: u64,
     },
+    Log(LogId),
     Packs(PartitionKey),
     /// Finishes a drop, and collects dropped incarnations.
     Retire {
@@ -202,6 +204,10 @@ impl Compactor {
         }
     }
 
+    pub fn collect_own_logs(self: &Arc<Self>) {
+        self.storage.logs.writers().iter().for_each(|writer| self.request(Chore::Log(writer.id)));
+    }
+
     pub fn report_lag(&self) {
         let Storage { metrics, runtime, .. } = &*self.storage;
         let report = |waiting: &[(String, u64)], by_tree: &Family<_, Gauge>, longest: &Gauge| {
@@ -270,6 +276,7 @@ impl Compactor {
                 }
                 result.map(drop)
             }
+            Chore::Log(log) => self.collect_log(*log).boxed().await,
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Retire { tree } => self.retire(tree).await,
             Chore::RetireAgain { tree, key } => self.retire_again(tree.clone(), *key).await,
@@ -296,6 +303,9 @@ impl Compactor {
 
     /// Each tree is a chore of its own, so that one failure does not start the sweep again.
     async fn sweep_trees(self: &Arc<Self>) -> Result<()> {
+        let markers = self.storage.store.list(&names::LOGS.into()).await?;
+        let logs = markers.iter().filter_map(|marker| LogId::of_marker(&marker.location));
+        logs.filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
         for tree in self.catalog.names().await? {
             self.request(Chore::SweepTree { tree });
             sleep(SWEEP_PACE).await;

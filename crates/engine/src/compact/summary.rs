@@ -11,6 +11,7 @@ use crate::catalog::Tree;
 use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
+use crate::format::names::Place;
 use crate::format::tally::{KindCount, KindCounts, Tally, are_few};
 use crate::format::ties::Ties;
 use crate::lsm::kinds::count_in_slots;
@@ -31,8 +32,10 @@ pub struct LogSummary {
     epoch: Epoch,
     /// The manifest's with the slots'.
     ties: Ties,
-    /// The slots that are no fences.
+    /// The slots in the partition's folder that are no fences.
     commits: Vec<u64>,
+    /// The last merged piece of each epoch, by its id.
+    anchors: BTreeMap<u64, Place>,
 }
 
 impl LogSummary {
@@ -44,10 +47,14 @@ impl LogSummary {
 
     pub async fn of(tree: &Tree, view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
         let (mut summary, mut counts) = (LogSummary::default(), KindCounts::first(usize::MAX));
-        for Slot { header, .. } in slots.iter().map(Arc::as_ref) {
+        for Slot { header, file, .. } in slots.iter().map(Arc::as_ref) {
             summary.nodes.add_nodes(&header.tally);
             summary.streams = summary.streams.max(header.streams);
             summary.epoch = header.epoch;
+            if let Some(place) = file.place() {
+                summary.anchors.insert(header.epoch.id, place);
+                continue;
+            }
             // guard fences-are-no-garbage: `== SlotKind::Commit` -> `!= SlotKind::Close`
             summary.commits.extend((header.kind == SlotKind::Commit).then_some(header.number));
         }
@@ -73,5 +80,7 @@ impl LogSummary {
         manifest.epoch = self.epoch;
         manifest.ties.clone_from(&self.ties);
         manifest.jobs.discard_slots(self.commits.iter().copied());
+        self.anchors.iter().for_each(|(&epoch, &place)| manifest.log.move_anchor(epoch, place));
+        manifest.log.forget_merged(manifest.floor);
     }
 }

@@ -26,7 +26,6 @@ use super::{Chore, Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;
-use crate::format::log_end::LogEnd;
 use crate::format::manifest::{Manifest, Work};
 use crate::jobs::{Search, Sightings, Worker};
 use crate::levels;
@@ -258,12 +257,7 @@ impl Visit<'_> {
 
     /// A merge takes a hole for the log's `end`, and no nudge tells of a slot that is put back.
     async fn may_lack_slots(&self, end: u64) -> Result<bool> {
-        let (partition, trace) = (&self.partition, &Trace::default());
-        let record: LogEnd = partition.storage.store.load(&partition.key.log_end(), trace).await?;
-        if record.end <= end {
-            return Ok(false);
-        }
-        match partition.prove(trace).await {
+        match self.partition.prove(&Trace::default()).await {
             Err(error) if error.code == Code::Corrupt => Ok(true),
             view => Ok(view?.end() > end),
         }

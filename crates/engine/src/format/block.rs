@@ -45,7 +45,7 @@ impl Head {
 
     /// For one that may be cached.
     pub fn decode_from(file: FileName, bytes: &[u8]) -> Option<Head> {
-        let slot = if let FileName::Slot(number) = file { number } else { 0 };
+        let slot = file.piece().unwrap_or(0);
         Some(Head { slot, ..Head::decode(bytes)? })
     }
 

@@ -154,6 +154,11 @@ pub struct Voucher {
 }
 
 impl SlotHeader {
+    pub fn fence(epoch: Epoch, kind: SlotKind, written_ms: u64) -> SlotHeader {
+        let (number, tally, ties) = (epoch.start, Tally::default(), Ties::default());
+        SlotHeader { number, kind, streams: 0, written_ms, tally, epoch, voucher: None, ties }
+    }
+
     /// The id of the epoch of the slot before it.
     pub fn follows(&self) -> u64 {
         if self.number == self.epoch.start { self.epoch.follows } else { self.epoch.id }
@@ -173,6 +178,8 @@ pub enum SlotKind {
     Close,
     /// In the place of a stray, by a repair or by format 3. It holds nothing. A live tree's `Close` reads as one too.
     Void,
+    /// Since format 8, a fence that only repeats what the manifest has said. Its voucher is the id of its epoch's log.
+    Receipt,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -224,6 +231,12 @@ impl Index {
             + size_of_val(&self.blocks[..])
             + size_of_val(&self.pages[..])
             + self.excerpts.memory_bytes()
+    }
+
+    /// For a file that starts so many bytes into its object.
+    pub fn at(mut self, offset: u32) -> Index {
+        self.shift(offset, offset, offset);
+        self
     }
 
     fn shift(&mut self, heads: u32, bodies: u32, pages: u32) {
@@ -296,11 +309,13 @@ pub struct File {
 }
 
 impl File {
+    pub fn heads_end(&self) -> u32 {
+        self.index.blocks.last().map_or(self.prelude.index_end, |last| last.head.end())
+    }
+
     /// The slot that begins an epoch, whose id is also its nonce.
     pub fn fence(epoch: Epoch, kind: SlotKind, written_ms: u64) -> File {
-        let (number, tally, ties) = (epoch.start, Tally::default(), Ties::default());
-        let header = SlotHeader { number, kind, streams: 0, written_ms, tally, epoch, voucher: None, ties };
-        FileWriter::default().finish(Some(header), epoch.id)
+        FileWriter::default().finish(Some(SlotHeader::fence(epoch, kind, written_ms)), epoch.id)
     }
 }
 

@@ -15,6 +15,7 @@ use super::manifest::{Manifest, Run};
 use super::record::{Beat, Count, Record};
 use super::roster::StoredRoster;
 use super::rows::decode_page;
+use super::slot::{self, Directory, Entry, EpochKey};
 use super::stream_name::StreamName;
 use super::watermark::Watermark;
 
@@ -45,10 +46,30 @@ pub fn inspect(object: Bytes) -> Result<String> {
         })
         .or_else(|| super::span_file::describe(&object))
         .or_else(|| super::table::describe(&object))
+        .or_else(|| describe_slot(&object))
         .or_else(|| describe_file(&object));
     described.ok_or_else(|| {
         Code::Corrupt.error("this is not a Rootline object of this version, or its start is damaged")
     })
+}
+
+fn describe_slot(slot: &Bytes) -> Option<String> {
+    if slot::Prelude::decode(slot)? == slot::Prelude::Fence {
+        return Some("the fence of a log\n".to_owned());
+    }
+    let Directory { place, saved, entries } = Directory::decode(slot)?;
+    let mut text = format!("slot {} of the log {}, which vouches for those before {saved}\n", place.slot, place.log);
+    for Entry { epoch: EpochKey { partition, id }, number, extent, .. } in entries {
+        let folder = partition.folder();
+        text += &match extent.len {
+            0 => format!("the opening of epoch {id} of {folder}\n"),
+            _ => {
+                let piece = extent.within(slot, 0).and_then(|piece| describe_file(&piece));
+                format!("piece {number} of {folder}: {}", piece.unwrap_or_else(|| "DAMAGED\n".to_owned()))
+            }
+        };
+    }
+    Some(text)
 }
 
 fn describe_file(file: &Bytes) -> Option<String> {

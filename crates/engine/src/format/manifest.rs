@@ -8,7 +8,7 @@ use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archive, Totals};
-use super::epoch::Epoch;
+use super::epoch::{Epoch, Epochs};
 use super::file::File;
 use super::jobs::Jobs;
 use super::record::{Record, Versioned, framed};
@@ -48,9 +48,11 @@ pub struct Manifest {
     pub may_have_packs: bool,
     /// Of the slot before the floor.
     pub epoch: Epoch,
-    /// Of the slots before the floor. They follow the rest if there are any, where releases that lack them pass them over.
+    /// Of the slots before the floor. These two follow the rest.
     #[serde(skip)]
     pub ties: Ties,
+    #[serde(skip)]
+    pub log: Epochs,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -177,24 +179,25 @@ impl RunFile {
 
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"RLMF";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 8;
 
     fn encode(&self) -> Bytes {
-        match self.ties.is_empty() {
-            true => self.encode_as(Self::VERSION),
-            false => framed(Self::MAGIC, Self::VERSION, &(self, &self.ties)),
-        }
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.ties, &self.log))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
+        match [2, 3, 4, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
             [Some(fields), ..] => upgrade::manifest(fields),
-            [_, Some(fields), _] => upgrade::extended(fields, Epoch::default()),
-            [.., fields] => match postcard::take_from_bytes(fields?).ok()? {
+            [_, Some(fields), ..] => upgrade::extended(fields, Epoch::default()),
+            [_, _, Some(fields), _] => match postcard::take_from_bytes(fields).ok()? {
                 (manifest, []) => Some(manifest),
                 (manifest, ties) => Some(Manifest { ties: postcard::from_bytes(ties).ok()?, ..manifest }),
             },
+            [.., fields] => {
+                let (manifest, ties, log) = postcard::from_bytes(fields?).ok()?;
+                Some(Manifest { ties, log, ..manifest })
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ mod parts;
 pub mod record;
 pub mod roster;
 pub mod rows;
+pub mod slot;
 pub mod soundness;
 pub mod span;
 pub mod span_file;

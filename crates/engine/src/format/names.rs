@@ -22,10 +22,69 @@ pub const ROSTER: &str = "members/roster";
 pub const TREES: &str = "trees";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
+/// It has a marker for each log that is not collected yet.
+pub const LOGS: &str = "logs";
+/// The folders of a place's keys.
+const COPIES: [&str; 3] = ["log-a/", "log-b/", "log-c/"];
 
-/// Which of so many stores holds an object.
+/// Which of so many stores holds an object. Each copy of a log keeps to one store, and the next copy to the next.
 pub fn stripe_of(key: &Path, stripes: usize) -> usize {
-    (xxh3_64(key.as_ref().as_bytes()) % stripes as u64) as usize
+    let in_log = |(copy, folder): (usize, &str)| Some((key.as_ref().strip_prefix(folder)?.split('/').next()?, copy));
+    let (hashed, copy) = COPIES.into_iter().enumerate().find_map(in_log).unwrap_or((key.as_ref(), 0));
+    ((xxh3_64(hashed.as_bytes()) % stripes as u64) as usize + copy) % stripes
+}
+
+/// The keys that may hold the same bytes as this one.
+pub fn other_copies(key: &Path) -> impl Iterator<Item = Path> {
+    let place = key.as_ref().strip_prefix(COPIES[0]);
+    COPIES[1..].iter().filter_map(move |folder| Some(format!("{folder}{}", place?).into()))
+}
+
+/// One log of one life of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    /// The member's id.
+    pub writer: u64,
+    pub serial: u32,
+}
+
+/// Where a log has one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Place {
+    pub log: LogId,
+    pub slot: u64,
+}
+
+impl LogId {
+    pub fn at(self, slot: u64) -> Place {
+        Place { log: self, slot }
+    }
+
+    pub fn folder(self, copy: usize) -> Path {
+        format!("{}{self}", COPIES[copy]).into()
+    }
+
+    pub fn marker(self) -> Path {
+        format!("{LOGS}/{self}").into()
+    }
+
+    pub fn of_marker(path: &Path) -> Option<LogId> {
+        let (writer, serial) = path.filename()?.split_once('-')?;
+        let (writer, serial) = (u64::from_str_radix(writer, 16).ok()?, u32::from_str_radix(serial, 16).ok()?);
+        Some(LogId { writer, serial }).filter(|log| log.marker() == *path)
+    }
+}
+
+impl std::fmt::Display for LogId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{:016x}-{:x}", self.writer, self.serial)
+    }
+}
+
+impl Place {
+    pub fn path(self, copy: usize) -> Path {
+        format!("{}{}/{:016x}", COPIES[copy], self.log, self.slot).into()
+    }
 }
 
 /// The first of `NAME`, `NAME-1`, `NAME-2`… that lies in one of so many stores.
@@ -109,9 +168,23 @@ pub struct FileKey {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FileName {
+    /// In the partition's own folder: a receipt, a restored piece, or a slot of formats 1 to 7.
     Slot(u64),
+    /// With its number, in a slot of a node's log. Its extents count from the start of that.
+    Piece(u64, Place),
     /// The number of the job that wrote it, then its number within the job.
     Data(u64),
+}
+
+impl FileName {
+    /// Its number among its partition's pieces.
+    pub fn piece(self) -> Option<u64> {
+        if let FileName::Slot(number) | FileName::Piece(number, _) = self { Some(number) } else { None }
+    }
+
+    pub fn place(self) -> Option<Place> {
+        if let FileName::Piece(_, place) = self { Some(place) } else { None }
+    }
 }
 
 pub fn data_file(job: u64, number: usize) -> u64 {
@@ -236,6 +309,7 @@ impl FileKey {
         let spread = |file| format!("{:02x}/{file:016x}", mix(file) % DATA_DIRECTORIES);
         match self.name {
             FileName::Slot(number) => format!("{folder}/log/{number:016x}"),
+            FileName::Piece(_, place) => return place.path(0),
             FileName::Data(file) => format!("{folder}/data/{}", spread(file)),
         }
         .into()

@@ -6,7 +6,7 @@
 use itertools::Itertools;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 
-use super::log::Entry;
+use super::pieces::Entry;
 use super::parents::{Ancestries, block_of};
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;

@@ -1,20 +1,16 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
-//! parents, which need a `footing` in the log, `build` turns them into blocks, and the `log` commits them in groups, at a `pace`, and records its
-//! `end`. It can `put_back` slots that a failover has lost. A `slow` command outlives its request. `numbering` opens streams, and `growth` adds partitions.
+//! parents, `build` turns them into blocks, and `pieces` commits those in the node's log. A `slow` command outlives
+//! its request. `numbering` opens streams, and `growth` adds partitions.
 
 mod build;
-mod end;
-mod footing;
 mod growth;
-mod log;
 mod named;
 mod numbering;
 mod owner;
-mod pace;
 mod parents;
-mod put_back;
+mod pieces;
 #[cfg(test)]
 mod races;
 mod room;
@@ -45,7 +41,7 @@ use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
 pub use parents::confirmed_ancestries;
 
-/// A command takes four rounds on a quiet log, and each is given 7 s. Clients wait for 30 s.
+/// Clients wait for 30 s.
 const COMMAND_DEADLINE: Duration = Duration::from_secs(28);
 
 /// An answer, and the node that should get the stream's next append.
@@ -151,9 +147,9 @@ impl Ingest {
     }
 
     /// Answers [`crate::cluster::Request::Tail`], if this node has been the owner.
-    pub fn tail(&self, key: PartitionKey, from: u64, with_keys: bool) -> Option<Tail> {
+    pub fn tail(&self, key: PartitionKey, epoch: u64, from: u64, with_keys: bool) -> Option<Tail> {
         let owner = self.owners.lock().get(&key).cloned();
-        owner.filter(|owner| owner.is_working()).map(|owner| owner.tail(from, with_keys))
+        owner.filter(|owner| owner.is_working())?.tail(epoch, from, with_keys)
     }
 
     pub fn owned(&self) -> Vec<(Arc<Tree>, u16)> {

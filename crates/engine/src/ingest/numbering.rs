@@ -13,7 +13,7 @@ use std::sync::Arc;
 use rootline_protocol::{NodeId, Result, limits};
 use tokio::sync::Mutex;
 
-use super::log::{Commit, Entry, Log};
+use super::pieces::{Commit, Entry, Pieces};
 use crate::base::Trace;
 use crate::base::id::{self, STREAMS, mix};
 use crate::catalog::{Tree, lifecycle};
@@ -51,7 +51,7 @@ impl Numbering {
     ///
     /// `seed` must be new since this node started. Owners with the same one give out ids that are close
     /// together, which keeps the links between their streams short.
-    pub async fn open(&self, log: &Arc<Log>, seed: u64) -> Result<(NodeId, Commit)> {
+    pub async fn open(&self, pieces: &Arc<Pieces>, seed: u64) -> Result<(NodeId, Commit)> {
         let mut free = self.free.lock().await;
         if free.ids.is_empty() {
             if let Some(commit) = free.commit.clone() {
@@ -62,7 +62,7 @@ impl Numbering {
         }
         let first_id = free.ids.start;
         free.ids.start += id::new(0, 1, 0);
-        let commit = log.push(Entry { rows: vec![Term::STREAM.row(first_id)], ..Entry::default() });
+        let commit = pieces.push(Entry { rows: vec![Term::STREAM.row(first_id)], ..Entry::default() });
         free.commit = Some(commit.clone());
         Ok((first_id, commit))
     }

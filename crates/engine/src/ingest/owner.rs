@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, try_join, try_join3};
-use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 use rustc_hash::FxHashMap;
@@ -19,17 +18,17 @@ use tokio::time::Instant;
 
 use super::build::{build, work_bytes};
 use super::growth::Growth;
-use super::log::{Entry, Log};
+use super::pieces::{Entry, Pieces};
 use super::numbering::Numbering;
-use super::parents::{Committed, Parents, outside_parents};
+use super::parents::{Parents, outside_parents};
 use super::room::Room;
 use super::slow::{Change, SlowChanges};
 use super::stream::{Stream, Turn, Waited};
 use crate::base::fault::broken_links;
 use crate::base::{Caller, Trace, id};
-use crate::catalog::{Tree, fence, note_name, unknown_tree};
+use crate::catalog::{Tree, note_name, unknown_tree};
 use crate::cluster::Tail;
-use crate::format::file::{Item, SlotKind};
+use crate::format::file::Item;
 use crate::jobs::Nudger;
 use crate::lsm::Partition;
 
@@ -41,7 +40,7 @@ const COMPARISONS_IN_FLIGHT: usize = 32;
 pub struct Owner {
     pub tree: Arc<Tree>,
     partition: Arc<Partition>,
-    log: Arc<Log>,
+    pieces: Arc<Pieces>,
     numbering: Numbering,
     growth: Arc<Growth>,
     slow_changes: SlowChanges,
@@ -61,24 +60,29 @@ impl Owner {
         nudger: Arc<Nudger>,
         growth: Arc<Growth>,
     ) -> Result<Owner> {
-        let (partition, banks) = (tree.partition(number), tree.bank_count());
+        let partition = tree.partition(number);
+        let take_over = async {
+            loop {
+                let tenure = partition.take_over(|| tree.clone().confirm()).await?.ok_or_else(|| unknown_tree(&tree.name))?;
+                // Epochs fill a partition that was cut back to before a restore, or its next pieces would count as restored.
+                if tenure.logged.epoch.start + 1 >= tree.past_restores(number) {
+                    return Ok(tenure);
+                }
+            }
+        };
         // Trees of release 0.4.0 get the second record of their names here.
-        let (fenced, noted) =
-            join(fence(&tree, number, SlotKind::Fence), note_name(&tree.storage, &tree.name, tree.id)).await;
+        let (tenure, noted) = join(take_over.boxed(), note_name(&tree.storage, &tree.name, tree.id)).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.nudge();
-        let (view, epoch) = noted.and(fenced)?;
-        if view.is_closed() {
-            return Err(unknown_tree(&tree.name));
-        }
-        let log = Log::after_fence(partition.clone(), epoch, banks, nudger).await?;
+        let tenure = noted.and(tenure)?;
         tree.storage.metrics.takeovers.inc();
-        tracing::info!(tree = tree.name, partition = number, slot = epoch.start, "took a partition over");
-        let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
+        tracing::info!(tree = tree.name, partition = number, log = %tenure.logged.log, "took a partition over");
+        let pieces = Pieces::new(partition.clone(), tenure, nudger);
+        let numbering = Numbering::new(tree.clone(), partition.clone(), partition.known().streams());
         Ok(Owner {
             tree,
             partition,
-            log,
+            pieces,
             numbering,
             growth,
             slow_changes: SlowChanges::default(),
@@ -88,7 +92,7 @@ impl Owner {
     }
 
     pub fn is_working(&self) -> bool {
-        !self.log.has_failed()
+        !self.pieces.has_failed()
     }
 
     pub fn note_use(&self) {
@@ -105,15 +109,16 @@ impl Owner {
         streams.retain(|_, (stream, used)| used.elapsed() < kept_for || !is_settled(stream));
         drop(streams);
         self.slow_changes.forget_old();
-        self.log.recent.forget_old();
-        // Each takeover leaves a fence behind for good, so an owner outlasts long pauses in its work.
-        let is_in_use = Arc::strong_count(self) > 1 || self.last_used.lock().elapsed() < 10 * idle_after;
-        is_in_use && !self.log.has_failed()
+        self.pieces.epoch.forget_old(self.partition.known().manifest.floor);
+        // An idle epoch keeps its log from being collected, and a reader without its owner has to read all slots since.
+        let kept_for = idle_after.max(self.tree.storage.settings.store_deadline);
+        let is_in_use = Arc::strong_count(self) > 1 || self.last_used.lock().elapsed() < kept_for;
+        is_in_use && !self.pieces.has_failed()
     }
 
     /// [`Numbering::open`] says what `seed` must be.
     pub async fn open_stream(&self, seed: u64) -> Result<NodeId> {
-        let (first_id, commit) = self.numbering.open(&self.log, seed).await?;
+        let (first_id, commit) = self.numbering.open(&self.pieces, seed).await?;
         let stream = Arc::new(Stream::opened(first_id));
         self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream.clone(), Instant::now()));
         commit.wait().await?;
@@ -136,7 +141,7 @@ impl Owner {
         let next_id = turn.next_id;
         let items =
             if std::mem::replace(&mut turn.sealed, true) { Vec::new() } else { vec![Item::Seal(next_id)] };
-        let commit = self.log.push(Entry { items, ..Entry::default() });
+        let commit = self.pieces.push(Entry { items, ..Entry::default() });
         stream.finish(turn, commit, Arc::default()).await
     }
 
@@ -178,14 +183,15 @@ impl Owner {
         //   -> `error.code == Code::UnknownParent`
         // guard proof-of-unknown-parents: `Code::Overloaded` -> `$ | Code::UnknownParent`
         if outcome.as_ref().is_err_and(|error| !matches!(error.code, Code::Unavailable | Code::Overloaded)) {
-            self.log.barrier().await?;
+            self.pieces.barrier().await?;
         }
         outcome
     }
 
-    /// The starts of the newest slots, from slot `from` on.
-    pub fn tail(&self, from: u64, with_keys: bool) -> Tail {
-        self.log.recent.from(from, with_keys)
+    /// The starts of the newest pieces, if this owner has that `epoch`.
+    pub fn tail(&self, epoch: u64, from: u64, with_keys: bool) -> Option<Tail> {
+        let own = &self.pieces.epoch;
+        (own.tenure.key.id == epoch).then(|| own.tail(from, with_keys))
     }
 
     /// Whether an earlier attempt's outcome is also this one's.
@@ -196,14 +202,14 @@ impl Owner {
             Err(Error { code: Code::Conflict | Code::TooLarge, .. }) => Ok(true),
             &Err(Error { code: Code::UnknownParent, parent: Some(parent), .. }) => {
                 // One of the batch's own stream may be only queued.
-                self.log.barrier().await?;
+                self.pieces.barrier().await?;
                 Ok(parents.look_up(&self.tree, vec![parent], &[]).await?.is_empty())
             }
             Err(_) => Ok(false),
         }
     }
 
-    /// Whether no drop and no restore has undone this owner's commits. That takes one round, and a commit three.
+    /// Whether no drop and no restore has undone this owner's commits.
     pub async fn is_still_stored(&self) -> Result<bool> {
         let trace = &Trace::default();
         let witnessed = self.tree.storage.witness.confirm(Duration::ZERO, trace);
@@ -221,17 +227,10 @@ impl Owner {
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (own, committed) = outside_parents(batch, stream.committed());
-        let (began, footing, number) = (Instant::now(), self.log.footing(), self.partition.key.number);
-        let mut ancestries = parents.look_up_and_confirm(&self.tree, committed, number).await?;
-        let mut young = std::mem::take(&mut ancestries.youngest);
-        young.retain(|found| self.tree.known_partition_of(found.tie.parent) != Some(number));
-        let ties = young.iter().map(|found| found.tie).collect();
-        young.retain(|found| footing < Some(found.by));
-        // guard footing: if false
-        if !young.is_empty() {
-            Box::pin(self.give_footing(young, parents)).await?;
-        }
-        let waited = began.elapsed();
+        let number = self.partition.key.number;
+        let mut ancestries = parents.look_up_for_commit(&self.tree, committed, number).await?;
+        let (youngest, sources) = (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.sources));
+        let ties = youngest.into_iter().filter(|tie| self.tree.known_partition_of(tie.parent) != Some(number)).collect();
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);
@@ -281,25 +280,9 @@ impl Owner {
         let (salt, new) = (self.tree.salt, batch.clone());
         let short_key_rows = storage.settings.short_key_rows;
         let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, short_key_rows, &new) };
-        let commit = self.log.push_unmade(bytes, size, waited, encode);
+        let commit = self.pieces.push_unmade(bytes, size, sources, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
-    }
-
-    /// For parents in other partitions that may be younger than the log's last slot. See [`super::footing`].
-    async fn give_footing(&self, young: Vec<Committed>, parents: &Arc<Parents>) -> Result<()> {
-        let (ids, committed_by): (Vec<_>, Vec<_>) =
-            young.iter().map(|found| (found.tie.parent, found.by)).unzip();
-        self.log.gain_footing(committed_by.into_iter().max()).await?;
-        let found = parents.look_up_and_confirm(&self.tree, ids.clone(), self.partition.key.number).await;
-        if found.as_ref().is_ok_and(|found| ids.iter().all(|&id| found.packed(id).is_some())) {
-            return Ok(());
-        }
-        // If that is why, this stops the node.
-        for number in ids.iter().filter_map(|&id| self.tree.known_partition_of(id)).unique().collect_vec() {
-            self.tree.partition(number).confirm_view(&Trace::default()).await?;
-        }
-        found.and(Err(Error::unavailable("the object store has just lost a parent")))
     }
 
     /// The first id of the opened stream that holds `id`.
@@ -350,7 +333,7 @@ impl Owner {
 
     /// Succeeds if these `ids` of the batch, which are saved or queued, are saved with the same content.
     async fn compare_with_saved(&self, batch: &Batch, ids: Range<NodeId>) -> Result<()> {
-        self.log.barrier().await?;
+        self.pieces.barrier().await?;
         self.compare_in_parts(batch, ids, COMPARISONS_IN_FLIGHT).await
     }
 
@@ -396,7 +379,7 @@ impl Owner {
     }
 
     async fn check_backlog(&self) -> Result<()> {
-        if self.log.is_congested() {
+        if self.pieces.is_congested() {
             return Err(Error::overloaded(
                 "appends come faster than this node's link to the store carries them",
             ));
@@ -411,7 +394,7 @@ impl Owner {
         }
         storage.metrics.backlog_refusals.inc();
         // No commit will do this while appends are refused.
-        self.log.nudger.nudge();
+        self.pieces.nudger.nudge();
         // Compaction may have caught up already.
         self.partition.renew_manifest_now(&Trace::default());
         Err(Error::overloaded("compaction is too far behind; check that compact nodes are running"))

@@ -3,8 +3,7 @@
 //! The order is by cost: this node's cache, then the caches of the parent's owner and of those that it had before,
 //! then the store. Only the store can say that a parent is unknown.
 //!
-//! A cache may have outlived a restore. So whoever takes a parent from one then looks for its log's end in the store.
-//! That comes before the batch is written, since readers would take a child of a lost parent even if it was refused.
+//! A cache may have outlived a restore. So each parent comes with its [`Sources`], which its child's commit checks.
 
 use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,14 +14,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{join, try_join_all};
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, NodeId, Result, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::base::fault::broken_links;
 use crate::base::id;
@@ -31,6 +30,7 @@ use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Reply, Request};
 use crate::format::roster::Member;
+use crate::format::slot::Mark;
 use crate::format::ties::Tie;
 use crate::lsm::ParentBlock;
 use crate::skiptree::{Ancestry, Levels, PackedBlock};
@@ -40,12 +40,10 @@ use crate::skiptree::{Ancestry, Levels, PackedBlock};
 const OWNER_PATIENCE: Duration = Duration::from_millis(700);
 /// When a partition moves, its blocks stay in the cache of the node that committed them.
 const OWNERS_ASKED: usize = 2;
-/// An answer waits for a look at each partition that its call names. So these many have a line of calls each.
-const LINES: u16 = 8;
-/// Between two calls on a line, since a call costs as much as several batches however little it asks. All lines together
+/// Between two calls to one owner about one tree, since a call costs as much as several batches however little it asks. All together
 /// make about two calls in the first figure.
 const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(30);
-/// On one line. An owner answers a call on one thread, which is too little when every parent is another writer's.
+/// To one owner. It answers a call on one thread, which is too little when every parent is another writer's.
 const CALLS_IN_FLIGHT: usize = 16;
 /// Of one batch.
 const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
@@ -55,8 +53,8 @@ const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 /// Enough for most packed ancestries.
 const USUAL_BYTES: usize = 160;
 
-/// An owner's address, a tree's id and salt, and one of the [`LINES`].
-type Asked = (Member, u64, u64, u16);
+/// An owner, and a tree's id.
+type Asked = (Member, u64);
 
 /// Packed, one after another, so that a parent costs no allocation.
 #[derive(Default)]
@@ -65,14 +63,17 @@ pub struct Ancestries {
     packed: Vec<u8>,
     thin: Vec<NodeId>,
     /// The youngest of each stream.
-    pub youngest: Vec<Committed>,
+    pub youngest: Vec<Tie>,
+    pub sources: Sources,
 }
 
-/// A parent, and a time at which it had been committed.
-#[derive(Clone, Copy)]
-pub struct Committed {
-    pub tie: Tie,
-    pub by: Instant,
+/// What the store must still have, if it has some parents.
+#[derive(Default)]
+pub struct Sources {
+    /// From the owners that gave them.
+    pub marks: Vec<Mark>,
+    /// Other partitions, of which this node has taken them from its caches or from the store.
+    pub unconfirmed: Vec<u16>,
 }
 
 impl Ancestries {
@@ -118,12 +119,9 @@ impl Ancestries {
         true
     }
 
-    fn note_committed(&mut self, found: Committed) {
-        match self.youngest.last_mut().filter(|last| id::same_stream(last.tie.parent, found.tie.parent)) {
-            Some(last) => {
-                let tie = max_by_key(last.tie, found.tie, |tie| tie.parent);
-                *last = Committed { tie, by: last.by.max(found.by) }
-            }
+    fn note_committed(&mut self, found: Tie) {
+        match self.youngest.last_mut().filter(|last| id::same_stream(last.parent, found.parent)) {
+            Some(last) => *last = max_by_key(*last, found, |tie| tie.parent),
             None => self.youngest.push(found),
         }
     }
@@ -160,11 +158,11 @@ impl<'a> AtHand<'a> {
     }
 
     /// For the `id` that was packed last, if that was at hand.
-    fn committed(&mut self, id: NodeId) -> Option<Committed> {
+    fn committed(&mut self, id: NodeId) -> Option<Tie> {
         let (block, bank) = (self.last.as_ref()?, id::bank(id));
         self.epoch.take_if(|known| known.0 != bank);
         let (_, epoch) = *self.epoch.get_or_insert_with(|| (bank, self.tree.known_epoch_of(id)));
-        Some(Committed { tie: Tie { parent: id, slot: block.slot_of(id), epoch }, by: block.committed_by })
+        Some(Tie { parent: id, slot: block.slot_of(id), epoch })
     }
 }
 
@@ -182,7 +180,7 @@ struct Question {
 }
 
 /// A question's part of a [`Reply::Ancestries`], and what that says of each id.
-type Answer = (Bytes, Vec<Committed>);
+type Answer = (Bytes, Vec<Tie>, Option<Mark>);
 
 /// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
 pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
@@ -199,31 +197,27 @@ pub fn block_of(blocks: &[PackedBlock], id: NodeId) -> Option<&PackedBlock> {
         .filter(|block| block.ids().contains(&id))
 }
 
-/// Succeeds if the store has all that this node had learned of these partitions.
-async fn confirm_partitions(tree: &Tree, numbers: impl IntoIterator<Item = u16>) -> Result<()> {
-    let confirm = async |number| tree.partition(number).confirm_in_each_store(&Trace::default()).await;
-    try_join_all(numbers.into_iter().map(confirm).collect_vec()).await.map(drop)
-}
-
 fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
     let banks = ids.iter().dedup_by(|a, b| id::bank(**a) == id::bank(**b));
     banks.filter_map(|&id| tree.known_partition_of(id)).collect()
 }
 
-/// Answers [`Request::Ancestries`]: a field for each id, then the microseconds since each was committed, and then the
-/// slot and the epoch of each one's [`Tie`]. Earlier releases neither send nor read the last of these, or the last two.
-pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Bytes> {
+/// Answers [`Request::Ancestries`]: a field for each id, and then the slot and the epoch of each one's [`Tie`].
+pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Reply> {
     let (mut answers, committed) = ancestries_at_hand(tree, ids);
-    confirm_partitions(tree, partitions_of(tree, ids)).await?;
-    let now = Instant::now();
-    for found in &committed {
-        answers.number(now.saturating_duration_since(found.map_or(now, |found| found.by)).as_micros() as u64);
+    let (mut mark, mut unconfirmed) = (None::<Mark>, Vec::new());
+    for partition in partitions_of(tree, ids).into_iter().map(|number| tree.partition(number)) {
+        match partition.mark().filter(|new| mark.as_ref().is_none_or(|mark| mark.log == new.log)) {
+            None => unconfirmed.push(async move { partition.confirm_view(&Trace::default()).await }),
+            later => mark = later,
+        }
     }
+    try_join_all(unconfirmed).await?;
     for found in committed {
-        answers.number(found.map_or(0, |found| found.tie.slot));
-        answers.number(found.map_or(0, |found| found.tie.epoch));
+        answers.number(found.map_or(0, |tie| tie.slot));
+        answers.number(found.map_or(0, |tie| tie.epoch));
     }
-    Ok(compress(&answers).into())
+    Ok(Reply::Ancestries(compress(&answers).into(), mark))
 }
 
 /// Takes those out of `ids` that are cached or in `pending` blocks, and returns them after their ancestries.
@@ -244,7 +238,7 @@ fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> 
     (found, taken)
 }
 
-fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<Option<Committed>>) {
+fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<Option<Tie>>) {
     let mut at_hand = AtHand::new(tree, &[]);
     let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
     let answer = |&id| {
@@ -276,33 +270,16 @@ impl Parents {
         Ok(found)
     }
 
-    /// The same for committed ones, whose logs the store has shown since the call began. The batch's `own` is left
-    /// to its commit.
-    pub async fn look_up_and_confirm(
-        self: &Arc<Self>,
-        tree: &Arc<Tree>,
-        mut ids: Vec<NodeId>,
-        own: u16,
-    ) -> Result<Ancestries> {
-        let confirm = |ids: &[NodeId]| {
-            // guard look-at-parents: `number != own` -> `$ && false`
-            confirm_partitions(tree, partitions_of(tree, ids).into_iter().filter(|&number| number != own))
-        };
-        let (mut found, cached) = take_at_hand(tree, &mut ids, &[]);
-        if ids.is_empty() && found.thin.is_empty() {
-            return confirm(&cached).await.map(|()| found);
+    /// The same for committed ones, with their [`Sources`]. The batch's `own` partition needs none.
+    pub async fn look_up_for_commit(self: &Arc<Self>, tree: &Arc<Tree>, mut ids: Vec<NodeId>, own: u16) -> Result<Ancestries> {
+        let (mut found, mut unmarked) = take_at_hand(tree, &mut ids, &[]);
+        if !ids.is_empty() || !found.thin.is_empty() {
+            unmarked.extend(Box::pin(self.fetch(tree, ids, &mut found)).await?);
+            Box::pin(self.complete(tree, &mut found)).await?;
         }
-        let (confirmed, from_store) = Box::pin(join(confirm(&cached), async {
-            let from_store = self.fetch(tree, ids, &mut found).await?;
-            let has_thin = !found.thin.is_empty();
-            self.complete(tree, &mut found).await?;
-            Result::<_>::Ok((has_thin || !from_store.is_empty()).then_some(from_store))
-        }))
-        .await;
-        // The store's reads may have taken long, so that look is made again.
-        if let Some(from_store) = confirmed.and(from_store)? {
-            confirm(&[cached, from_store].concat()).await?;
-        }
+        // guard look-at-parents: `number != own` -> `$ && false`
+        let is_unconfirmed = |&number: &u16| number != own && !tree.partition(number).is_written_here();
+        found.sources.unconfirmed.extend(partitions_of(tree, &unmarked).into_iter().filter(is_unconfirmed));
         Ok(found)
     }
 
@@ -335,7 +312,7 @@ impl Parents {
         Ok(found)
     }
 
-    /// Returns the `ids` that no other node has given, and so confirmed.
+    /// Returns the `ids` that no other node has given.
     async fn fetch(
         self: &Arc<Self>,
         tree: &Tree,
@@ -370,7 +347,7 @@ impl Parents {
                 let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
                 found.add(id, |out| ancestry.pack(out));
                 let tie = Tie { parent: id, slot: head.slot_of(id), epoch: tree.known_epoch_of(id) };
-                found.note_committed(Committed { tie, by: Instant::now() });
+                found.note_committed(tie);
             }
         }
         Ok(())
@@ -385,7 +362,7 @@ impl Parents {
         found: &mut Ancestries,
     ) -> bool {
         let (rosters, mut by_owner) =
-            (self.membership.rosters(), BTreeMap::<(&Member, u16), Vec<NodeId>>::new());
+            (self.membership.rosters(), BTreeMap::<&Member, Vec<NodeId>>::new());
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
             let Some(partition) = tree.known_partition_of(ids[0]) else { continue };
             let owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
@@ -393,21 +370,22 @@ impl Parents {
                 .filter(|owner| owner.id != self.membership.me.id && rosters[0].serves(owner.id))
                 .dedup();
             if let Some(owner) = others.nth(nth) {
-                by_owner.entry((owner, partition % LINES)).or_default().extend(ids);
+                by_owner.entry(owner).or_default().extend(ids);
             }
         }
         let answers = by_owner
             .iter()
-            .map(|(&(owner, line), ids)| self.enqueue(tree, owner, line, ids.clone()))
+            .map(|(&owner, ids)| self.enqueue(tree, owner, ids.clone()))
             .collect_vec();
         for answer in answers {
-            let (answer, committed) = answer.await.unwrap_or_default();
+            let (answer, ties, mark) = answer.await.unwrap_or_default();
             let mut fields = Reader(&answer);
-            for committed in committed {
-                if found.add_packed(committed.tie.parent, fields.field().unwrap_or_default()) {
-                    found.note_committed(committed);
+            for tie in ties {
+                if found.add_packed(tie.parent, fields.field().unwrap_or_default()) {
+                    found.note_committed(tie);
                 }
             }
+            found.sources.marks.extend(mark);
         }
         !by_owner.is_empty()
     }
@@ -416,10 +394,9 @@ impl Parents {
         self: &Arc<Self>,
         tree: &Tree,
         owner: &Member,
-        line: u16,
         ids: Vec<NodeId>,
     ) -> oneshot::Receiver<Answer> {
-        let (key, (answer, answered)) = ((owner.to_owned(), tree.id, tree.salt, line), oneshot::channel());
+        let (key, (answer, answered)) = ((owner.to_owned(), tree.id), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {
             tree.storage.runtime.spawn(self.clone().send_waiting(key.clone(), tree.storage.runtime.clone()));
@@ -444,24 +421,19 @@ impl Parents {
 
     async fn call(self: Arc<Self>, key: Asked, questions: Vec<Question>) {
         let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
-        let request = Request::Ancestries { tree: key.1, ids, salt: key.2 };
-        let Ok(Reply::Ancestries(answers)) =
+        let request = Request::Ancestries { tree: key.1, ids };
+        let Ok(Reply::Ancestries(answers, mark)) =
             self.membership.messenger.ask(&key.0, request, OWNER_PATIENCE).await
         else {
             // Those that came meanwhile have waited too, so they also go to the store.
             return drop(self.take_waiting(&key, false));
         };
         let answers = Bytes::from(decompress(&answers).unwrap_or_default());
-        let (mut fields, mut ages, now) = (Reader(&answers), Reader(&answers), Instant::now());
-        let asked = questions.iter().flat_map(|question| &question.ids);
-        asked.clone().for_each(|_| _ = ages.field());
-        let mut ties = Reader(ages.0);
-        asked.for_each(|_| _ = ties.number::<u64>());
+        let (mut fields, mut ties) = (Reader(&answers), Reader(&answers));
+        questions.iter().flat_map(|question| &question.ids).for_each(|_| _ = ties.field());
         let mut committed = |&parent: &NodeId| {
-            // The other's clock may run a little faster.
-            let age = Duration::from_micros(ages.number::<u64>().unwrap_or(0) / 64 * 63);
             let [slot, epoch] = [(); 2].map(|()| ties.number().unwrap_or(0));
-            Committed { tie: Tie { parent, slot, epoch }, by: now.checked_sub(age).unwrap_or(now) }
+            Tie { parent, slot, epoch }
         };
         for Question { ids, answer } in questions {
             let rest = fields.0;
@@ -469,6 +441,7 @@ impl Parents {
             let _ = answer.send((
                 answers.slice_ref(&rest[..rest.len() - fields.0.len()]),
                 ids.iter().map(&mut committed).collect(),
+                mark.clone(),
             ));
         }
     }

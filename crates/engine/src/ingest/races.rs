@@ -1,17 +1,16 @@
 use rootline_protocol::Role;
 
-use super::log::Log;
+use super::pieces::Pieces;
 use crate::base::races::{check, on_two_threads};
 use crate::base::{Settings, Trace};
-use crate::catalog::{Catalog, fence, lifecycle};
+use crate::catalog::{Catalog, lifecycle};
 use crate::cluster::Membership;
-use crate::format::file::SlotKind;
 use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
 
-/// With no writer a commit would never end, and with two they would lose a slot to each other.
+/// An entry that joined a piece after its slot was cut would never be committed.
 #[test]
-fn a_log_with_entries_has_exactly_one_writer() {
+fn every_entry_gets_into_a_slot() {
     check(async |environment| {
         let storage = Storage::new(&environment, Settings::tiny(), Role::Ingest);
         let membership =
@@ -19,9 +18,8 @@ fn a_log_with_entries_has_exactly_one_writer() {
         let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
         lifecycle::create(&storage, "t", None, 1).await.unwrap();
         let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
-        let (_, epoch) = fence(&tree, 0, SlotKind::Fence).await.unwrap();
-        let log = Log::after_fence(tree.partition(0), epoch, tree.bank_count(), Nudger::new(outbox, tree, 0));
-        let log = log.await.unwrap();
+        let tenure = tree.partition(0).take_over(|| tree.clone().confirm()).await.unwrap().unwrap();
+        let log = Pieces::new(tree.partition(0), tenure, Nudger::new(outbox, tree, 0));
         on_two_threads(|| {
             let log = log.clone();
             async move {

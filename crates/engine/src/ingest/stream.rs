@@ -10,7 +10,7 @@ use rootline_protocol::{NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
-use super::log::Commit;
+use super::pieces::Commit;
 use super::numbering::Numbering;
 use super::room::REORDERING;
 use crate::base::Trace;

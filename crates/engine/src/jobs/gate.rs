@@ -24,7 +24,6 @@ use super::Root;
 use crate::base::fault::Fault;
 use crate::base::{Budget, Refresher, Reservation, Trace};
 use crate::format::file::Extent;
-use crate::format::log_end::LogEnd;
 use crate::format::names::{FileKey, FileName, Folder, PartitionKey};
 use crate::format::record::Versioned;
 use crate::format::watermark::Watermark;
@@ -98,14 +97,13 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
             // Nothing may end it between the delete and the look.
             self.storage
                 .runtime
-                .spawn_detached(async move { gate.delete_with_spare(key, file, allows).await })
+                .spawn_detached(async move { gate.delete_with_spare(file, allows).await })
         };
         stream::iter(files).map(delete).buffer_unordered(DELETES_IN_FLIGHT).try_collect().await
     }
 
     async fn delete_with_spare(
         &self,
-        key: PartitionKey,
         file: FileKey,
         allows: impl Fn(&T, &Path) -> bool + Clone + Send + Sync + 'static,
     ) -> Result<()>
@@ -116,7 +114,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
         let deleted = self.delete(vec![file.path()], allows).await;
         if let Some((bytes, _memory)) = spare
             && deleted != Ok(0)
-            && self.is_missed(key, file, bytes.len() as u64).await?
+            && self.is_missed(file, bytes.len() as u64).await?
         {
             // guard files-of-overtaken-deletes: drop
             self.storage.store.upload(&file.path(), bytes).await?;
@@ -144,7 +142,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     }
 
     /// Whether the store needs a file that was deleted. This works in a node that has been stopped.
-    async fn is_missed(&self, key: PartitionKey, file: FileKey, bytes: u64) -> Result<bool>
+    async fn is_missed(&self, file: FileKey, bytes: u64) -> Result<bool>
     where
         T: Root,
     {
@@ -152,9 +150,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
         let read = |trace| async move { Ok(Arc::new(storage.store.load(&folder.manifest(), &trace).await?)) };
         let root: Arc<T> = self.looks_back.fresh(&self.storage.runtime, trace, read).await?;
         match file.name {
-            // A copy that never had the slot would get a stray.
-            FileName::Slot(number) => Ok(root.names(file.name)
-                && number < self.storage.store.load::<LogEnd>(&key.log_end(), trace).await?.end),
+            FileName::Slot(_) | FileName::Piece(..) => Ok(root.names(file.name)),
             FileName::Data(_) if *T::clone(&root).version() >= self.version => Ok(root.names(file.name)),
             FileName::Data(_) => {
                 let files = Files { storage: self.storage.clone(), folder, is_lossy: false };

@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use rootline_protocol::NodeId;
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 
 use crate::base::id;
 use crate::format::block::Head;
@@ -41,8 +40,6 @@ pub trait OfBlock: Clone {
 #[derive(Clone)]
 pub struct ParentBlock {
     pub packed: PackedBlock,
-    /// A time at which it had been committed.
-    pub committed_by: Instant,
     /// As in its [`Head`].
     slot: u64,
     stamps: Option<Arc<Stamps>>,
@@ -50,7 +47,7 @@ pub struct ParentBlock {
 
 impl ParentBlock {
     pub fn in_slot(packed: PackedBlock, slot: u64) -> Self {
-        ParentBlock { packed, committed_by: Instant::now(), slot, stamps: None }
+        ParentBlock { packed, slot, stamps: None }
     }
 
     pub fn of(head: &Head) -> Option<Self> {

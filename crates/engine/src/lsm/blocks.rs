@@ -155,7 +155,7 @@ impl Partition {
                 trace.add_rounds(1);
                 return Ok(Some(location));
             }
-            followed = self.follow_log(trace) => followed?,
+            followed = self.follow_log(trace) => drop(followed?),
         };
         let view = self.prove(trace).await?;
         Ok(self.entry_up_to(&view, id, trace).await?.filter(holds))
@@ -187,7 +187,7 @@ impl Partition {
 
 /// Searches from both ends, since an old node would otherwise be sought in every slot.
 fn in_tail(view: &View, id: NodeId) -> Option<Location> {
-    let at = |slot: &Slot, &entry| Location { file: view.key.slot(slot.header.number), entry };
+    let at = |slot: &Slot, &entry| Location { file: view.file_of(slot), entry };
     let (mut slots, mut best) = (view.tail.iter(), None);
     while let Some(newest) = slots.next_back() {
         if let Some(entry) = newest.index.around(id).0 {

@@ -122,7 +122,7 @@ impl Partition {
                     entry: at.entry,
                     age_ms: match at.file.name {
                         FileName::Data(name) => jobs.saturating_sub(job_of(name)),
-                        FileName::Slot(_) => 0,
+                        FileName::Slot(_) | FileName::Piece(..) => 0,
                     },
                     frame,
                     wanted: &wanted[positions.clone()],

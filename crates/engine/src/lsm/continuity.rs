@@ -3,47 +3,35 @@
 //! A view takes only slots that follow its last [`Epoch`], and only manifests that agree with it. That leaves a
 //! store which has lost the view's last slots and has nothing in their place, so those are looked for again.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
-use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result, Role};
+use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
-use super::holes::MOST_STRAYS;
-use super::new_files::NewFiles;
-use super::{Partition, View};
+use super::{Partition, Slot, View};
 use crate::base::{Refresher, Trace};
 use crate::format::epoch::Epoch;
-use crate::format::file::SlotKind;
+use crate::format::file::{SlotHeader, SlotKind};
 use crate::format::manifest::Manifest;
-use crate::format::names::{FileName, stripe_of};
-use crate::store::{Attempts, WITNESSED_AFTER};
+use crate::log::IN_FLIGHT;
+use crate::store::WITNESSED_AFTER;
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
 pub(super) const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// Appends wait for confirmations, so one does not wait for all of the one before.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(15);
-/// In each store, a look reaches back past so many slots that may land a second time.
-const MOST_TWINS: usize = 4;
 
 pub(super) struct Continuity {
     last_slot_checked: Mutex<Option<Instant>>,
     is_watched: AtomicBool,
     confirmations: Refresher<()>,
-    confirmations_in_each_store: Refresher<()>,
-    pub(super) new_files: NewFiles,
-    /// The unmerged slots whose write this node has sent more than once.
-    unsettled: Mutex<BTreeMap<u64, Attempts>>,
 }
 
 impl Default for Continuity {
@@ -52,164 +40,64 @@ impl Default for Continuity {
             last_slot_checked: Mutex::default(),
             is_watched: false.into(),
             confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
-            confirmations_in_each_store: Refresher::with_patience(CONFIRMATION_PATIENCE),
-            new_files: NewFiles::default(),
-            unsettled: Mutex::default(),
         }
     }
 }
 
 impl Partition {
-    /// Whether the store still has the slot with this number and nonce, or has merged or dropped it.
-    pub async fn still_has(self: &Arc<Self>, number: u64, nonce: u64, trace: &Trace) -> Result<bool> {
-        let (store, path) = (&self.storage.store, self.key.slot(number).path());
-        if self.known().manifest.floor <= number && store.slot_nonce(&path, trace).await? == Some(nonce) {
+    /// Whether the store still has the piece and so many slots of its log `before` that, or has merged or dropped them.
+    pub(super) async fn still_has(self: &Arc<Self>, piece: &Slot, before: u64, trace: &Trace) -> Result<bool> {
+        let (view, SlotHeader { number, epoch, .. }) = (self.known(), &piece.header);
+        let anchor = |view: &View| view.manifest.log.find(epoch.id).map(|logged| logged.anchor);
+        let mut lacking = None;
+        if let Some(last) = piece.file.place() {
+            let slots = last.slot.saturating_sub(before).max(anchor(&view).unwrap_or(0)).min(last.slot)..=last.slot;
+            let has = async |slot, trace: Trace| self.storage.logs.keys.has(last.log.at(slot), &trace).await;
+            let found = try_join_all(slots.clone().map(|slot| has(slot, trace.fork())).collect_vec()).await?;
+            lacking = slots.zip(found).filter(|(_, has)| !has).map(|(slot, _)| slot).last();
+            if lacking.is_none() {
+                return Ok(true);
+            }
+        } else if self.storage.store.slot_nonce(&view.file_of(piece).path(), trace).await? == Some(piece.nonce) {
             return Ok(true);
         }
         self.reload_manifest(trace).await?;
-        let manifest = &self.known().manifest;
-        Ok(manifest.floor > number || manifest.closed)
+        let view = self.known();
+        let is_collected = lacking.zip(anchor(&view)).is_some_and(|(slot, anchor)| slot < anchor);
+        Ok(view.manifest.floor > *number || view.manifest.closed || is_collected)
     }
 
-    /// Succeeds if the store still has these slots of the view, in the log or merged.
-    #[boxed]
-    pub async fn confirm_slots(self: &Arc<Self>, slots: Range<u64>, trace: &Trace) -> Result<()> {
-        let nonce = |number| self.known().slot(number).map(|slot| slot.nonce);
-        let confirm = async |number, trace: Trace| match nonce(number) {
-            None => self.reload_manifest(&trace).await,
-            // The manifest may have shown that a fence was never part of the log.
-            Some(seen) if self.still_has(number, seen, &trace).await? || nonce(number) != Some(seen) => {
-                Ok(())
-            }
-            Some(_) => Err(match self.read_slot(number, &trace).await {
-                // A drop closes a log at its hole, and what nodes remember of a dropped tree does no harm.
-                Ok(Some(read)) if read.slot.header.kind == SlotKind::Close => {
-                    Code::UnknownTree.error("the tree was dropped")
-                }
-                _ => self.storage.store.has_lost(&self.key.slot(number).path()),
-            }),
-        };
-        // One manifest speaks for all that are merged.
-        let last_merged = self.known().manifest.floor.min(slots.end).saturating_sub(1);
-        let checks = (slots.start.max(last_merged)..slots.end).map(|number| confirm(number, trace.fork()));
-        try_join_all(checks.collect_vec()).await.map(drop)
-    }
-
-    /// The same for all earlier slots too. Of several stores each may go back alone, so a slot stands only for those
-    /// in its own, and a manifest for no file in another. The last of these `slots` stands for none, since it may have
-    /// landed afterwards.
-    pub async fn confirm_log_through(self: &Arc<Self>, slots: Range<u64>, trace: &Trace) -> Result<()> {
-        let stores = self.storage.witness.stores();
-        let standing = self.slots_that_stand_for_all(slots.end.saturating_sub(1));
-        let others =
-            standing.into_iter().filter(|&number| number < slots.start).map(|number| number..number + 1);
-        let checks = others.chain([slots.clone()]).map(|slots| self.confirm_slots(slots, trace));
-        let merged =
-            async { if stores > 1 { Box::pin(self.confirm_new_files(&trace.fork())).await } else { Ok(()) } };
-        try_join(try_join_all(checks.collect_vec()), merged).await.map(drop)
-    }
-
-    /// Of those before `end`: in each store, the last slots back to one that cannot land a second time. To find one that
-    /// can proves nothing of the earlier ones.
-    fn slots_that_stand_for_all(&self, end: u64) -> Vec<u64> {
-        let (stores, last_merged) =
-            (self.storage.witness.stores(), self.known().manifest.floor.saturating_sub(1));
-        let (unsettled, mut wanted) = (self.continuity.unsettled.lock(), vec![MOST_TWINS + 1; stores]);
-        let mut standing = Vec::new();
-        for number in (last_merged..end).rev() {
-            let in_store = &mut wanted[stripe_of(&self.key.slot(number).path(), stores)];
-            if *in_store > 0 {
-                standing.push(number);
-                let may_land_again = unsettled.get(&number).is_some_and(|attempts| !attempts.are_settled());
-                *in_store = if may_land_again { *in_store - 1 } else { 0 };
-            }
-            if wanted.iter().all(|&in_store| in_store == 0) {
-                break;
-            }
-        }
-        standing
-    }
-
-    /// For a slot that this node has won, be it a commit or a fence.
-    pub(super) fn note_attempts(&self, number: u64, attempts: &Attempts) {
-        let floor = self.known().manifest.floor;
-        let mut unsettled = self.continuity.unsettled.lock();
-        unsettled.insert(number, attempts.clone());
-        unsettled.retain(|&number, attempts| number >= floor && !attempts.are_settled());
-    }
-
-    /// For a node that takes a parent of this partition from its cache.
-    pub async fn confirm_in_each_store(self: &Arc<Self>, trace: &Trace) -> Result<()> {
-        if self.storage.witness.stores() == 1 {
-            return self.confirm_view(trace).await;
-        }
-        let confirm = |trace| {
-            let partition = self.clone();
-            async move {
-                let end = partition.known().end();
-                Ok(partition.confirm_log_through(end.saturating_sub(MOST_STRAYS + 1)..end, &trace).await?)
-            }
-        };
-        self.continuity.confirmations_in_each_store.fresh(&self.storage.runtime, trace, confirm).await
-    }
-
-    /// Succeeds if the store has kept all of the view. Strays may be there although the slots before them are not.
+    /// Succeeds if the store has kept all of the view. Its last slots may have landed in a copy that lacks earlier ones.
     pub async fn confirm_view(self: &Arc<Self>, trace: &Trace) -> Result<()> {
-        let confirm = |trace| {
+        let confirm = |trace: Trace| {
             let partition = self.clone();
             async move {
-                let end = partition.known().end();
-                Ok(partition.confirm_slots(end.saturating_sub(MOST_STRAYS + 1)..end, &trace).await?)
+                let [one, other] = [trace.fork(), trace.fork()];
+                try_join(partition.confirm_last_commit(IN_FLIGHT, &one), partition.reload_manifest(&other)).await?;
+                Ok(())
             }
         };
         self.continuity.confirmations.fresh(&self.storage.runtime, trace, confirm).await
     }
 
-    /// For an owner that has won this slot. It may have been free only because a successor's fence was lost, and
-    /// the store may have gone back since.
-    pub async fn confirm_in_log(self: &Arc<Self>, number: u64, epoch: Epoch) -> Result<()> {
-        let check = || {
-            try_join(self.confirm_not_passed_over(number, epoch), self.confirm_slots_before(number + 1))
-                .map_ok(drop)
-        };
-        self.storage.store.steadily(check).await
-    }
-
-    async fn confirm_not_passed_over(self: &Arc<Self>, number: u64, epoch: Epoch) -> Result<()> {
-        let (trace, end) = (&Trace::default(), number + 1);
-        let read_next = async { Ok(self.read_slot(end, trace).await?) };
-        let (next, ()) = try_join(read_next, self.reload_manifest(trace)).await?;
-        let is_passed_over = match next {
-            Some(next) if next.slot.header.follows() != epoch.id => {
-                !self.is_stray(&next.slot.header, trace).await?
-            }
-            _ => false,
-        };
-        if is_passed_over || self.epoch_before(&self.known(), end, trace).await? != Some(epoch.id) {
-            return Err(Error::unavailable("the log has gone on without this owner"));
-        }
-        Ok(())
-    }
-
-    /// For a slot at the view's end that does not follow it. Afterwards the view's epoch is the log's.
-    #[boxed]
-    pub(super) async fn confirm_end(self: &Arc<Self>, trace: &Trace) -> Result<()> {
-        self.confirm_view(trace).await?;
-        self.reload_manifest(trace).await
-    }
-
-    /// For a reader that is about to take the slot after the view's last for the log's end.
-    #[boxed]
+    /// For a reader that is about to take the piece after the view's last for the end.
     pub(super) async fn check_last_slot(self: &Arc<Self>, trace: &Trace) -> Result<()> {
-        let (began, checked, view) = (Instant::now(), &self.continuity.last_slot_checked, self.known());
-        if checked.lock().is_some_and(|checked| checked.elapsed() < TRUSTED_FOR) {
-            return Ok(());
+        let (began, checked) = (Instant::now(), &self.continuity.last_slot_checked);
+        if checked.lock().is_none_or(|checked| checked.elapsed() >= TRUSTED_FOR) {
+            self.confirm_last_commit(0, trace).await?;
+            *checked.lock() = Some(began);
         }
-        if !view.tail.is_empty() {
-            self.confirm_slots(view.end() - 1..view.end(), trace).await?;
-        }
-        *checked.lock() = Some(began);
         Ok(())
+    }
+
+    async fn confirm_last_commit(self: &Arc<Self>, before: u64, trace: &Trace) -> Result<()> {
+        let view = self.known();
+        match view.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit) {
+            Some(last) if !self.still_has(last, before, trace).await? => {
+                Err(self.storage.store.has_lost(&view.file_of(last).path()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Confirms the view once the witness covers what it has just gained. Caches answer with no read of the
@@ -228,7 +116,11 @@ impl Partition {
             // On a copy, or what it learns of a busy log would keep an idle node watching for ever.
             let copy = Partition::with_view(partition.storage.clone(), partition.known());
             copy.continuity.is_watched.store(true, SeqCst);
-            let confirmed = copy.confirm_view(&Trace::default()).await;
+            let (view, trace) = (copy.known(), &Trace::default());
+            let confirmed = match view.end_of_commits() > view.manifest.floor {
+                true => copy.confirm_last_commit(0, trace).await,
+                false => copy.reload_manifest(trace).await,
+            };
             partition.continuity.is_watched.store(false, SeqCst);
             let is_open = confirmed.is_err_and(|error| error.is_retryable()) || partition.known().end() > end;
             if is_open && partition.storage.runtime.unless_stopped().is_ok() {
@@ -243,6 +135,10 @@ impl Partition {
     pub(super) async fn continues(&self, manifest: &Manifest, view: &View, trace: &Trace) -> Result<bool> {
         if manifest.version < view.manifest.version {
             // guard manifests-go-forward: `false` -> `true`
+            return Ok(false);
+        }
+        // guard manifests-keep-the-pieces: `< view.end_of_commits()` -> `$ && false`
+        if !manifest.closed && view.under(manifest.clone()).end() < view.end_of_commits() {
             return Ok(false);
         }
         let ends_alike = view.epoch_before(manifest.floor.min(view.end())) == Some(manifest.epoch.id);
@@ -327,10 +223,7 @@ impl Partition {
     }
 
     fn slot_numbers(&self, listed: &[ObjectMeta]) -> Vec<u64> {
-        let number = |path| match self.key.folder().file_at(path)?.name {
-            FileName::Slot(number) => Some(number),
-            FileName::Data(_) => None,
-        };
+        let number = |path| self.key.folder().file_at(path)?.name.piece();
         listed.iter().filter_map(|object| number(&object.location)).collect()
     }
 }

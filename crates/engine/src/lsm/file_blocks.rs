@@ -19,7 +19,7 @@ use crate::base::fault::{Fault, Outcome, broken_links};
 use crate::base::wire::unframe;
 use crate::format::block::Head;
 use crate::format::file::{BlockEntry, Extent, Index};
-use crate::format::names::{FileKey, FileName};
+use crate::format::names::FileKey;
 use crate::format::stamps::Stamp;
 use crate::store::{self, BULK_GAP_BYTES, Fetched, Stored};
 
@@ -123,7 +123,7 @@ impl Partition {
         let mut files = BTreeMap::new();
         for (Location { file, entry }, ids) in wanted {
             let new = || {
-                let slot = if let FileName::Slot(number) = file.name { number } else { 0 };
+                let slot = file.name.piece().unwrap_or(0);
                 let (index, stamp) = (self.storage.indexes.get(&Stored(file, 0)), Stamp { slot, ms: 0 });
                 FileBlocks {
                     partition: self.clone(),

@@ -61,12 +61,12 @@ pub async fn count_in_slots(
     mut counts: KindCounts,
 ) -> Outcome<KindCounts> {
     let mut reads = Vec::new();
-    for Slot { header, index, .. } in slots.iter().map(Arc::as_ref) {
+    for slot @ Slot { header, index, .. } in slots.iter().map(Arc::as_ref) {
         if header.tally.kinds_truncated {
             let heads =
                 index.blocks.iter().filter(|entry| !entry.is_seal()).map(|entry| entry.head).collect_vec();
             let windows = chunks::by_weight(&heads, WINDOW_BYTES, |head| head.len as usize).into_iter();
-            let file = view.key.slot(header.number);
+            let file = view.file_of(slot);
             reads.extend(windows.map(|heads| storage.store.read_frames(file, heads.to_vec(), decode)));
         } else {
             counts.add_all(&header.tally.kinds);

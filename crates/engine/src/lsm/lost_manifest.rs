@@ -100,7 +100,7 @@ async fn has_only_late_files(partition: &Partition, trace: &Trace) -> Result<boo
     let mark: Watermark = partition.storage.store.load(&key.watermark(), trace).await?;
     let is_late_or_slot = |path| match key.folder().file_at(path).map(|file| file.name) {
         Some(FileName::Data(name)) => names::is_numbered_by_clock(name),
-        Some(FileName::Slot(_)) => true,
+        Some(FileName::Slot(_) | FileName::Piece(..)) => true,
         None => *path == key.watermark() && mark.reached > 0 && mark.least == 0,
     };
     Ok(paths.len() < PAGE_OBJECTS && paths.iter().all(is_late_or_slot))

@@ -1,4 +1,4 @@
-//! One partition as an LSM tree: its log, its recent runs and its archive, and finding nodes and rows in them.
+//! One partition as an LSM tree: its unmerged pieces, its recent runs and its archive, and finding nodes and rows in them.
 //!
 //! A committed node never changes, so whatever is *found*, in any cache or view, is right. Only an
 //! *absence* needs a proof that the view is fresh; [`Partition::prove`] gives it.
@@ -9,12 +9,12 @@ mod blocks;
 mod body;
 mod bulk;
 mod continuity;
+mod epochs;
 mod file_blocks;
-mod holes;
+mod folder;
+mod follow;
 pub mod kinds;
 mod lost_manifest;
-mod new_files;
-mod outlived;
 mod partition;
 #[cfg(test)]
 mod races;
@@ -22,7 +22,6 @@ mod region;
 mod rows;
 pub mod run_writer;
 pub mod scan;
-mod slots;
 mod storage;
 pub mod table;
 mod tail;
@@ -31,10 +30,10 @@ mod view;
 pub use block_cache::{BlockCache, ParentBlock};
 pub use body::{Body, BodyPart};
 pub use bulk::{Section, Visit, Visitor};
+pub use epochs::Tenure;
 pub use file_blocks::{FileBlocks, StampedHead};
-pub use holes::MOST_STRAYS;
 pub use partition::Partition;
 pub use region::{Region, RegionFile};
 pub use storage::Storage;
-pub use tail::RecentSlots;
+pub use tail::OwnEpoch;
 pub use view::{Slot, Source, View};

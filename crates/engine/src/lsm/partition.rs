@@ -1,44 +1,27 @@
 //! Keeps a partition's [`View`] up to date, on demand.
-//!
-//! A missing slot means either "the log ends here" or "this slot was collected", and a stalled contender
-//! can refill a collected slot with a fence. Both happen only below the manifest's floor. So a view is
-//! **proven** by finding the log's end and *then* reading a manifest whose floor has not passed that end.
-//! Slots below that floor are dropped from the view, and the others cannot have been collected yet.
-//!
-//! A slot that something else has deleted is a **hole**, which `holes` tells from the end.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::try_join;
-use futures::stream::FuturesOrdered;
-use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::continuity::Continuity;
+use super::follow::{Cursor, Reached};
 use super::lost_manifest::{self, Unwritten};
-use super::slots::{Prefixes, StoredSlot};
 use super::tail::Follower;
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::sync::Mutex;
 use crate::base::{Refresher, Trace};
 use crate::format::block::Head;
-use crate::format::log_end::LogEnd;
 use crate::format::manifest::Manifest;
-use crate::format::names::{FileName, PartitionKey};
+use crate::format::names::PartitionKey;
 use crate::lsm::Storage;
 
-/// How many slots are probed at once.
-const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
-/// A log that may have gained more slots than this is asked of its owner first.
-const WORTH_A_CALL: u64 = 3;
-/// About the least time between two slots, and how long a silent log still counts as busy.
-const BUSY_SLOT_INTERVAL: Duration = Duration::from_millis(50);
+/// How long after a lookup in the log further ones are expected.
 pub(super) const BUSY_FOR: Duration = Duration::from_secs(6);
 
 pub struct Partition {
@@ -51,16 +34,14 @@ pub struct Partition {
     pub(super) extended: Notify,
     manifest_reads: Refresher<()>,
     unwritten: Unwritten,
-    log_reads: Refresher<u64>,
+    pub(super) log_reads: Refresher<Reached>,
+    pub(super) cursor: Mutex<Option<Cursor>>,
     pub(super) continuity: Continuity,
-    pub(super) log_listings: Refresher<(u64, LogEnd)>,
     pub(super) follower: Follower,
-    log_probed: Mutex<Option<Instant>>,
     /// When the last reading that has reached the log's end began.
-    log_followed: Mutex<Option<Instant>>,
+    pub(super) log_followed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
-    pub(super) slot_prefixes: Prefixes,
 }
 
 struct State {
@@ -86,12 +67,10 @@ impl Partition {
             unwritten: Unwritten::default(),
             log_reads: Refresher::default(),
             continuity: Continuity::default(),
-            log_listings: Refresher::default(),
+            cursor: Mutex::default(),
             follower: Follower::default(),
-            log_probed: Mutex::default(),
             log_followed: Mutex::default(),
             node_sought: Mutex::default(),
-            slot_prefixes: Prefixes::default(),
         })
     }
 
@@ -132,31 +111,6 @@ impl Partition {
         }
     }
 
-    /// A proven view, but for holes; the slot that was found missing; and what `beside` has found after that.
-    pub(super) async fn find_end<T, F: Future<Output = Result<T>>>(
-        self: &Arc<Self>,
-        beside: impl Fn(Trace) -> F,
-        trace: &Trace,
-    ) -> Result<(Arc<View>, u64, T)> {
-        loop {
-            let end = self.follow_log(trace).await?;
-            let ((), reached) = try_join(self.reload_manifest(&trace.fork()), beside(trace.fork())).await?;
-            let view = self.known();
-            // guard floor-check-of-readers: `view.manifest.floor <= end`
-            //   -> `($ || view.manifest.version > 0)`
-            if view.manifest.floor <= end && (end <= view.end() || view.manifest.closed) {
-                return Ok((view, end, reached));
-            }
-        }
-    }
-
-    /// Reads slots until one is missing, and returns its number. Proves nothing, but finds a recent node a round sooner.
-    #[boxed]
-    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<u64> {
-        self.replace_stale_manifest(trace).await?;
-        self.log_reads.fresh(&self.storage.runtime, trace, |trace| self.clone().read_to_end(trace)).await
-    }
-
     /// The floor of an old manifest would have slots read that are merged by now.
     #[boxed]
     pub(super) async fn replace_stale_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
@@ -185,15 +139,11 @@ impl Partition {
 
     fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
         let mut state = self.state.lock();
-        if state.manifest_read.is_none() && self.storage.witness.stores() > 1 {
-            self.continuity.new_files.begin_with(&manifest);
-        }
         // guard race-in-renewal: `state.manifest_read = Some(Instant::now())`
         //   -> `(state.manifest_read, state.renewing) = (Some(Instant::now()), false)`
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
-            let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
-            state.view.tail.iter().for_each(|slot| _ = view.extend(slot));
+            let view = state.view.under(manifest);
             if view.end() > state.view.end() {
                 self.watch();
             }
@@ -216,7 +166,7 @@ impl Partition {
         if self.follows_heads() && view.epoch_before(slot.header.number) == Some(slot.header.follows()) {
             let heads = slot.index.blocks.iter().enumerate().filter_map(|(at, block)| {
                 let head =
-                    Head::decode_from(FileName::Slot(slot.header.number), &block.head.within(start, 0)?);
+                    Head::decode_from(slot.file, &block.head.within(start, slot.offset)?);
                 Some(head?.with_keys(keys.get(at)))
             });
             heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
@@ -271,64 +221,6 @@ impl Partition {
         }
         self.install_manifest(manifest);
         Ok(())
-    }
-
-    async fn read_to_end(self: Arc<Self>, trace: Trace) -> Outcome<u64> {
-        let (began, mut window) = (Instant::now(), self.expected_slots());
-        if window > WORTH_A_CALL
-            && let Some(end) = self.ask_owner(&trace).await?
-        {
-            // guard tail-is-no-proof: `window = end.saturating_sub(self.known().end()) + 2`
-            //   -> `if end == self.known().end() { return Ok(end); } window = 2`
-            window = end.saturating_sub(self.known().end()) + 2;
-        }
-        window = window.clamp(PROBE_WINDOW.start, PROBE_WINDOW.end);
-        loop {
-            let view = self.known();
-            if view.manifest.closed {
-                return Ok(view.end());
-            }
-            let numbers = view.end()..view.end() + window;
-            let probe =
-                |number| self.storage.runtime.spawn_detached(self.clone().probe(number, trace.fork()));
-            let mut probes: FuturesOrdered<_> = numbers.clone().map(probe).collect();
-            // guard last-slot-of-readers: drop
-            self.check_last_slot(&trace.fork()).await?;
-            for number in numbers {
-                let found = probes.next().await.expect("each slot has a probe")?;
-                if let Some(StoredSlot { slot, start, .. }) = &found {
-                    if self.take_slot(slot, start, &[]) {
-                        continue;
-                    }
-                    self.confirm_end(&trace).await?;
-                    if self.take_slot(slot, start, &[]) {
-                        continue;
-                    }
-                }
-                *self.log_followed.lock() = Some(began);
-                return Ok(number);
-            }
-            window = PROBE_WINDOW.end.min(4 * window);
-        }
-    }
-
-    async fn probe(self: Arc<Self>, number: u64, trace: Trace) -> Outcome<Option<StoredSlot>> {
-        self.read_slot(number, &trace).await
-    }
-
-    /// A guess at how many slots to probe to pass the log's end.
-    fn expected_slots(&self) -> u64 {
-        let (view, Storage { runtime, settings, .. }) = (self.known(), &*self.storage);
-        let last_ms = view.tail.last().map_or(view.manifest.floor_ms(), |last| last.header.written_ms);
-        let silence = runtime.age(last_ms);
-        let probed_lately =
-            self.log_probed.lock().replace(Instant::now()).map_or(Duration::MAX, |at| at.elapsed());
-        let unseen = silence.min(probed_lately);
-        // Since the last slot that is known, it has been seen silent, or would have been merged again.
-        if silence - unseen > BUSY_FOR / 3 || silence > BUSY_FOR + settings.light_merge_interval {
-            return 0;
-        }
-        2 + unseen.div_duration_f32(settings.commit_interval.max(BUSY_SLOT_INTERVAL)) as u64
     }
 
     /// A node that is looking for recent nodes keeps the heads that come with a slot's index, which its next

@@ -14,6 +14,7 @@ use crate::base::{Budget, Environment, Flights, Runtime, Settings};
 use crate::cluster::Membership;
 use crate::format::block::Head;
 use crate::format::names::{FileKey, Folder};
+use crate::log::Logs;
 use crate::store::{Cache, Store, Stored, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
@@ -25,6 +26,7 @@ pub struct Storage {
     pub runtime: Runtime,
     pub store: Store,
     pub witness: Arc<Witness>,
+    pub logs: Logs,
     pub metrics: Metrics,
     /// The way to the logs' owners, in a node that has joined a cluster.
     pub membership: OnceLock<Weak<Membership>>,
@@ -52,8 +54,10 @@ impl Storage {
         let (runtime, shares) = (Runtime::new(environment), settings.shares(role));
         let store =
             Store::new(environment.store.clone(), environment.stripes, runtime.clone(), &settings, role);
+        let witness = Witness::new(store.clone(), environment.stripes);
         Arc::new(Storage {
-            witness: Witness::new(store.clone(), environment.stripes),
+            logs: Logs::new(witness.clone(), &settings),
+            witness,
             store,
             membership: OnceLock::new(),
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),

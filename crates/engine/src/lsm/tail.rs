@@ -1,27 +1,30 @@
-//! A log's newest slots from its owner, in one call where the store would take a read for each.
+//! A partition's newest pieces from its owner, in one call where the store would take a read for each slot of the log.
 //!
-//! They are committed, so they are as good as if they had been read. But an owner may have been replaced, so only
-//! the store can say where the log ends.
+//! They are committed, so they are as good as if they had been read. The owner also knows where in its log the next may lie, and whether
+//! any is on its way. It may have been replaced, which the manifest then shows.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU16;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
 use parking_lot::Mutex;
-use rootline_protocol::{Result, Role};
+use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::continuity::TRUSTED_FOR;
 use super::partition::BUSY_FOR;
-use super::{Partition, Slot};
+use super::{Partition, Slot, Tenure};
 use crate::base::fault::Outcome;
 use crate::base::{Refresher, Reservation, Trace};
-use crate::cluster::{Membership, Reply, Request, SlotStart, Tail};
-use crate::format::file::{BlockEntry, File, Index, Prelude};
+use crate::cluster::{Reply, Request, SlotStart, Tail};
+use crate::format::epoch::{Home, LoggedEpoch};
+use crate::format::file::{BlockEntry, Extent, File, Prelude};
+use crate::format::names::FileName;
+use crate::format::slot::Mark;
 
 /// About what the store would take.
 const OWNER_PATIENCE: Duration = Duration::from_millis(80);
@@ -35,54 +38,65 @@ const REPLY_BYTES: usize = 8 << 20;
 /// Only the newest slots come with their heads, so that a reader that has just come waits for few bytes.
 const HEADS_BYTES: usize = 1 << 20;
 
-/// The owner's side: the starts of the slots that it has committed lately.
-pub struct RecentSlots {
-    partition: Arc<Partition>,
+/// The owner's side: its epoch, and the starts of the pieces that it has committed lately.
+pub struct OwnEpoch {
+    pub tenure: Tenure,
+    /// A slot that came after the epoch has been saved, so the log's mark stands for the epoch too.
+    is_covered: AtomicBool,
     state: Mutex<Recent>,
 }
 
 struct Recent {
-    /// The last is the slot before `end`.
+    /// The last is the piece before `end`.
     slots: VecDeque<(SlotStart, Instant, Reservation)>,
     end: u64,
+    /// The slots of the pieces from there on.
+    seats: VecDeque<u64>,
 }
 
-impl RecentSlots {
-    pub fn after(partition: Arc<Partition>, fence: u64) -> Self {
-        RecentSlots { partition, state: Mutex::new(Recent { slots: VecDeque::new(), end: fence + 1 }) }
+impl OwnEpoch {
+    pub fn new(partition: &Partition, tenure: Tenure) -> Arc<Self> {
+        let recent = Recent { slots: VecDeque::new(), end: tenure.logged.epoch.start + 1, seats: VecDeque::new() };
+        let own = Arc::new(OwnEpoch { tenure, is_covered: false.into(), state: Mutex::new(recent) });
+        *partition.follower.own.lock() = Arc::downgrade(&own);
+        own
     }
 
-    pub fn start_of(file: &File) -> SlotStart {
-        let end = file.index.blocks.last().map_or(file.prelude.index_end, |last| last.head.end());
-        let keys = |block: &BlockEntry| {
-            block.keys()?.within(&file.bytes, 0).map(|frame| Bytes::copy_from_slice(&frame))
-        };
-        let (blocks, has_keys) =
-            (file.index.blocks.iter(), file.index.blocks.iter().any(|block| block.keys().is_some()));
-        SlotStart {
-            bytes: Bytes::copy_from_slice(&file.bytes[..end as usize]),
-            keys: blocks.filter(|_| has_keys).map(|block| keys(block).unwrap_or_default()).collect(),
-            slot_bytes: file.bytes.len() as u64,
+    /// Before the next piece is written to this slot.
+    pub fn note_seat(&self, slot: u64) {
+        self.state.lock().seats.push_back(slot);
+    }
+
+    pub fn note_covered(&self) {
+        self.is_covered.store(true, SeqCst);
+    }
+
+    /// Adds the next piece, once it is committed with this `extent` of its `slot`. False if the partition does not take it.
+    pub fn add(&self, partition: &Arc<Partition>, file: File, slot: u64, extent: Extent) -> bool {
+        let (storage, start) = (&partition.storage, start_of(&file, slot, extent));
+        let number = file.index.slot.as_ref().expect("a piece has a header").number;
+        let name = FileName::Piece(number, self.tenure.logged.log.at(slot));
+        let memory = storage.whole_slots.as_ref().and_then(|budget| budget.try_reserve(extent.len.into()));
+        let piece = Slot::new(file.index, &file.bytes, name, extent).expect("it was just made");
+        if !partition.install_slot(&Arc::new(Slot { whole: memory.map(|memory| (file.bytes, memory)), ..piece })) {
+            return false;
         }
-    }
-
-    /// Adds the next slot, once it is committed. Older ones make room for it.
-    pub fn push(&self, start: SlotStart) {
-        let (budget, mut state) = (&self.partition.storage.recent_slots, self.state.lock());
+        let mut state = self.state.lock();
+        assert_eq!((state.end, state.seats.pop_front()), (number, Some(slot)), "pieces are committed in order");
         state.end += 1;
+        // Older ones make room for it.
         loop {
-            if let Some(memory) = budget.try_reserve(start.byte_len() as u64) {
-                return state.slots.push_back((start, Instant::now(), memory));
-            }
-            if state.slots.pop_front().is_none() {
-                return;
+            if let Some(memory) = storage.recent_slots.try_reserve(start.byte_len() as u64) {
+                state.slots.push_back((start, Instant::now(), memory));
+                return true;
+            } else if state.slots.pop_front().is_none() {
+                return true;
             }
         }
     }
 
-    pub fn forget_old(&self) {
-        let floor = self.partition.known().manifest.floor;
-        let Recent { slots, end } = &mut *self.state.lock();
+    pub fn forget_old(&self, floor: u64) {
+        let Recent { slots, end, .. } = &mut *self.state.lock();
         while let Some((_, committed, _)) = slots.front() {
             let is_merged = *end - (slots.len() as u64) < floor;
             if committed.elapsed() < if is_merged { KEPT_AFTER_MERGE } else { KEPT_FOR } {
@@ -93,8 +107,10 @@ impl RecentSlots {
         slots.shrink_to(2 * slots.len());
     }
 
-    pub fn from(&self, number: u64, with_keys: bool) -> Tail {
-        let (Recent { slots, end }, mut bytes) = (&*self.state.lock(), 0);
+    /// The starts of the pieces from this `number` on.
+    pub fn tail(&self, number: u64, with_keys: bool) -> Tail {
+        let saved = self.tenure.writer.saved();
+        let (Recent { slots, end, seats }, mut bytes) = (&*self.state.lock(), 0);
         let older = number.checked_sub(end - slots.len() as u64).map_or(slots.len(), |older| older as usize);
         let fits = |start: &SlotStart| {
             bytes += start.byte_len();
@@ -109,41 +125,73 @@ impl RecentSlots {
             let keys = if with_keys && without_heads.is_none() { start.keys.clone() } else { Vec::new() };
             SlotStart { bytes: start.bytes.slice(..end), keys, ..*start }
         });
-        Tail { slots: wanted.take_while(fits).collect(), end: *end }
+        let (slots, cursor) = (wanted.take_while(fits).collect(), seats.front().map_or(saved, |&seat| seat.min(saved)));
+        Tail { slots, end: *end, cursor, is_complete: seats.is_empty() }
+    }
+}
+
+fn start_of(file: &File, slot: u64, extent: Extent) -> SlotStart {
+    let keys = |block: &BlockEntry| block.keys()?.within(&file.bytes, 0).map(|frame| Bytes::copy_from_slice(&frame));
+    let (blocks, has_keys) = (file.index.blocks.iter(), file.index.blocks.iter().any(|block| block.keys().is_some()));
+    SlotStart {
+        bytes: Bytes::copy_from_slice(&file.bytes[..file.heads_end() as usize]),
+        keys: blocks.filter(|_| has_keys).map(|block| keys(block).unwrap_or_default()).collect(),
+        slot,
+        extent,
     }
 }
 
 /// The reader's side.
 #[derive(Default)]
 pub(super) struct Follower {
-    /// Of the tree, which decides who owns this one.
-    pub partitions: AtomicU16,
-    calls: Refresher<Option<u64>>,
+    own: Mutex<Weak<OwnEpoch>>,
+    calls: Refresher<Option<(u64, u64)>>,
     failed: Mutex<Option<Instant>>,
     /// When the store last turned out to have a slot that the owner gave.
     checked: Mutex<Option<Instant>>,
 }
 
 impl Partition {
-    /// Tells it how many partitions its tree has.
-    pub fn set_partition_count(&self, count: u16) {
-        self.follower.partitions.store(count, Relaxed);
+    /// If this node writes the partition: what stands for all that it has acknowledged.
+    pub fn mark(&self) -> Option<Mark> {
+        self.covered_epoch().map(|own| own.tenure.writer.mark())
     }
 
-    /// Extends the view by what the owner has at hand, and returns where it says that the log ends.
-    pub(super) async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<u64>> {
+    /// Whether the look of this node's next commit covers the partition.
+    pub fn is_written_here(&self) -> bool {
+        self.covered_epoch().is_some()
+    }
+
+    fn covered_epoch(&self) -> Option<Arc<OwnEpoch>> {
+        self.follower.own.lock().upgrade().filter(|own| own.is_covered.load(SeqCst) && own.tenure.is_held())
+    }
+
+    /// Extends the view by what the owner has at hand. If that is all that its epoch has, returns the epoch's id and end.
+    pub(super) async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<(u64, u64)>> {
         self.follower.calls.fresh(&self.storage.runtime, trace, |trace| self.clone().take_tail(trace)).await
     }
 
-    async fn take_tail(self: Arc<Self>, trace: Trace) -> Outcome<Option<u64>> {
-        let from = self.known().end();
-        let Some(Tail { slots, end }) = self.call_owner(from).await else { return Ok(None) };
-        let decode = |(number, start): (u64, &SlotStart)| {
-            let index = Index::decode(&start.bytes)?;
-            Slot::new(index, &start.bytes, start.slot_bytes).filter(|slot| slot.header.number == number)
-        };
-        let decoded: Vec<_> = (from..).zip(&slots).map_while(decode).collect();
-        let Some(last) = decoded.last() else { return Ok(Some(end)) };
+    async fn take_tail(self: Arc<Self>, trace: Trace) -> Outcome<Option<(u64, u64)>> {
+        let view = self.known();
+        let Home::Log(open @ LoggedEpoch { end: None, .. }) = view.manifest.log.home_of(view.end()) else { return Ok(None) };
+        if self.cursor(&open, |_| {}).is_being_ended {
+            return Ok(None);
+        }
+        let Some(Tail { slots, end, cursor, is_complete }) = self.call_owner(&open, view.end()).await else { return Ok(None) };
+        drop(view);
+        if !self.take_starts(&open, slots, &trace).await? || self.known().end() < end {
+            self.cursor(&open, |_| {}).reader.note_counted(cursor);
+            return Ok(None);
+        }
+        self.cursor(&open, |known| known.slot = known.slot.max(cursor));
+        // guard tail-is-no-proof: `is_complete` -> `true`
+        Ok(is_complete.then_some((open.epoch.id, end)))
+    }
+
+    async fn take_starts(self: &Arc<Self>, open: &LoggedEpoch, slots: Vec<SlotStart>, trace: &Trace) -> Result<bool> {
+        let decode = |start: &SlotStart| Slot::in_log(&start.bytes, open.log.at(start.slot), start.extent);
+        let decoded: Vec<_> = slots.iter().map_while(decode).collect();
+        let Some(last) = decoded.last() else { return Ok(true) };
 
         // The owner may not have noticed yet that the store was restored.
         let (began, beside) = (Instant::now(), trace.fork());
@@ -151,33 +199,30 @@ impl Partition {
             if self.follower.checked.lock().is_some_and(|checked| checked.elapsed() < TRUSTED_FOR) {
                 return Ok(true);
             }
-            let is_stored = self.still_has(last.header.number, last.nonce, &beside).await?;
+            let is_stored = self.still_has(last, 0, &beside).await?;
             *self.follower.checked.lock() = is_stored.then_some(began);
             Result::<_>::Ok(is_stored)
         };
         // guard tail-is-stored: add `let is_stored = async { is_stored.await.map(|_: bool| true) };`
         let (true, ()) = try_join(is_stored, self.check_last_slot(&trace.fork())).await? else {
-            return Ok(None);
+            return Ok(false);
         };
-        for (slot, start) in decoded.into_iter().zip(slots) {
-            if !self.take_slot(&Arc::new(slot), &start.bytes, &start.keys) {
-                return Ok(None);
-            }
-        }
-        Ok(Some(end))
+        Ok(decoded.into_iter().zip(slots).all(|(slot, start)| self.take_slot(&Arc::new(slot), &start.bytes, &start.keys)))
     }
 
-    async fn call_owner(&self, from: u64) -> Option<Tail> {
-        let Follower { partitions, failed, .. } = &self.follower;
-        if failed.lock().is_some_and(|failed| failed.elapsed() < SHUNNED_FOR) {
+    async fn call_owner(&self, open: &LoggedEpoch, from: u64) -> Option<Tail> {
+        let (Follower { own, failed, .. }, epoch) = (&self.follower, open.epoch.id);
+        if open.log.writer == self.storage.witness.id {
+            let own = own.lock().upgrade().filter(|own| own.tenure.key.id == epoch && own.tenure.is_held())?;
+            return Some(own.tail(from, false));
+        } else if failed.lock().is_some_and(|failed| failed.elapsed() < SHUNNED_FOR) {
             return None;
         }
-        let membership: Arc<Membership> = self.storage.membership.get().and_then(Weak::upgrade)?;
+        let membership = self.storage.membership.get()?.upgrade()?;
         let roster = membership.roster();
-        let owner = roster.keeper(Role::Ingest, self.key, partitions.load(Relaxed));
-        let owner = owner.filter(|&owner| *owner != membership.me)?;
+        let owner = roster.member(open.log.writer)?;
         let with_keys = self.storage.keys_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
-        let request = Request::Tail { tree: self.key.tree, partition: self.key.number, from, with_keys };
+        let request = Request::Tail { partition: self.key, epoch, from, with_keys };
         match membership.messenger.ask(owner, request, OWNER_PATIENCE).await {
             Ok(Reply::Tail(tail)) => Some(tail),
             Ok(_) => None,

@@ -8,11 +8,10 @@ use rootline_protocol::NodeId;
 
 use crate::base::fault::Outcome;
 use crate::base::{Reservation, Trace, id};
-use crate::format::epoch::Epoch;
+use crate::format::epoch::{Epoch, Home, LoggedEpoch};
 use crate::format::file::{Extent, Index, Prelude, SlotHeader, SlotKind};
-use crate::format::log_end::LogEnd;
 use crate::format::manifest::{Manifest, Run, RunFile};
-use crate::format::names::{FileKey, PartitionKey};
+use crate::format::names::{FileKey, FileName, PartitionKey};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::format::ties::Tie;
@@ -27,20 +26,35 @@ pub struct View {
     pub tail: Vec<Arc<Slot>>,
 }
 
+/// One of a partition's numbered pieces.
 pub struct Slot {
     pub header: SlotHeader,
     pub nonce: u64,
     pub index: Arc<Index>,
+    pub file: FileName,
+    /// Where it starts in its object.
+    pub offset: u32,
     pub bytes: u64,
     /// Its owner keeps it for its merge, if it has the memory.
     pub whole: Option<(Bytes, Reservation)>,
 }
 
 impl Slot {
-    /// From the `start` of a slot of so many `bytes`, and the index that is in it.
-    pub(super) fn new(mut index: Index, start: &[u8], bytes: u64) -> Option<Slot> {
+    /// From the `start` of a piece that has this `extent` in its object, and the index that is in that.
+    pub(super) fn new(mut index: Index, start: &[u8], file: FileName, extent: Extent) -> Option<Slot> {
         let (header, nonce) = (index.slot.take()?, Prelude::decode(start)?.nonce);
-        Some(Slot { header, nonce, index: Arc::new(index), bytes, whole: None })
+        let (index, offset, bytes) = (Arc::new(index.at(extent.start)), extent.start, extent.len.into());
+        Some(Slot { header, nonce, index, file, offset, bytes, whole: None })
+    }
+
+    /// The manifest says all that it does, so its receipt is not read.
+    fn first_of(&LoggedEpoch { epoch, opened_ms, .. }: &LoggedEpoch) -> Slot {
+        let (header, file) = (SlotHeader::fence(epoch, SlotKind::Fence, opened_ms), FileName::Slot(epoch.start));
+        Slot { header, nonce: epoch.id, index: Arc::default(), file, offset: 0, bytes: 0, whole: None }
+    }
+
+    pub fn extent(&self) -> Extent {
+        Extent { start: self.offset, len: self.bytes as u32 }
     }
 }
 
@@ -49,8 +63,8 @@ impl Slot {
 pub struct Source {
     pub file: FileKey,
     index: Result<Arc<Index>, Extent>,
-    /// The whole file, if it has been read. It is not verified.
-    pub(super) whole: Option<Bytes>,
+    /// The whole file and its offset in its object, if it has been read. It is not verified.
+    pub(super) whole: Option<(Bytes, u32)>,
 }
 
 impl View {
@@ -73,37 +87,6 @@ impl View {
         self.slot(end).map(|slot| slot.header.follows()).or((end == self.end()).then(|| self.epoch().id))
     }
 
-    /// Whether the log has gone another way than this epoch. The view's own successor is not ruled out: its fence
-    /// may have been lost, and a replaced owner may have taken that slot.
-    pub fn has_left(&self, epoch: Epoch) -> bool {
-        let own = self.epoch();
-        let is_rival = own != Epoch::default() && epoch.follows == own.follows;
-        let succeeds_own = epoch.follows == own.id && epoch.start >= own.start && epoch != Epoch::default();
-        epoch != own && !succeeds_own && (epoch.start <= self.end() || is_rival)
-    }
-
-    /// Whether the view and the `record` are plainly of one log. One that is two takeovers ahead does not say.
-    pub(super) fn agrees_with(&self, &LogEnd { end, epoch, .. }: &LogEnd) -> bool {
-        if end <= self.end() {
-            return self
-                .epoch_before(end)
-                .or(self.manifest.epoch.before(end))
-                .is_none_or(|id| id == epoch.id);
-        }
-        epoch.before(self.end().max(epoch.start)) == Some(self.epoch().id)
-    }
-
-    /// The slot from which the view is not the log that the `record` was written for, if it shows that.
-    pub(super) fn departure_from(&self, record: &LogEnd) -> Option<u64> {
-        let LogEnd { end, epoch, .. } = *record;
-        if self.agrees_with(record) || epoch.start > self.end() && !self.has_left(epoch) {
-            return None;
-        }
-        let mut recorded = self.tail.iter().filter(|slot| (epoch.start..end).contains(&slot.header.number));
-        let first = recorded.find(|slot| slot.header.epoch != epoch).map(|slot| slot.header.number);
-        Some(first.unwrap_or(end.min(self.end()).saturating_sub(1)))
-    }
-
     /// Only fences follow it.
     pub fn end_of_commits(&self) -> u64 {
         let last = self.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit);
@@ -113,17 +96,33 @@ impl View {
     /// With a later manifest, and the slots that follow that.
     pub fn under(&self, manifest: Manifest) -> View {
         let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
+        view.enter_epochs();
         self.tail.iter().for_each(|slot| _ = view.extend(slot));
         view
     }
 
-    /// Adds a slot if it is the next, and says whether the view has passed its number.
+    /// Adds a piece if it is the next by the manifest, and says whether the view has passed its number.
     pub(super) fn extend(&mut self, slot: &Arc<Slot>) -> bool {
-        // guard slots-follow-their-epoch: `&& slot.header.follows() == self.epoch().id` -> ``
-        if slot.header.number == self.end() && slot.header.follows() == self.epoch().id {
+        let header = &slot.header;
+        let is_at_home = match (self.manifest.log.home_of(header.number), slot.file) {
+            (Home::Folder { .. }, FileName::Slot(_)) => header.kind != SlotKind::Receipt,
+            (Home::Log(logged), FileName::Piece(..)) => logged.epoch == header.epoch,
+            _ => false,
+        };
+        // guard slots-follow-their-epoch: `&& header.follows() == self.epoch().id` -> ``
+        if is_at_home && header.number == self.end() && header.follows() == self.epoch().id {
             self.tail.push(slot.clone());
+            self.enter_epochs();
         }
-        slot.header.number < self.end()
+        header.number < self.end()
+    }
+
+    fn enter_epochs(&mut self) {
+        while let Home::Log(logged) = self.manifest.log.home_of(self.end())
+            && (logged.epoch.start, logged.epoch.follows) == (self.end(), self.epoch().id)
+        {
+            self.tail.push(Arc::new(Slot::first_of(&logged)));
+        }
     }
 
     /// Streams numbered below this have been opened.
@@ -162,17 +161,21 @@ impl View {
         total
     }
 
+    pub fn file_of(&self, slot: &Slot) -> FileKey {
+        FileKey { folder: self.key.folder(), name: slot.file }
+    }
+
     pub fn slot_source(&self, slot: &Slot) -> Source {
-        let whole = slot.whole.as_ref().map(|(bytes, _)| bytes.clone());
-        Source { file: self.key.slot(slot.header.number), index: Ok(slot.index.clone()), whole }
+        let whole = slot.whole.as_ref().map(|(bytes, _)| (bytes.clone(), slot.offset));
+        Source { file: self.file_of(slot), index: Ok(slot.index.clone()), whole }
     }
 
     /// For scans, which would otherwise read its heads, bodies and rows apart.
     pub async fn whole_slot_source(&self, storage: &Storage, slot: &Slot) -> Outcome<Source> {
         let mut source = self.slot_source(slot);
         if source.whole.is_none() && !slot.index.blocks.is_empty() {
-            let whole = vec![Extent::first(slot.bytes as u32)];
-            source.whole = storage.store.read_frames(source.file, whole, Some).await?.pop();
+            let whole = |bytes| Some((bytes, slot.offset));
+            source.whole = storage.store.read_frames(source.file, vec![slot.extent()], whole).await?.pop();
         }
         Ok(source)
     }

@@ -35,7 +35,6 @@ pub use replies::Throttling;
 use replies::found;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
-pub use slots::{Attempts, Held};
 use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
@@ -342,7 +341,7 @@ impl Store {
         }
     }
 
-    async fn read_in<T>(
+    async fn read_key<T>(
         &self,
         class: Class,
         path: &Path,

@@ -1,155 +1,111 @@
-//! Writes a log slot, and learns whose it is; and the record of a log's end.
+//! Writes and reads the keys of a log's places.
 
-use std::time::Duration;
-
-use futures::TryFutureExt;
-use object_store::PutMode;
+use bytes::Bytes;
 use object_store::path::Path;
+use object_store::{Error as StoreError, PutMode, PutPayload};
 use rootline_protocol::Result;
-use tokio::sync::watch;
 
-use super::traffic::{Attempt, Class, Request};
+use super::traffic::{Attempt, Class};
 use super::{Fetched, Store, checking_repeats};
 use crate::base::Trace;
-use crate::base::fault::Fault;
-use crate::format::file::{Extent, File, PRELUDE_BYTES, Prelude};
-use crate::format::record::Versioned;
-
-/// A record as this node has last read or written it.
-pub struct Held<T> {
-    pub record: T,
-    unchanged: PutMode,
-    is_own_write: bool,
-}
-
-/// Counts the attempts at one write. They may outlast the call.
-#[derive(Clone, Default)]
-pub struct Attempts(watch::Sender<Counts>);
-
-#[derive(Default)]
-struct Counts {
-    /// One that has failed stays so, since it may land later.
-    unanswered: usize,
-    landed: usize,
-}
-
-impl Attempts {
-    /// For a write that has landed: whether the store has refused every other attempt.
-    pub fn are_settled(&self) -> bool {
-        let Counts { unanswered, landed } = *self.0.borrow();
-        // guard settled-footing: `<= 1` -> `<= 99`
-        unanswered + landed <= 1
-    }
-
-    /// Waits until the store has taken or refused each.
-    pub async fn answered(&self) {
-        _ = self.0.subscribe().wait_for(|counts| counts.unanswered == 0).await;
-    }
-
-    fn count<T, F>(&self, put: F) -> impl Future<Output = F::Output> + use<T, F>
-    where
-        F: Future<Output = Attempt<Option<T>>>,
-    {
-        let counts = self.0.clone();
-        counts.send_modify(|counts| counts.unanswered += 1);
-        put.inspect_ok(move |written| {
-            counts.send_modify(|counts| {
-                counts.unanswered -= 1;
-                counts.landed += usize::from(written.is_some());
-            })
-        })
-    }
-}
+use crate::base::fault::{Fault, Outcome};
+use crate::base::metrics::Verb;
+use crate::format::file::{self, Extent, PRELUDE_BYTES};
+use crate::format::names;
+use crate::format::slot::{Body, Prelude};
 
 impl Store {
-    /// Offers a file to a slot under the condition `mode`, and says whether the slot holds it or another
-    /// writer's. After a failure, an attempt waits for `before_repeat`.
-    ///
-    /// Every attempt sends the same bytes. After an error the file may have landed, or may land later, so
-    /// the caller must never offer the slot anything else.
-    pub async fn offer_slot<F>(
-        &self,
-        path: &Path,
-        file: &File,
-        mode: PutMode,
-        attempts: &Attempts,
-        before_repeat: impl Fn() -> F + Sync,
-    ) -> Result<bool>
+    /// Offers a slot, or with no `body` a fence, to an empty key. Returns what the key then holds, whoever wrote it.
+    /// After a failure, an attempt waits for `before_repeat`. After an error, an attempt may still land.
+    pub async fn offer<F>(&self, path: &Path, body: Option<&Body>, before_repeat: impl Fn() -> F + Sync) -> Result<Prelude>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
         // guard stopped-nodes-write-no-slots: drop
         self.runtime().unless_stopped()?;
-
         let attempt = || {
-            let (store, path, nonce) = (self.clone(), path.clone(), file.prelude.nonce);
-            let put =
-                attempts.count(self.clone().put_version(path.clone(), file.bytes.clone(), mode.clone()));
+            let offered = body.map_or(Prelude::Fence, |body| Prelude::Slot {
+                nonce: self.runtime().random(),
+                directory_end: body.directory_end,
+            });
+            let parts = body.iter().flat_map(|body| body.parts.iter().cloned());
+            let payload = [offered.encode()].into_iter().chain(parts).collect();
+            let (store, path) = (self.clone(), path.clone());
             async move {
-                if put.await?.is_some() {
-                    return Ok(true);
+                if store.clone().try_create(path.clone(), payload).await? {
+                    return Ok(offered);
                 }
                 // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
-                // guard read-back: add `if nonce != 0 { return Ok(false); }`
                 let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
-                let prelude = found.and_then(|found| Prelude::decode(&found.bytes));
-                prelude
-                    .map(|prelude| prelude.nonce == nonce)
-                    .ok_or_else(|| "a clash left no readable slot".into())
+                found.and_then(|found| Prelude::decode(&found.bytes)).ok_or_else(|| "a clash left no readable slot".into())
             }
         };
+        let bytes = body.map_or(0, Body::byte_len);
         // guard commit-lane: `Class::Commit` -> `Class::Lookup`
-        self.write(Class::Commit, path, file.bytes.len(), checking_repeats(before_repeat, attempt)).await
+        self.write(Class::Commit, path, bytes, checking_repeats(before_repeat, attempt)).await
     }
 
-    /// Reads a record that only repeats what others say. So one that is damaged counts as absent, and can be replaced.
-    pub async fn hold<T: Versioned>(&self, path: &Path) -> Result<Held<T>> {
-        let found = self.examine_in(Class::Record, path, |bytes| T::decode(&bytes)).await?;
-        Ok(Held {
-            record: found.content.unwrap_or_default(),
-            unchanged: found.unchanged,
-            is_own_write: false,
-        })
+    /// Creates a small object that a commit waits for. False if the key is taken, perhaps by an attempt of this very call.
+    pub async fn create(&self, path: &Path, bytes: Bytes) -> Result<bool> {
+        self.runtime().unless_stopped()?;
+        let attempt = || self.clone().try_create(path.clone(), bytes.clone().into());
+        self.write(Class::Commit, path, bytes.len(), attempt).await
     }
 
-    /// Writes a record's next version. `None` if another write may have come between, perhaps an attempt of this very call.
-    /// After a failure, an attempt waits for `before_repeat`.
-    pub async fn offer_record<T: Versioned, F>(
+    /// Reads the start of this very key, and not of its other copies.
+    pub async fn read_start<T>(
         &self,
         path: &Path,
-        Held { mut record, unchanged, is_own_write }: Held<T>,
-        attempts: &Attempts,
-        before_repeat: impl Fn() -> F + Sync,
-    ) -> Result<Option<Held<T>>>
-    where
-        F: Future<Output = Result<()>> + Send + 'static,
-    {
-        let traffic = &self.0.traffic;
-        if is_own_write {
-            traffic.pacer.wait_for_turn(path).await;
-        } else if !traffic.pacer.take_turn(path).await {
-            return Ok(None);
-        }
-        *record.version() += 1;
-        let bytes = record.encode();
-        let attempt =
-            || attempts.count(self.clone().put_version(path.clone(), bytes.clone(), unchanged.clone()));
-        let request = Request { class: Class::Commit, bytes: bytes.len(), written: Some(path) };
-        let written = traffic.run_in_turn(request, checking_repeats(before_repeat, attempt)).await?;
-        Ok(written.map(|version| Held { record, unchanged: PutMode::Update(version), is_own_write: true }))
-    }
-
-    /// The least time between two writes to a name.
-    pub fn rewrite_interval(&self) -> Duration {
-        self.0.traffic.pacer.interval()
-    }
-
-    /// The nonce of a log slot, if it is there.
-    pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
-        let decode = |read: Fetched| Prelude::decode(&read.bytes);
-        match self.read_in(Class::Record, path, Some(Extent::first(PRELUDE_BYTES)), trace, decode).await {
+        bytes: u32,
+        trace: &Trace,
+        decode: impl Fn(Fetched) -> Option<T>,
+    ) -> Outcome<Option<T>> {
+        let class = if bytes == PRELUDE_BYTES { Class::Record } else { Class::Lookup.outside_jobs() };
+        match self.read_key(class, path, Some(Extent::first(bytes)), trace, decode).await {
             Err(Fault::Missing(_)) => Ok(None),
-            prelude => Ok(Some(prelude?.nonce)),
+            read => read.map(Some),
+        }
+    }
+
+    /// The nonce of a slot in a partition's folder, if it is there.
+    pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
+        let decode = |read: Fetched| Some(file::Prelude::decode(&read.bytes)?.nonce);
+        Ok(self.read_start(path, PRELUDE_BYTES, trace, decode).await?)
+    }
+
+    /// Reads any copy of an object that has several. If none will do, the fault is the first one's.
+    pub(super) async fn read_in<T>(
+        &self,
+        class: Class,
+        path: &Path,
+        extent: Option<Extent>,
+        trace: &Trace,
+        decode: impl Fn(Fetched) -> Option<T>,
+    ) -> Outcome<T> {
+        let mut others = names::other_copies(path);
+        let (mut other, mut first_fault) = (None, None);
+        loop {
+            let fault = match self.read_key(class, other.as_ref().unwrap_or(path), extent, trace, &decode).await {
+                Err(fault @ (Fault::Missing(_) | Fault::Damaged(_))) => first_fault.take().unwrap_or(fault),
+                read => return read,
+            };
+            // guard other-copies: `others.next()` -> `$.filter(|_| false)`
+            other = others.next();
+            if other.is_none() {
+                return Err(fault);
+            }
+            first_fault = Some(fault);
+        }
+    }
+
+    /// One request. False if the key is taken, or if it clashed with another write.
+    async fn try_create(self, path: Path, payload: PutPayload) -> Attempt<bool> {
+        self.metrics().count_request(Verb::Put);
+        self.metrics().count_written_bytes(payload.content_length());
+        match self.0.objects.put_opts(&path, payload, PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
         }
     }
 }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Store;
 use crate::base::fault::Fault;
@@ -32,8 +32,6 @@ use crate::format::roster::StoredRoster;
 
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
 const INTERVAL: Duration = Duration::from_secs(4);
-/// The same while something waits for the count to cover it.
-const HURRIED_INTERVAL: Duration = Duration::from_millis(250);
 /// What a node has learned this long ago is older than its last count.
 pub const WITNESSED_AFTER: Duration = INTERVAL.saturating_add(Duration::from_secs(1));
 /// A node goes on learning from the store for about this long after it last asked for a confirmation.
@@ -55,7 +53,6 @@ pub struct Witness {
     confirmed: Mutex<Instant>,
     used: Mutex<Instant>,
     in_use: Notify,
-    hurried: Notify,
     reads: Refresher<()>,
     /// The version and the coordinator of the newest roster that this node knows.
     roster: Mutex<Option<(u64, Option<u64>)>>,
@@ -78,7 +75,6 @@ impl Witness {
             confirmed: Instant::now().into(),
             used: Instant::now().into(),
             in_use: Notify::new(),
-            hurried: Notify::new(),
             reads: Refresher::default(),
             roster: Mutex::default(),
             was_deleted: false.into(),
@@ -113,19 +109,14 @@ impl Witness {
         self.reads.fresh(self.store.runtime(), trace, read).await
     }
 
-    /// Succeeds if the one of several stores that holds `object` has lost nothing. Other objects do not show that.
+    /// Succeeds if the store that holds `object` has lost nothing.
     pub async fn confirm_store_of(&self, object: &Path) -> Result<()> {
         let written = self.written.load(SeqCst);
         // guard witness-in-the-slots-store: if true
-        if self.paths.len() == 1 || written == 0 {
+        if written == 0 {
             return Ok(());
         }
         self.check(&self.paths[names::stripe_of(object, self.paths.len())], written, Trace::default()).await
-    }
-
-    /// Has the next raise come early.
-    pub fn hurry(&self) {
-        self.hurried.notify_one();
     }
 
     pub fn note_roster(&self, roster: &StoredRoster) {
@@ -157,10 +148,6 @@ impl Witness {
         self.paths.len()
     }
 
-    pub fn voucher(&self) -> Voucher {
-        Voucher { witness: self.id, count: self.written.load(SeqCst) }
-    }
-
     /// Whether all the stores have gone back to before another node gave this. A witness that is gone shows nothing.
     #[boxed]
     pub async fn refutes(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
@@ -187,10 +174,7 @@ impl Witness {
                 if failures == 0 && is_last || self.store.runtime().unless_stopped().is_err() {
                     break;
                 }
-                let raised = Instant::now();
-                if timeout(INTERVAL, self.hurried.notified()).await.is_ok() {
-                    sleep_until(raised + if failures == 0 { HURRIED_INTERVAL } else { INTERVAL }).await;
-                }
+                sleep(INTERVAL).await;
             }
         }
     }

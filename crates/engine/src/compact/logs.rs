@@ -1,0 +1,218 @@
+//! Collects one log, and ends the epochs that its writer has left. The writer's node does that, and a compact node
+//! once it is gone.
+//!
+//! A log loses its slots in order, up to the first that any of its epochs needs. A delete may be on its way when the store
+//! goes back to a copy that needs the slot. So the second copies go one pass after the first, and each pass reads the
+//! manifests again. Fences stay, to stop a writer that has stalled.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rootline_protocol::{Code, Result, Role};
+use tokio::time::{Instant, sleep};
+
+use super::Compactor;
+use crate::base::fault::Fault;
+use crate::base::{Stage, Trace};
+use crate::format::names::{LogId, PartitionKey};
+use crate::format::slot::EpochKey;
+use crate::log::{KEYS, Writer};
+use crate::lsm::{Partition, Storage};
+use crate::store::PAGE_OBJECTS;
+
+const READS_IN_FLIGHT: usize = 64;
+/// Garbage waits for up to this share of its grace period longer.
+const PASSES_IN_A_GRACE: u32 = 16;
+/// Past every slot.
+const ALL: u64 = u64::MAX;
+
+struct Collector<'a> {
+    compactor: &'a Compactor,
+    storage: &'a Arc<Storage>,
+    log: LogId,
+    epochs: BTreeMap<EpochKey, Tracked>,
+    /// Since when no epoch has needed the slots before each.
+    unneeded: VecDeque<(Instant, u64)>,
+    /// For each copy, the slots before this one are gone.
+    deleted: [u64; KEYS],
+}
+
+struct Tracked {
+    partition: Arc<Partition>,
+    /// Its first and last slots.
+    slots: (u64, u64),
+    is_open: bool,
+    /// The first slot that it needed at the last look.
+    needs: u64,
+}
+
+impl Compactor {
+    /// Whether this node is to collect the log.
+    pub(super) fn collects(&self, log: LogId) -> bool {
+        let roster = self.membership.roster();
+        self.storage.logs.writer(log).is_some()
+            || !roster.serves(log.writer) && self.membership.is_me(roster.member_for(Role::Compact, log.writer, 0, 1))
+    }
+
+    pub(super) async fn collect_log(&self, log: LogId) -> Result<()> {
+        let (storage, writer) = (&self.storage, self.storage.logs.writer(log));
+        let (epochs, unneeded) = (BTreeMap::new(), VecDeque::new());
+        let mut collector = Collector { compactor: self, storage, log, epochs, unneeded, deleted: [0; KEYS] };
+        let (interval, mut is_read) = (storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE), false);
+        loop {
+            sleep(interval).await;
+            if !self.collects(log) || storage.runtime.unless_stopped().is_err() {
+                return Ok(());
+            }
+            let pass = async {
+                if writer.is_none() && !is_read {
+                    collector.read_log().await?;
+                    is_read = true;
+                }
+                collector.pass(writer.as_deref()).await
+            };
+            match pass.await {
+                Ok(true) => return Ok(storage.logs.forget(log)),
+                Ok(false) => {}
+                Err(error) => tracing::warn!(%log, %error, "the collection of a log will go on"),
+            }
+        }
+    }
+}
+
+impl Collector<'_> {
+    fn grace(&self) -> Duration {
+        self.storage.grace(PartitionKey { tree: 0, number: 0 }.folder())
+    }
+
+    fn track(&mut self, key: EpochKey, (first, last): (u64, u64), is_open: bool) {
+        let partition = || Partition::new(self.storage.clone(), key.partition);
+        let tracked = self.epochs.entry(key).or_insert_with(|| Tracked { partition: partition(), slots: (first, last), is_open, needs: first });
+        (tracked.slots, tracked.is_open) = ((tracked.slots.0.min(first), tracked.slots.1.max(last)), is_open);
+    }
+
+    /// Fences another node's log, and learns its epochs from its slots.
+    async fn read_log(&mut self) -> Result<()> {
+        let (reader, trace) = (&self.storage.logs.reader(self.log), &Trace::default());
+        let (mut read, mut was_fenced) = (BTreeSet::new(), false);
+        loop {
+            let listed = try_join_all((0..KEYS).map(|copy| self.storage.logs.keys.list(self.log, copy, 0, usize::MAX, trace))).await?;
+            let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
+            let directory = async |slot| match reader.directory(slot, trace).await {
+                Err(Fault::Missing(_)) => Ok(None),
+                directory => directory.map(Some),
+            };
+            let new = slots.filter(|&slot| read.insert(slot)).map(directory).collect_vec();
+            let directories: Vec<_> = stream::iter(new).buffer_unordered(READS_IN_FLIGHT).try_collect().await?;
+            for directory in directories.into_iter().flatten() {
+                reader.note_counted(directory.saved);
+                directory.entries.iter().for_each(|entry| self.track(entry.epoch, [directory.place.slot; 2].into(), false));
+            }
+            // The fence may have taken a place that a living writer had collected. Then the listing has shown later slots.
+            if read.is_empty() || was_fenced && reader.find_end(trace).await?.is_fenced {
+                return Ok(());
+            }
+            reader.fence().await?;
+            was_fenced = true;
+        }
+    }
+
+    /// Says whether the whole log is gone.
+    async fn pass(&mut self, writer: Option<&Writer>) -> Result<bool> {
+        let (written, needed_by_looks) = writer.map(Writer::review).unwrap_or_default();
+        written.into_iter().for_each(|(key, written)| self.track(key, written.slots, written.is_open));
+
+        let grace = self.grace();
+        let due = self.unneeded.iter().take_while(|(since, _)| since.elapsed() >= grace).last().map_or(0, |&(_, end)| end);
+        let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[1];
+        let may_have_changed = |tracked: &Tracked| tracked.needs != ALL && !(tracked.is_open && tracked.needs == tracked.slots.1);
+        let looks = self.epochs.iter().filter(|(_, tracked)| deletes || may_have_changed(tracked));
+        let looks = looks.map(async |(&key, tracked)| (key, self.needs(key, tracked, writer).await)).collect_vec();
+        let (found, mut failure) = (stream::iter(looks).buffered(READS_IN_FLIGHT).collect::<Vec<_>>().await, Ok(()));
+        for (key, needs) in found {
+            let tracked = self.epochs.get_mut(&key).expect("it was just looked at");
+            // In doubt it needs all that it has.
+            tracked.needs = *needs.as_ref().unwrap_or(&tracked.slots.0);
+            failure = failure.and(needs.map(drop));
+        }
+        let unneeded = self.epochs.values().map(|tracked| tracked.needs).chain(needed_by_looks).min().unwrap_or(ALL);
+        if self.unneeded.back().is_none_or(|&(_, end)| end < unneeded) {
+            self.unneeded.push_back((Instant::now(), unneeded));
+        }
+
+        if deletes {
+            self.storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
+            // guard copies-are-deleted-apart: `self.deleted[0]` -> `due.max($)`
+            let second = self.deleted[0].min(unneeded);
+            for (copy, end) in [due.min(unneeded), second, if second == ALL { ALL } else { 0 }].into_iter().enumerate() {
+                self.storage.runtime.in_stage(Stage::Collection, self.delete(copy, end)).await?;
+                self.deleted[copy] = self.deleted[copy].max(end);
+            }
+            self.unneeded.retain(|&(_, end)| end >= self.deleted[0]);
+            let is_gone = |_: &EpochKey, tracked: &mut Tracked| tracked.needs == ALL && tracked.slots.1 < self.deleted[1];
+            for (key, _) in self.epochs.extract_if(.., is_gone) {
+                writer.inspect(|writer| writer.forget(key));
+            }
+        }
+        if self.deleted == [ALL; KEYS] {
+            self.storage.store.delete(&[self.log.marker()]).await?;
+        }
+        failure.map(|()| self.deleted == [ALL; KEYS])
+    }
+
+    /// The first slot that the epoch needs, as of now.
+    async fn needs(&self, key: EpochKey, tracked: &Tracked, writer: Option<&Writer>) -> Result<u64> {
+        let (partition, trace) = (&tracked.partition, &Trace::default());
+        partition.reload_manifest(trace).await?;
+        if !tracked.is_open && partition.known().manifest.log.open().is_some_and(|open| open.epoch.id == key.id) {
+            partition.end_epoch(key.id).await?;
+        }
+        let manifest = partition.known().manifest.clone();
+        if manifest.closed {
+            writer.inspect(|writer| writer.close(key));
+            return Ok(ALL);
+        } else if let Some(logged) = manifest.log.find(key.id) {
+            // Its last piece may have landed after all else had ended.
+            if logged.end.is_some() {
+                match self.compactor.catalog.open(&manifest.log.tree, trace).await {
+                    Ok(tree) if tree.id == key.partition.tree => self.compactor.outbox.nudge(&tree, Some(key.partition.number)),
+                    Err(error) if error.code != Code::UnknownTree => return Err(error),
+                    _ => {}
+                }
+            }
+            // guard anchors-stay: `logged.anchor` -> `$ + 1`
+            return Ok(logged.anchor);
+        } else if tracked.is_open && manifest.log.seal == key.id {
+            return Ok(tracked.slots.0);
+        } else if tracked.needs != ALL {
+            // It is merged, or has never opened, unless the manifest has gone back.
+            // guard collectors-look-for-receipts: drop
+            partition.prove_even_if_closed(trace).await?;
+            if manifest.log.seal == key.id {
+                partition.break_seal(key.id).await?;
+            }
+            if partition.known().manifest.log.find(key.id).is_some() {
+                return Ok(tracked.slots.0);
+            }
+        }
+        Ok(ALL)
+    }
+
+    async fn delete(&self, copy: usize, end: u64) -> Result<()> {
+        let (Storage { logs, store, metrics, .. }, mut from) = (&**self.storage, self.deleted[copy]);
+        while from < end {
+            let page = logs.keys.list(self.log, copy, from, PAGE_OBJECTS, &Trace::default()).await?;
+            // guard fences-stay: `!listed.is_fence && ` -> ``
+            let dead = page.iter().filter(|listed| !listed.is_fence && listed.slot < end);
+            let dead = dead.map(|listed| self.log.at(listed.slot).path(copy)).collect_vec();
+            store.delete(&dead).await?;
+            metrics.collected_objects.inc_by(dead.len() as u64);
+            from = page.get(PAGE_OBJECTS - 1).map_or(ALL, |last| last.slot + 1);
+        }
+        Ok(())
+    }
+}

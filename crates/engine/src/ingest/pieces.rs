@@ -1,0 +1,275 @@
+//! One partition's part in its owner's log: all that joins one slot becomes one piece.
+//!
+//! The log's own look shows that the store has kept its earlier slots. Beside its write, a piece checks what those do not stand for:
+//!
+//! | what | when |
+//! |---|---|
+//! | the epoch, its receipt, and the descriptor with the partition's banks | until a slot that came after them is saved |
+//! | a parent that came with its owner's mark | the writer looks for the mark |
+//! | any other parent from a partition that is not written here | the last pieces of that partition |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, try_join, try_join_all, try_join3};
+use rootline_protocol::{Error, Result};
+use tokio::time::{Instant, sleep_until};
+
+use super::parents::Sources;
+use crate::base::metrics::tree_label;
+use crate::base::sync::Mutex;
+use crate::base::{Reservation, Runtime, Trace};
+use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
+use crate::format::rows::Row;
+use crate::format::tally::Tally;
+use crate::format::ties::Ties;
+use crate::jobs::Nudger;
+use crate::log::{IN_FLIGHT, Seat, has_changed_hands};
+use crate::lsm::{OwnEpoch, ParentBlock, Partition, Tenure};
+use crate::skiptree::PackedBlock;
+
+/// Entries are made once there is this much work. One after another they take far less CPU than each by itself,
+/// since they find the compressor in its caches.
+const WORK_AT_ONCE: usize = 512 << 10;
+/// A piece is acknowledged no sooner after it was stamped. Members' clocks are closer than that, so an append that
+/// follows it gets a later stamp in any partition. Only a local store writes faster.
+const LEAST_COMMIT: Duration = Duration::from_millis(3);
+
+/// What is committed whole or not at all.
+#[derive(Default)]
+pub struct Entry {
+    pub items: Vec<Item>,
+    pub rows: Vec<Row>,
+    pub tally: Tally,
+    pub ties: Ties,
+    /// Both are kept until the commit, for the stream's next batches and against the budget.
+    pub blocks: Arc<[PackedBlock]>,
+    pub memory: Option<Reservation>,
+}
+
+/// The outcome of one piece. Success also proves that this node was the owner when its entries were queued.
+#[derive(Clone)]
+pub struct Commit(Shared<oneshot::Receiver<()>>);
+
+impl Commit {
+    fn new() -> (oneshot::Sender<()>, Commit) {
+        let (succeeded, outcome) = oneshot::channel();
+        (succeeded, Commit(outcome.shared()))
+    }
+
+    pub async fn wait(self) -> Result<()> {
+        self.0.await.map_err(|_| has_changed_hands())
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.0.clone().now_or_never().is_some_and(|result| result.is_ok())
+    }
+}
+
+pub struct Pieces {
+    partition: Arc<Partition>,
+    pub epoch: Arc<OwnEpoch>,
+    pub nudger: Arc<Nudger>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The number and the outcome of the last piece. At first that is the epoch's fence.
+    last: (u64, Option<Commit>),
+    /// Until their slots are cut.
+    gathering: BTreeMap<u64, Gathered>,
+    /// The tree's count of banks, the first slot that came after those and the epoch, and whether a look has followed that slot.
+    grown: Option<(usize, u64, bool)>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    begun: Vec<BoxFuture<'static, Vec<Entry>>>,
+    /// Those that come after them, and the work of making these.
+    unmade: Vec<Box<dyn FnOnce() -> Entry + Send>>,
+    work: usize,
+    bytes: usize,
+    has_marks: bool,
+    unconfirmed: BTreeSet<u16>,
+}
+
+impl Gathered {
+    fn begin(&mut self, runtime: &Runtime) {
+        let unmade = std::mem::take(&mut self.unmade);
+        let make = move || unmade.into_iter().map(|make| make()).collect();
+        self.begun.push(runtime.start_computing(std::mem::take(&mut self.work), make).boxed());
+    }
+}
+
+/// A piece that is ready to be written.
+struct Made {
+    file: File,
+    /// It is acknowledged no sooner.
+    earliest: Instant,
+    held: Vec<(Arc<[PackedBlock]>, Option<Reservation>)>,
+}
+
+impl Pieces {
+    pub fn new(partition: Arc<Partition>, tenure: Tenure, nudger: Arc<Nudger>) -> Arc<Self> {
+        let state = State { last: (tenure.logged.epoch.start, None), gathering: BTreeMap::new(), grown: None };
+        let epoch = OwnEpoch::new(&partition, tenure);
+        Arc::new(Pieces { partition, epoch, nudger, state: Mutex::new(state) })
+    }
+
+    pub fn has_failed(&self) -> bool {
+        !self.epoch.tenure.is_held()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.epoch.tenure.writer.is_congested()
+    }
+
+    /// Queues an entry behind all earlier ones. If one of those fails, so does this.
+    pub fn push(self: &Arc<Self>, entry: Entry) -> Commit {
+        self.push_unmade(0, 0, Sources::default(), || entry)
+    }
+
+    /// The same for one of about `bytes` that takes `work` to make, as [`Runtime::compute`] counts it, and whose parents
+    /// came from these `sources`.
+    pub fn push_unmade(
+        self: &Arc<Self>,
+        bytes: usize,
+        work: usize,
+        sources: Sources,
+        make: impl FnOnce() -> Entry + Send + 'static,
+    ) -> Commit {
+        let (runtime, tenure, make) = (&self.partition.storage.runtime, &self.epoch.tenure, Box::new(make));
+        let State { last: (number, commit), gathering, .. } = &mut *self.state.lock();
+        let Ok(seat) = tenure.writer.join(tenure.key, bytes, &sources.marks) else { return Commit::new().1 };
+        if let Some(seat) = seat {
+            let (succeeded, next) = Commit::new();
+            *number += 1;
+            self.epoch.note_seat(seat.slot);
+            runtime.spawn(self.clone().commit(seat, *number, commit.replace(next), succeeded));
+        }
+        let piece = gathering.entry(*number).or_default();
+        piece.unmade.push(make);
+        (piece.bytes, piece.work) = (piece.bytes + bytes, piece.work + work);
+        piece.has_marks |= !sources.marks.is_empty();
+        piece.unconfirmed.extend(sources.unconfirmed);
+        if piece.work >= WORK_AT_ONCE {
+            piece.begin(runtime);
+        }
+        commit.clone().expect("a seat was taken")
+    }
+
+    /// Waits until all that is queued is durable, and proves that nobody else has taken the partition over.
+    pub async fn barrier(self: &Arc<Self>) -> Result<()> {
+        self.push(Entry::default()).wait().await
+    }
+
+    async fn commit(self: Arc<Self>, seat: Seat, number: u64, before: Option<Commit>, succeeded: oneshot::Sender<()>) {
+        match self.try_commit(seat, number, before).await {
+            Ok(()) => _ = succeeded.send(()),
+            Err(error) => {
+                tracing::warn!(partition = %self.partition.key.folder(), %error, "giving the partition up");
+                self.epoch.tenure.writer.close(self.epoch.tenure.key);
+            }
+        }
+        // Even one that has failed may have landed.
+        self.nudger.nudge();
+    }
+
+    async fn try_commit(&self, seat: Seat, number: u64, before: Option<Commit>) -> Result<()> {
+        let (storage, tree, slot) = (&self.partition.storage, &self.nudger.tree, seat.slot);
+        let saved = seat.until_cut().await;
+        let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
+        let (saved, has_marks, unconfirmed) = (saved?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
+        let write = async {
+            let made = self.make(number, piece).await;
+            let File { bytes, prelude, .. } = &made.file;
+            let committed = seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
+            Result::<_>::Ok((made, committed))
+        };
+        let confirm = async |other| tree.partition(other).confirm_view(&Trace::default()).await;
+        let checks = try_join(self.confirm_epoch(number, slot, saved), try_join_all(unconfirmed.into_iter().map(confirm)));
+        // The slot waits for every piece, whatever becomes of its checks.
+        let (written, checked) = join(write, checks).await;
+        let (Made { file, earliest, held }, committed) = checked.and(written)?;
+
+        let SlotHeader { ties, tally, .. } = file.index.slot.as_ref().expect("a piece has a header");
+        if has_marks && !committed.has_marks {
+            tree.confirm_parents(ties).boxed().await?;
+        }
+        OptionFuture::from(before.map(Commit::wait)).await.transpose()?;
+        let nodes = tally.nodes();
+        // guard closed-manifests-stop-commits: `|| self.partition.known().manifest.closed` -> ``
+        if !self.epoch.add(&self.partition, file, slot, committed.extent) || self.partition.known().manifest.closed {
+            return Err(Error::unavailable("the tree was dropped, or has gone on without this piece"));
+        }
+        let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
+        blocks.for_each(|block| storage.cache_parents(tree.id, ParentBlock::in_slot(block.clone(), number)));
+        storage.metrics.appended_nodes.inc_by(nodes);
+        storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&tree.name)).inc_by(nodes);
+        drop(held);
+        if earliest > Instant::now() {
+            sleep_until(earliest).await;
+        }
+        Ok(())
+    }
+
+    async fn make(&self, number: u64, mut piece: Gathered) -> Made {
+        let storage = &self.partition.storage;
+        let (mut items, mut rows, mut tally, mut ties, mut held) =
+            (Vec::new(), Vec::new(), Tally::default(), Vec::new(), Vec::new());
+        piece.begin(&storage.runtime);
+        self.nudger.membership().wake_up().await;
+        let (written_ms, spreading) = storage.runtime.clock.stamp();
+        let earliest = Instant::now() + LEAST_COMMIT + spreading;
+        for entry in join_all(piece.begun).await.into_iter().flatten() {
+            items.extend(entry.items);
+            rows.extend(entry.rows);
+            tally.add(&entry.tally);
+            ties.extend(entry.ties.iter());
+            held.push((entry.blocks, entry.memory));
+        }
+        let (epoch, kind, ties) = (self.epoch.tenure.logged.epoch, SlotKind::Commit, Ties::from_iter(ties));
+        let header = SlotHeader { number, kind, streams: 0, written_ms, tally, epoch, voucher: None, ties };
+        let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
+        let assemble = move || {
+            let mut writer = FileWriter::default();
+            items.sort_unstable_by_key(Item::first_id);
+            items.into_iter().for_each(|item| writer.push_item(item));
+            rows.sort_unstable();
+            rows.chunks(page_rows).for_each(|page| writer.push_page(page));
+            writer.finish(Some(header), nonce)
+        };
+        // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.
+        Made { file: storage.runtime.compute(piece.bytes / 16, assemble).await, earliest, held }
+    }
+
+    /// For a piece in this `slot`, which was cut when those before `saved` were saved.
+    async fn confirm_epoch(&self, number: u64, slot: u64, saved: u64) -> Result<()> {
+        let (partition, tree, logged) = (&self.partition, &self.nudger.tree, &self.epoch.tenure.logged);
+        let banks = tree.bank_count();
+        let since = {
+            let grown = &mut self.state.lock().grown;
+            // This slot was cut after the epoch had opened, but perhaps before the banks were added.
+            let first = if grown.take_if(|grown| grown.0 != banks).is_some() { saved + IN_FLIGHT } else { slot };
+            match *grown.get_or_insert((banks, first, false)) {
+                (.., true) => return Ok(()),
+                (_, since, false) => since,
+            }
+        };
+        let receipt = OptionFuture::from((number == logged.epoch.start + 1).then(|| partition.write_receipt(logged)));
+        // guard look-at-a-new-epoch: `partition.reload_manifest(&Trace::default())` -> `std::future::ready(Ok(()))`
+        try_join3(receipt.map(Option::transpose), partition.reload_manifest(&Trace::default()), tree.clone().confirm()).boxed().await?;
+        let view = partition.known();
+        if view.epoch_before(number.min(view.end())).is_some_and(|id| id != logged.epoch.id) {
+            return Err(has_changed_hands());
+        }
+        if saved > since && let Some(grown) = self.state.lock().grown.as_mut().filter(|grown| grown.0 == banks) {
+            grown.2 = true;
+            self.epoch.note_covered();
+        }
+        Ok(())
+    }
+}

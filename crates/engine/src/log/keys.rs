@@ -1,0 +1,101 @@
+//! Small questions about the keys of any log.
+
+use std::sync::Arc;
+
+use futures::future::{try_join, try_join_all};
+use rootline_protocol::{Error, Result};
+
+use crate::base::Trace;
+use crate::base::fault::Fault;
+use crate::format::names::{LogId, Place};
+use crate::format::slot::{Mark, PRELUDE_BYTES, Prelude, is_fence};
+use crate::store::{Fetched, Store, Witness};
+
+/// A place has two keys for its slot, and a third that decides when those differ.
+pub const KEYS: usize = 3;
+
+#[derive(Clone)]
+pub struct Keys {
+    pub store: Store,
+    pub(super) witness: Arc<Witness>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Listed {
+    pub slot: u64,
+    pub is_fence: bool,
+}
+
+impl Keys {
+    /// Whether any key holds the slot.
+    pub async fn has(&self, place: Place, trace: &Trace) -> Result<bool> {
+        for copy in 0..KEYS {
+            if self.nonce(place, copy, trace).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The first of a log's keys of one `copy`, from a slot on.
+    pub async fn list(&self, log: LogId, copy: usize, from: u64, most: usize, trace: &Trace) -> Result<Vec<Listed>> {
+        let folder = log.folder(copy);
+        let after = from.checked_sub(1).map_or(folder.clone(), |slot| log.at(slot).path(copy));
+        trace.count_read();
+        let page = self.store.list_page(&folder, &after, most).await?;
+        trace.add_rounds(1);
+        let listed = page.iter().filter_map(|object| {
+            let slot = u64::from_str_radix(object.location.filename()?, 16).ok()?;
+            Some(Listed { slot, is_fence: is_fence(object.size) })
+        });
+        Ok(listed.collect())
+    }
+
+    /// A slot of the mark of which the store has neither copy as it was written.
+    pub(super) async fn lacks(&self, mark: &Mark) -> Result<Option<Place>> {
+        let lacks = async |(slot, nonces): (u64, &[u64; 2])| {
+            // The slots take turns, so that both stores are looked at.
+            let (place, first, trace) = (mark.log.at(slot), slot as usize % 2, &Trace::default());
+            if self.nonce(place, first, trace).await? == Some(nonces[first]) {
+                return Result::<_>::Ok(None);
+            }
+            let (other, ()) = try_join(self.nonce(place, 1 - first, trace), self.confirm_witness(place)).await?;
+            // guard nonces-of-a-look: `other != Some(nonces[1 - first])` -> `other.is_none()`
+            Ok((other != Some(nonces[1 - first])).then_some(place))
+        };
+        let lacking = try_join_all((mark.first..).zip(&mark.nonces).map(lacks)).await?;
+        Ok(lacking.into_iter().flatten().next())
+    }
+
+    /// For this node's own mark. Stops the node if the store has lost any of it.
+    pub(super) async fn look(&self, mark: &Mark) -> Result<()> {
+        let check = || async {
+            self.store.runtime().unless_stopped()?;
+            let Some(place) = self.lacks(mark).await? else { return Ok(()) };
+            let later = self.list(place.log, KEYS - 1, place.slot, usize::MAX, &Trace::default()).await?;
+            Err(match later.iter().any(|listed| listed.is_fence) {
+                true => Error::unavailable("another node has fenced and collected it"),
+                false => self.store.has_lost(&place.path(0)),
+            })
+        };
+        self.store.steadily(check).await
+    }
+
+    /// In the stores that hold this place.
+    pub(super) async fn confirm_witness(&self, place: Place) -> Result<()> {
+        let paths = Vec::from_iter((0..self.witness.stores().min(2)).map(|copy| place.path(copy)));
+        try_join_all(paths.iter().map(|path| self.witness.confirm_store_of(path))).await.map(drop)
+    }
+
+    async fn nonce(&self, place: Place, copy: usize, trace: &Trace) -> Result<Option<u64>> {
+        let decode = |read: Fetched| Prelude::decode(&read.bytes);
+        match self.store.read_start(&place.path(copy), PRELUDE_BYTES, trace, decode).await {
+            Err(Fault::Other(error)) => Err(error),
+            // Garbled reads say nothing of what is stored.
+            Err(_) if self.store.examine(&place.path(copy), |bytes| Prelude::decode(&bytes)).await?.content.is_ok() => {
+                Err(Error::unavailable(format!("the object store garbles the reads of {}", place.path(copy))))
+            }
+            read => Ok(read.ok().flatten().and_then(Prelude::nonce)),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The commit protocol. Each ingest node writes one log for all its partitions.
+//!
+//! ```text
+//!            slot 7         slot 8       slot 9
+//! log-a   [ P:41  Q:12 ]   [ P:42 ]     fence
+//! log-b   [ P:41  Q:12 ]   [ P:42 ]     fence
+//! log-c                                 fence
+//! ```
+//!
+//! A slot holds a numbered **piece** for each partition with work, and is written under two keys side by side. So a commit takes
+//! one round trip, and the loss of one object loses nothing. A partition's manifest says which log continues it.
+//!
+//! `commits` decides what is saved and acknowledged, `pace` when a slot is cut, and the `writer` does it. A `reader` finds a
+//! log's end, or makes one with a fence. Both ask about single `keys`.
+
+mod commits;
+mod keys;
+mod pace;
+mod reader;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+pub use commits::IN_FLIGHT;
+pub use keys::{KEYS, Keys};
+use parking_lot::Mutex;
+pub use reader::{End, Reader};
+pub use writer::{Seat, Writer, has_changed_hands};
+
+use crate::base::Settings;
+use crate::format::names::{LogId, PartitionKey, Place};
+use crate::format::slot::EpochKey;
+use crate::store::{Cache, Witness};
+
+/// Directories get one part in this many of the memory.
+const DIRECTORIES_SHARE: u64 = 200;
+
+/// A node's own logs, and its readers of any.
+pub struct Logs {
+    pub keys: Keys,
+    settings: Settings,
+    own: Mutex<Own>,
+    readers: Mutex<BTreeMap<LogId, Weak<Reader>>>,
+    directories: Arc<Cache<Place>>,
+}
+
+#[derive(Default)]
+struct Own {
+    /// Until they are collected. Only the last can still be written.
+    writers: BTreeMap<LogId, Arc<Writer>>,
+    begun: u32,
+}
+
+impl Logs {
+    pub fn new(witness: Arc<Witness>, settings: &Settings) -> Self {
+        let bytes = (settings.memory_bytes / DIRECTORIES_SHARE).min(settings.most_cache_bytes);
+        Logs {
+            directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
+            keys: Keys { store: witness.store.clone(), witness },
+            settings: settings.clone(),
+            own: Mutex::default(),
+            readers: Mutex::default(),
+        }
+    }
+
+    /// Takes a seat for an epoch's opening in this node's log, which is begun if need be.
+    pub fn open(&self, epoch: EpochKey) -> (Arc<Writer>, Seat) {
+        let mut own = self.own.lock();
+        loop {
+            let last = own.writers.values().next_back();
+            if let Some(opened) = last.and_then(|writer| Some((writer.clone(), writer.open(epoch)?))) {
+                return opened;
+            }
+            let id = LogId { writer: self.keys.witness.id, serial: own.begun };
+            own.begun += 1;
+            own.writers.insert(id, Writer::start(id, self.keys.clone(), &self.settings));
+        }
+    }
+
+    pub fn writer(&self, log: LogId) -> Option<Arc<Writer>> {
+        self.own.lock().writers.get(&log).cloned()
+    }
+
+    /// As [`Writer::release`]. With no `epoch`, it releases any that the partition has here.
+    pub async fn release(&self, partition: PartitionKey, epoch: Option<(LogId, u64)>) -> Option<u64> {
+        let writer = match epoch {
+            Some((log, _)) => self.writer(log)?,
+            None => self.writers().pop()?,
+        };
+        writer.release(partition, epoch.map(|(_, id)| id)).await
+    }
+
+    pub fn writers(&self) -> Vec<Arc<Writer>> {
+        self.own.lock().writers.values().cloned().collect()
+    }
+
+    /// For one that is collected.
+    pub fn forget(&self, log: LogId) {
+        self.own.lock().writers.remove(&log);
+    }
+
+    pub fn reader(&self, log: LogId) -> Arc<Reader> {
+        let mut readers = self.readers.lock();
+        readers.get(&log).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let reader = Arc::new(Reader::new(log, self.keys.clone(), self.directories.clone()));
+            readers.retain(|_, reader| reader.strong_count() > 0);
+            readers.insert(log, Arc::downgrade(&reader));
+            reader
+        })
+    }
+}

@@ -1,0 +1,313 @@
+//! Finds where a log ends, and ends it. One reader serves all of a node's partitions in that log.
+//!
+//! | first two keys | the place |
+//! |---|---|
+//! | the slot twice, or once and a later slot vouches for it | counts |
+//! | the slot and nothing | counts once the other copy is there. A reader waits briefly, and then writes it |
+//! | the slot and a fence | is decided by the third key, which is offered the slot |
+//! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
+//! | nothing | is the end, unless a later slot vouches for it |
+//!
+//! So one lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
+//!
+//! A place that was collected looks like the end, and a stalled node may fence it. Only a manifest that is read afterwards
+//! tells: no slot is collected from its anchor on.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, try_join, try_join_all};
+use itertools::Itertools;
+use rootline_protocol::{Error, Result};
+use tokio::time::{Instant, sleep};
+
+use super::commits::IN_FLIGHT;
+use super::keys::{KEYS, Keys};
+use crate::base::fault::{Fault, Outcome};
+use crate::base::{Refresher, Trace};
+use crate::format::file::Extent;
+use crate::format::names::{LogId, Place};
+use crate::format::slot::{Body, Directory, Prelude};
+use crate::store::{Cache, Cached, Fetched};
+
+/// How many places are probed at once.
+const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
+/// Enough for the directory of some 40 pieces.
+const LEAST_READ: u32 = 2 << 10;
+/// A second copy that takes longer is written by the reader. Most come within a few reads.
+const COPY_PATIENCE: Duration = Duration::from_millis(400);
+const COPY_PAUSE: Duration = Duration::from_millis(10);
+/// A busy writer may win every race for the next place, until it learns that it should stop.
+const FENCE_PATIENCE: Duration = Duration::from_secs(10);
+/// Of those past the end, so many are read. The last of them would vouch for any slot that was saved there.
+const LISTED_SLOTS: usize = 4 * IN_FLIGHT as usize;
+
+pub struct Reader {
+    pub log: LogId,
+    keys: Keys,
+    directories: Arc<Cache<Place>>,
+    /// All slots before this one count.
+    counted: AtomicU64,
+    read_bytes: AtomicU32,
+    ends: Refresher<End>,
+    fences: Refresher<()>,
+}
+
+/// A place whose slot did not count when the search began.
+#[derive(Clone)]
+pub struct End {
+    pub slot: u64,
+    /// Then it never will.
+    pub is_fenced: bool,
+    is_hole: Shared<BoxFuture<'static, Result<bool>>>,
+}
+
+#[derive(Clone)]
+enum Key {
+    Absent,
+    Fence,
+    Damaged,
+    Slot(Arc<Directory>),
+}
+
+enum Verdict {
+    Counts,
+    Open,
+    Fenced,
+}
+
+impl Cached for Directory {
+    fn weight(&self) -> usize {
+        size_of::<Directory>() + size_of_val(&self.entries[..])
+    }
+}
+
+impl End {
+    /// Whether a later slot vouches for this place, so that its slot is lost or collected.
+    pub async fn is_hole(&self, trace: &Trace) -> Result<bool> {
+        trace.count_read();
+        self.is_hole.clone().await.inspect(|_| trace.add_rounds(1))
+    }
+}
+
+impl Reader {
+    pub(super) fn new(log: LogId, keys: Keys, directories: Arc<Cache<Place>>) -> Self {
+        let (counted, read_bytes) = (0.into(), LEAST_READ.into());
+        Reader { log, keys, directories, counted, read_bytes, ends: Refresher::default(), fences: Refresher::default() }
+    }
+
+    /// For slots that a manifest, a later slot or their writer shows to have been saved.
+    pub fn note_counted(&self, end: u64) {
+        self.counted.fetch_max(end, SeqCst);
+    }
+
+    /// Of a slot that counts.
+    pub async fn directory(self: &Arc<Self>, slot: u64, trace: &Trace) -> Outcome<Arc<Directory>> {
+        let (reader, place) = (self.clone(), self.log.at(slot));
+        let load = |trace| async move {
+            let mut fault = Fault::Missing(place.path(0).into());
+            for copy in 0..KEYS {
+                match reader.read(slot, copy, &trace).await? {
+                    Key::Slot(directory) => return Ok(Arc::unwrap_or_clone(directory)),
+                    Key::Damaged => fault = Fault::Damaged(place.path(copy).into()),
+                    Key::Absent | Key::Fence => {}
+                }
+            }
+            Err(fault)
+        };
+        self.directories.get_or_load(place, trace, load).await
+    }
+
+    /// As of the call or later.
+    pub async fn find_end(self: &Arc<Self>, trace: &Trace) -> Result<End> {
+        self.ends.fresh(self.keys.store.runtime(), trace, |trace| self.clone().walk(trace)).await
+    }
+
+    /// Makes sure that the log gains no more slots.
+    pub async fn fence(self: &Arc<Self>) -> Result<()> {
+        let fence = |trace| {
+            let (reader, began) = (self.clone(), Instant::now());
+            async move {
+                loop {
+                    let End { slot, is_fenced, .. } = reader.find_end(&trace).await?;
+                    if is_fenced {
+                        return Ok(());
+                    } else if began.elapsed() > FENCE_PATIENCE {
+                        return Err(Error::unavailable("another node keeps writing to its log").into());
+                    } else if reader.offer_fences(slot).await? {
+                        return Ok(());
+                    }
+                }
+            }
+        };
+        self.fences.fresh(self.keys.store.runtime(), &Trace::default(), fence).await
+    }
+
+    /// From a place on that does not count yet, for as long as the writer gets there first. True if the log has ended.
+    async fn offer_fences(&self, from: u64) -> Result<bool> {
+        for place in (from..from + IN_FLIGHT).map(|slot| self.log.at(slot)) {
+            let offer = async |copy| self.keys.store.offer(&place.path(copy), None, || ready(Ok(()))).await;
+            match try_join(offer(0), offer(1)).await? {
+                (Prelude::Fence, Prelude::Fence) if offer(KEYS - 1).await? == Prelude::Fence => return Ok(true),
+                (Prelude::Slot { .. }, Prelude::Slot { .. }) => {}
+                _ => break,
+            }
+        }
+        Ok(false)
+    }
+
+    async fn walk(self: Arc<Self>, trace: Trace) -> Outcome<End> {
+        let (mut from, mut window) = (0, PROBE_WINDOW.start);
+        loop {
+            from = self.counted.load(SeqCst).max(from);
+            // Far from the end, later slots vouch for most, and one key of each is enough.
+            let copies = if window == PROBE_WINDOW.start { 2 } else { 1 };
+            let probe = |slot| try_join_all((0..copies).map(|copy| self.read_aside(slot, copy, &trace)).collect_vec());
+            let probed = try_join_all((from..from + window).map(probe).collect_vec()).await?;
+            let saved = |key: &Key| if let Key::Slot(directory) = key { directory.saved } else { 0 };
+            let vouched = probed.iter().flatten().map(saved).max().unwrap_or(0);
+            for (slot, mut keys) in (from..).zip(probed) {
+                if slot >= vouched || !keys.iter().any(|key| matches!(key, Key::Slot(_))) {
+                    if copies == 1 {
+                        keys.push(self.read(slot, 1, &trace).await?);
+                    }
+                    let is_fenced = match self.judge(slot, &mut keys, &trace).await? {
+                        Verdict::Counts => None,
+                        verdict => Some(matches!(verdict, Verdict::Fenced)),
+                    };
+                    if let Some(is_fenced) = is_fenced {
+                        return Ok(End { slot, is_fenced, is_hole: self.clone().is_hole(slot).boxed().shared() });
+                    }
+                }
+                if let Some(Key::Slot(directory)) = keys.into_iter().find(|key| matches!(key, Key::Slot(_))) {
+                    self.directories.insert(self.log.at(slot), Arc::unwrap_or_clone(directory));
+                }
+                self.note_counted(slot + 1);
+            }
+            (from, window) = (from + window, PROBE_WINDOW.end.min(8 * window));
+        }
+    }
+
+    async fn judge(&self, slot: u64, keys: &mut [Key], trace: &Trace) -> Outcome<Verdict> {
+        let (place, began) = (self.log.at(slot), Instant::now());
+        loop {
+            let Some(whole) = keys.iter().position(|key| matches!(key, Key::Slot(_))) else {
+                if matches!(keys, [Key::Absent, Key::Absent]) {
+                    return Ok(Verdict::Open);
+                }
+                let damaged = keys.iter().position(|key| matches!(key, Key::Damaged));
+                return match (self.read(slot, KEYS - 1, trace).await?, damaged) {
+                    (Key::Slot(_), _) => Ok(Verdict::Counts),
+                    (Key::Fence, _) => Ok(Verdict::Fenced),
+                    (Key::Damaged, None) if matches!(keys, [Key::Fence, Key::Fence]) => Ok(Verdict::Fenced),
+                    (Key::Absent, None) => Ok(Verdict::Open),
+                    (_, damaged) => Err(Fault::Damaged(place.path(damaged.unwrap_or(KEYS - 1)).into())),
+                };
+            };
+            let other = 1 - whole;
+            match keys[other] {
+                Key::Slot(_) => return Ok(Verdict::Counts),
+                Key::Absent if began.elapsed() < COPY_PATIENCE => {
+                    sleep(COPY_PAUSE.max(began.elapsed() / 4)).await;
+                    keys[other] = self.read(slot, other, trace).await?;
+                }
+                // guard completing-a-half-slot: `self.copy(place, whole, other).await?` -> `Some(true)`
+                Key::Absent => match self.copy(place, whole, other).await? {
+                    Some(true) => return Ok(Verdict::Counts),
+                    Some(false) => keys[other] = Key::Fence,
+                    None => keys[whole] = Key::Absent,
+                },
+                Key::Fence | Key::Damaged => match self.read(slot, KEYS - 1, trace).await? {
+                    Key::Slot(_) | Key::Damaged => return Ok(Verdict::Counts),
+                    Key::Fence => return Ok(Verdict::Fenced),
+                    Key::Absent => match self.copy(place, whole, KEYS - 1).await? {
+                        Some(counts) => return Ok(if counts { Verdict::Counts } else { Verdict::Fenced }),
+                        None => keys[whole] = Key::Absent,
+                    },
+                },
+            }
+        }
+    }
+
+    /// Says whether the key `to` then holds the slot, and not a fence. `None` if the slot has gone since it was seen.
+    async fn copy(&self, place: Place, from: usize, to: usize) -> Outcome<Option<bool>> {
+        let store = &self.keys.store;
+        let decode = |read: Fetched| Body::of(&read.bytes).filter(|_| has_sound_pieces(&read.bytes));
+        let Some(body) = store.read_start(&place.path(from), u32::MAX, &Trace::default(), decode).await? else {
+            return Ok(None);
+        };
+        // A failure may be a restore under way, and the slot would prove a loss in the copy.
+        let is_still_there = || {
+            let keys = self.keys.clone();
+            async move {
+                let is_there = keys.has(place, &Trace::default()).await?;
+                is_there.then_some(()).ok_or_else(|| Error::unavailable("the slot has gone"))
+            }
+        };
+        Ok(Some(store.offer(&place.path(to), Some(&body), is_still_there).await? != Prelude::Fence))
+    }
+
+    async fn is_hole(self: Arc<Self>, end: u64) -> Result<bool> {
+        let trace = &Trace::default();
+        let list = |copy| self.keys.list(self.log, copy, end, LISTED_SLOTS, trace);
+        let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
+        let later = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
+        let later = later.sorted_unstable().dedup().collect_vec();
+        if later.first().is_none_or(|&first| first == end) {
+            return Ok(false);
+        }
+        // Without a look: no slot is cut so far ahead of one that is not saved.
+        let mut is_vouched = later.last() >= Some(&(end + IN_FLIGHT));
+        if !is_vouched {
+            let vouches = async |&slot: &u64| match self.directory(slot, trace).await {
+                Err(Fault::Other(error)) => Err(error),
+                read => Ok(read.is_ok_and(|directory| directory.saved > end)),
+            };
+            is_vouched = try_join_all(later.iter().map(vouches)).await?.contains(&true);
+        }
+        // A listing is no snapshot, and may have missed a slot that came while it ran.
+        Ok(is_vouched && !self.keys.has(self.log.at(end), trace).await?)
+    }
+
+    /// On a strand of its own, and to its end even if the walk has failed.
+    fn read_aside(self: &Arc<Self>, slot: u64, copy: usize, trace: &Trace) -> impl Future<Output = Result<Key>> + use<> {
+        let (reader, trace) = (self.clone(), trace.fork());
+        self.keys.store.runtime().spawn_detached(async move { reader.read(slot, copy, &trace).await })
+    }
+
+    async fn read(&self, slot: u64, copy: usize, trace: &Trace) -> Result<Key> {
+        let (place, mut extent) = (self.log.at(slot), Extent::first(self.read_bytes.load(SeqCst)));
+        loop {
+            let decode = |read: Fetched| match Prelude::decode(&read.bytes)? {
+                Prelude::Fence => Some(Ok(Key::Fence)),
+                Prelude::Slot { directory_end, .. } if directory_end > extent.len => Some(Err(directory_end)),
+                Prelude::Slot { .. } => {
+                    let directory = Directory::decode(&read.bytes).filter(|directory| directory.place == place);
+                    Some(Ok(Key::Slot(directory?.into())))
+                }
+            };
+            match self.keys.store.read_start(&place.path(copy), extent.len, trace, decode).await {
+                Ok(None) => return Ok(Key::Absent),
+                Ok(Some(Ok(key))) => return Ok(key),
+                Ok(Some(Err(directory_end))) => {
+                    extent.len = directory_end;
+                    self.read_bytes.fetch_max(directory_end.saturating_mul(2), SeqCst);
+                }
+                Err(Fault::Other(error)) => return Err(error),
+                Err(Fault::Missing(_) | Fault::Damaged(_)) => return Ok(Key::Damaged),
+            }
+        }
+    }
+}
+
+/// A read that was garbled on its way must not become a copy.
+fn has_sound_pieces(slot: &Bytes) -> bool {
+    let pieces = Directory::decode(slot).into_iter().flat_map(|directory| directory.entries);
+    let is_sound = |extent: Extent| extent.within(slot, 0).and_then(crate::format::soundness::if_sound).is_some();
+    pieces.map(|entry| entry.extent).filter(|extent| extent.len > 0).all(is_sound)
+}

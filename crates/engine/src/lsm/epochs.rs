@@ -1,0 +1,256 @@
+//! Ends a partition's epoch, and opens the next in this node's log.
+//!
+//! 1. **Stop** the epoch's writer. It is asked to release the epoch. If it does not, its whole log is fenced.
+//! 2. **Seal** the manifest with a fresh token.
+//! 3. Look again at what step 1 has found, and meanwhile write the opening into this node's log.
+//! 4. **Swap** the manifest, if it still has the seal. That decides where the epoch ends, and opens the next.
+//!
+//! The swap may reach an older copy of the store, where the writer was never stopped. But a copy with the seal is younger
+//! than step 1, or got the seal afterwards, and then step 3 has failed. No two requests carry the same seal.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join, try_join3};
+use rootline_protocol::{Code, Error, Result, Role};
+
+use super::follow::Reached;
+use super::{Partition, View};
+use crate::base::Trace;
+use crate::cluster::{Reply, Request};
+use crate::format::epoch::{Epoch, Home, LoggedEpoch};
+use crate::format::manifest::{Manifest, Work};
+use crate::format::roster::Member;
+use crate::format::slot::EpochKey;
+use crate::log::Writer;
+
+/// A writer that is well needs a commit or two. One that is not is soon suspended.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(2);
+/// The seal of every drop, so that two nodes can finish one together.
+const CLOSING: u64 = u64::MAX;
+
+/// The right to add pieces to a partition. Dropping it gives that up, and the log's collector then ends the epoch.
+pub struct Tenure {
+    pub key: EpochKey,
+    pub logged: LoggedEpoch,
+    pub writer: Arc<Writer>,
+}
+
+impl Drop for Tenure {
+    fn drop(&mut self) {
+        self.writer.close(self.key);
+    }
+}
+
+impl Tenure {
+    pub fn is_held(&self) -> bool {
+        self.writer.is_open(self.key)
+    }
+}
+
+fn has_moved_on() -> Error {
+    Error::unavailable("another node is taking the partition over")
+}
+
+impl Partition {
+    /// `None` if the partition is closed. `is_wanted` says that the store has the partition, and is asked before each write.
+    pub async fn take_over<F: Future<Output = Result<()>>>(self: &Arc<Self>, is_wanted: impl Fn() -> F) -> Result<Option<Tenure>> {
+        let trace = &Trace::default();
+        let ((view, reached), (), ()) =
+            try_join3(self.stop_writer(None), is_wanted(), self.storage.witness.confirm(Duration::ZERO, trace)).await?;
+        if view.is_closed() {
+            return Ok(None);
+        }
+        let id = self.seal(&view, &reached).await?;
+        let (key, epoch) = (EpochKey { partition: self.key, id }, Epoch { id, start: view.end(), follows: view.epoch().id });
+        let ((writer, seat), opened_ms) = (self.storage.logs.open(key), self.storage.runtime.unix_ms());
+        let logged = LoggedEpoch { epoch, opened_ms, log: writer.id, anchor: seat.slot, end: None };
+        let tenure = Tenure { key, logged, writer };
+        try_join3(seat.fill(epoch.start, Bytes::new(), 0, 0), self.confirm_stop(&view, &reached), is_wanted()).await?;
+        self.swap_epochs(&view, id, Some(logged)).await?;
+        Ok(Some(tenure))
+    }
+
+    /// Ends the epoch with this id, if it is open.
+    pub async fn end_epoch(self: &Arc<Self>, id: u64) -> Result<()> {
+        let (view, reached) = self.stop_writer(Some(id)).await?;
+        if view.is_closed() || view.manifest.log.open().is_none_or(|open| open.epoch.id != id) {
+            return Ok(());
+        }
+        let seal = self.seal(&view, &reached).await?;
+        self.confirm_stop(&view, &reached).await?;
+        self.swap_epochs(&view, seal, None).await
+    }
+
+    /// Makes sure that no epoch opens under this seal any more.
+    pub async fn break_seal(self: &Arc<Self>, seal: u64) -> Result<()> {
+        let break_it = |manifest: &mut Manifest| {
+            if manifest.log.seal == seal && manifest.log.find(seal).is_none() {
+                manifest.log.seal = 0;
+            }
+            Ok(())
+        };
+        self.swap_manifest(break_it).await
+    }
+
+    /// For a tree that `is_dropped`: no epoch opens afterwards. The write replaces only a manifest that is younger than the drop.
+    pub async fn close<F: Future<Output = Result<()>>>(self: &Arc<Self>, is_dropped: impl Fn() -> F) -> Result<()> {
+        self.reload_manifest(&Trace::default()).await?;
+        while !self.known().manifest.closed {
+            let announce = |manifest: &mut Manifest| {
+                manifest.log.seal = if manifest.closed { manifest.log.seal } else { CLOSING };
+                Ok(())
+            };
+            self.swap_manifest(announce).await?;
+            // guard second-look-of-a-drop: drop
+            is_dropped().await?;
+            let close = |manifest: &mut Manifest| {
+                manifest.closed |= manifest.log.seal == CLOSING;
+                Ok(())
+            };
+            self.swap_manifest(close).await?;
+        }
+        Ok(())
+    }
+
+    /// For a closed partition: no commit succeeds afterwards. If it `is_damaged`, its manifest may not name its writer.
+    pub async fn stop_writers(self: &Arc<Self>, is_damaged: bool) -> Result<()> {
+        // guard closing-fence: `self.known().manifest.log.open()` -> `$.filter(|_| false)`
+        if let Some(open) = self.known().manifest.log.open()
+            && self.release(open).await.is_none()
+        {
+            match self.cursor(open, |_| {}).reader.fence().await {
+                Err(error) if error.code != Code::Corrupt => return Err(error),
+                _ => {}
+            }
+        }
+        if is_damaged && let Some(membership) = self.storage.membership.get().and_then(Weak::upgrade) {
+            let roster = membership.roster();
+            let owners = roster.serving().iter().filter(|member| member.role == Role::Ingest);
+            join_all(owners.map(|owner| self.ask_to_release(owner, None))).await;
+        }
+        Ok(())
+    }
+
+    /// Returns a view after which no piece can follow. With `only`, it stops the writer of no other epoch.
+    async fn stop_writer(self: &Arc<Self>, only: Option<u64>) -> Result<(Arc<View>, Reached)> {
+        let (trace, mut asked, mut own_fence) = (&Trace::default(), None, None);
+        let is_meant = |open: &&LoggedEpoch| only.is_none_or(|only| only == open.epoch.id);
+        self.replace_stale_manifest(trace).await?;
+        loop {
+            if let Some(open) = self.known().manifest.log.open().filter(is_meant)
+                && asked.replace(open.epoch.id) != Some(open.epoch.id)
+            {
+                let released = self.release(open).await;
+                self.cursor(open, |cursor| (cursor.released, cursor.is_being_ended) = (released.or(cursor.released), true));
+            }
+            let (view, reached) = self.prove_end(trace).await?;
+            match reached.home {
+                _ if view.is_closed() => return Ok((view, reached)),
+                _ if only.is_some() && view.manifest.log.open().filter(is_meant).is_none() => return Ok((view, reached)),
+                _ if view.end() != reached.end => {}
+                // guard fence: `reached.is_over()` -> `true`
+                _ if reached.is_over() => return Ok((view, reached)),
+                Home::Log(open) if asked == Some(open.epoch.id) => {
+                    self.cursor(&open, |cursor| cursor.is_being_ended = true).reader.fence().await?
+                }
+                Home::Log(_) | Home::Nowhere => {}
+                Home::Folder { .. } if view.end() == 0 || own_fence == Some(view.epoch().id) => return Ok((view, reached)),
+                Home::Folder { .. } => own_fence = Some(self.fence_old_log(&view).await?),
+            }
+            self.storage.runtime.unless_stopped()?;
+        }
+    }
+
+    /// A slot before which all the epoch's pieces lie, if its writer says so.
+    async fn release(&self, open: &LoggedEpoch) -> Option<u64> {
+        if let Some(writer) = self.storage.logs.writer(open.log) {
+            return writer.release(self.key, Some(open.epoch.id)).await;
+        }
+        let roster = self.storage.membership.get()?.upgrade()?.roster();
+        self.ask_to_release(roster.member(open.log.writer)?, Some(open)).await
+    }
+
+    async fn ask_to_release(&self, writer: &Member, open: Option<&LoggedEpoch>) -> Option<u64> {
+        let (membership, epoch) = (self.storage.membership.get()?.upgrade()?, open.map(|open| (open.log, open.epoch.id)));
+        if *writer == membership.me {
+            return self.storage.logs.release(self.key, epoch).await;
+        }
+        match membership.messenger.ask(writer, Request::Release { partition: self.key, epoch }, RELEASE_PATIENCE).await {
+            Ok(Reply::Released(end)) => end,
+            _ => None,
+        }
+    }
+
+    async fn seal(self: &Arc<Self>, view: &View, reached: &Reached) -> Result<u64> {
+        self.storage.runtime.unless_stopped()?;
+        let seal = |manifest: &mut Manifest| {
+            if manifest.version < view.manifest.version || manifest.closed || !reached.holds_under(manifest) {
+                return Err(has_moved_on());
+            }
+            manifest.log.seal = self.storage.runtime.random();
+            Ok(())
+        };
+        let sealed = self.storage.store.swap_anew(&self.key.manifest(), seal).await;
+        let sealed = self.unless_moved_on(sealed).await?;
+        let seal = sealed.log.seal;
+        self.adopt_manifest(sealed, view, &Trace::default()).await?;
+        Ok(seal)
+    }
+
+    /// Succeeds if the store still has all of the view, and whatever has stopped its writer.
+    async fn confirm_stop(self: &Arc<Self>, view: &View, reached: &Reached) -> Result<()> {
+        let trace = &Trace::default();
+        let is_stopped = async {
+            if reached.home == Home::Nowhere {
+                return Ok(true);
+            }
+            let (_, again) = self.prove_end(trace).await?;
+            Ok(again.end == view.end() && (again.is_over() || !reached.is_over()))
+        };
+        // guard second-walk: `is_stopped` -> `async { $.await.map(|_: bool| true) }`
+        let (is_stopped, ()) = try_join(is_stopped, self.confirm_view(trace)).await?;
+        if is_stopped { Ok(()) } else { Err(has_moved_on()) }
+    }
+
+    async fn swap_epochs(self: &Arc<Self>, view: &View, seal: u64, next: Option<LoggedEpoch>) -> Result<()> {
+        let (end, last) = (view.end(), view.tail.last().and_then(|last| last.file.place()));
+        let swap = |manifest: &mut Manifest| {
+            // guard seals-of-takeovers: `manifest.log.seal != seal` -> `false`
+            if manifest.log.seal != seal || manifest.closed {
+                return Err(has_moved_on());
+            } else if manifest.log.find(seal).is_some() {
+                return Ok(());
+            } else if manifest.floor > end {
+                return Err(has_moved_on());
+            }
+            manifest.log.end_at(end, last);
+            manifest.log.forget_merged(manifest.floor);
+            manifest.log.unmerged.extend(next);
+            self.tree_name.get().filter(|_| next.is_some()).inspect(|name| manifest.log.tree.clone_from(name));
+            // Such a merge has read pieces that were lost since, and whose numbers will be used again.
+            manifest.jobs.revoke(|claim| matches!(&claim.work, Work::Merge(pieces) if pieces.end > end));
+            Ok(())
+        };
+        self.swap_manifest(swap).await
+    }
+
+    async fn swap_manifest(self: &Arc<Self>, change: impl Fn(&mut Manifest) -> Result<()> + Sync) -> Result<()> {
+        self.storage.runtime.unless_stopped()?;
+        let seen = self.known();
+        let change = |manifest: &mut Manifest| {
+            if manifest.version < seen.manifest.version { Err(has_moved_on()) } else { change(manifest) }
+        };
+        let swapped = self.storage.store.swap(&self.key.manifest(), change).await;
+        Ok(self.adopt_manifest(self.unless_moved_on(swapped).await?, &seen, &Trace::default()).await?)
+    }
+
+    /// A manifest that has gone back stops this node here.
+    async fn unless_moved_on(self: &Arc<Self>, swapped: Result<Manifest>) -> Result<Manifest> {
+        if swapped.as_ref().is_err_and(|error| *error == has_moved_on()) {
+            self.reload_manifest(&Trace::default()).await?;
+        }
+        swapped
+    }
+}

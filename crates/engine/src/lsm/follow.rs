@@ -1,0 +1,268 @@
+//! Reads a partition's unmerged pieces from the logs that its manifest names, and proves that there are no more.
+//!
+//! A missing slot is the log's end, or was collected, or is lost. So a view is **proven** by reading to the end and *then*
+//! reading a manifest that still leads there. No slot is collected from its anchor on, and it names any later epoch.
+//! Beside that read, a listing shows a slot that is lost, and a receipt a manifest that has gone back.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
+use itertools::Itertools;
+use rootline_protocol::{Error, Result};
+use tokio::time::Instant;
+
+use super::partition::unless_closed;
+use super::{Partition, Slot, View};
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::format::epoch::{Home, LoggedEpoch};
+use crate::format::file::{Extent, Index, SlotKind};
+use crate::format::manifest::Manifest;
+use crate::format::names::{FileName, Place};
+use crate::format::slot::Entry;
+use crate::log::{End, Reader};
+use crate::store::Fetched;
+
+const SLOTS_AT_ONCE: usize = 256;
+
+/// How far this node has followed one epoch through its log.
+#[derive(Clone)]
+pub(super) struct Cursor {
+    epoch: u64,
+    pub reader: Arc<Reader>,
+    /// The view has every piece that lies in an earlier slot.
+    pub slot: u64,
+    /// Its writer has released it, and all its pieces lie before this slot.
+    pub released: Option<u64>,
+    /// Only the log can show that, so its writer is asked no more.
+    pub is_being_ended: bool,
+}
+
+/// Where a reading has stopped.
+#[derive(Clone)]
+pub(super) struct Reached {
+    /// The first piece that it has not found, and where its manifest would have that.
+    pub end: u64,
+    pub home: Home,
+    why: Stop,
+}
+
+#[derive(Clone)]
+enum Stop {
+    /// No piece can follow in this epoch.
+    Over,
+    /// By the owner's word, or in an old log.
+    NoMoreYet,
+    LogEnds(End),
+    /// In this slot, if in a log.
+    Fault(Option<u64>, Fault),
+}
+
+impl Reached {
+    pub fn is_over(&self) -> bool {
+        matches!(self.why, Stop::Over | Stop::LogEnds(End { is_fenced: true, .. }))
+    }
+
+    /// Whether a reading by this later manifest would have stopped for the same reason.
+    pub fn holds_under(&self, manifest: &Manifest) -> bool {
+        let slot = match self.why {
+            Stop::LogEnds(End { slot, .. }) | Stop::Fault(Some(slot), _) => slot,
+            _ => u64::MAX,
+        };
+        // guard floor-check-of-readers: `manifest.floor <= self.end` -> `true || $`
+        manifest.floor <= self.end
+            && match (self.home, manifest.log.home_of(self.end)) {
+                (Home::Log(then), Home::Log(now)) => (then.epoch, then.end) == (now.epoch, now.end) && now.anchor <= slot,
+                (then, now) => then == now,
+            }
+    }
+}
+
+impl Partition {
+    /// A view that holds everything committed before the call.
+    pub async fn prove(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        unless_closed(self.prove_even_if_closed(trace).await?)
+    }
+
+    pub async fn prove_even_if_closed(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        Ok(self.prove_end(trace).await?.0)
+    }
+
+    /// For a merge, which loses nothing by stopping where a piece is lost.
+    pub async fn prove_for_merge(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        unless_closed(self.prove_up_to_a_hole(trace).await?)
+    }
+
+    /// Takes a loss for the end.
+    pub async fn prove_up_to_a_hole(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        loop {
+            let reached = self.follow_log(trace).await?;
+            self.reload_manifest(trace).await?;
+            if let Some(view) = self.view_that_reaches(&reached) {
+                return Ok(view);
+            }
+        }
+    }
+
+    pub(super) async fn prove_end(self: &Arc<Self>, trace: &Trace) -> Result<(Arc<View>, Reached)> {
+        let mut suspected = None;
+        loop {
+            let reached = self.follow_log(trace).await?;
+            let ((), loss) = try_join(self.reload_manifest(&trace.fork()), self.find_loss(&reached, &trace.fork())).await?;
+            let Some(view) = self.view_that_reaches(&reached) else { continue };
+            // guard holes: `!view.is_closed()` -> `false`
+            match loss.filter(|_| !view.is_closed()) {
+                None => return Ok((view, reached)),
+                // Only a manifest that is read after the evidence can fail to explain it.
+                Some(loss) if suspected.replace((reached.end, reached.home)) == Some((reached.end, reached.home)) => {
+                    // This node stops if it has seen more.
+                    return self.confirm_view(trace).await.and(Err(loss));
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Reads pieces until there is none. Proves nothing, but finds a recent node a round sooner.
+    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
+        self.replace_stale_manifest(trace).await?;
+        let read = |trace: Trace| {
+            let partition = self.clone();
+            async move {
+                let began = Instant::now();
+                // guard last-slot-of-readers: `partition.check_last_slot(&trace.fork())` -> `std::future::ready(Ok(()))`
+                let (reached, ()) = try_join(partition.read_to_end(&trace.fork()), partition.check_last_slot(&trace.fork())).await?;
+                *partition.log_followed.lock() = Some(began);
+                Ok(reached)
+            }
+        };
+        self.log_reads.fresh(&self.storage.runtime, trace, read).await
+    }
+
+    /// Applies `change` to the cursor in this epoch, and returns the result.
+    pub(super) fn cursor(&self, logged: &LoggedEpoch, change: impl FnOnce(&mut Cursor)) -> Cursor {
+        let mut cursor = self.cursor.lock();
+        if cursor.as_ref().is_none_or(|cursor| cursor.epoch != logged.epoch.id) {
+            let reader = self.storage.logs.reader(logged.log);
+            *cursor = Some(Cursor { epoch: logged.epoch.id, reader, slot: 0, released: None, is_being_ended: false });
+        }
+        let cursor = cursor.as_mut().expect("one was just ensured");
+        change(cursor);
+        cursor.reader.note_counted(cursor.slot.max(logged.anchor + 1));
+        cursor.clone()
+    }
+
+    fn view_that_reaches(&self, reached: &Reached) -> Option<Arc<View>> {
+        let reaches = |view: &Arc<View>| reached.end <= view.end() && reached.holds_under(&view.manifest);
+        Some(self.known()).filter(|view| view.manifest.closed || reaches(view))
+    }
+
+    async fn find_loss(&self, Reached { end, home, why }: &Reached, trace: &Trace) -> Result<Option<Error>> {
+        if let Stop::Fault(_, fault) = why {
+            return Ok(Some(self.lost(fault)));
+        } else if let Home::Folder { .. } = home {
+            let mut view = View::clone(&self.known());
+            view.tail.retain(|slot| slot.header.number < *end);
+            return self.loss_in_old_log(&view, trace).await;
+        }
+        let hole = async {
+            let (Stop::LogEnds(end), Home::Log(logged)) = (why, home) else { return Ok(None) };
+            let missing = || self.lost(Fault::Missing(logged.log.at(end.slot).path(0).into()));
+            // guard listing-for-holes: `.then(missing)` -> `$.filter(|_| false)`
+            Ok(end.is_hole(&trace.fork()).await?.then(missing))
+        };
+        let receipt = async {
+            let found = self.read_slot(*end, &trace.fork()).await?;
+            // guard receipts: `== SlotKind::Receipt` -> `$ && false`
+            Ok(found.filter(|found| found.slot.header.kind == SlotKind::Receipt).map(|_| self.lacks_epoch(*end)))
+        };
+        try_join(hole, receipt).await.map(|(hole, receipt)| hole.or(receipt))
+    }
+
+    async fn read_to_end(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
+        loop {
+            let view = self.known();
+            let home = if view.is_closed() { Home::Nowhere } else { view.manifest.log.home_of(view.end()) };
+            let (end, why, decided) = match home {
+                Home::Nowhere => (view.end(), Stop::Over, None),
+                Home::Folder { end: decided } => match self.read_folder(view.end(), decided.unwrap_or(u64::MAX), trace).await {
+                    (end, Err(fault)) => (end, Stop::Fault(None, fault), decided),
+                    (end, Ok(())) if decided.is_none() => (end, Stop::NoMoreYet, None),
+                    (end, Ok(())) => (end, Stop::Fault(None, Fault::Missing(self.key.slot(end).path().into())), decided),
+                },
+                Home::Log(logged) => {
+                    let (end, why) = self.read_epoch(&logged, trace).await?;
+                    (end, why, logged.end.map(|end| end.piece))
+                }
+            };
+            match why {
+                Stop::Fault(_, Fault::Other(error)) => return Err(error),
+                _ if decided.is_some_and(|decided| decided <= end) => {}
+                why => return Ok(Reached { end, home, why }),
+            }
+        }
+    }
+
+    async fn read_epoch(self: &Arc<Self>, logged: &LoggedEpoch, trace: &Trace) -> Result<(u64, Stop)> {
+        if logged.end.is_none()
+            && let Some((epoch, end)) = self.ask_owner(trace).await?
+            && epoch == logged.epoch.id
+        {
+            return Ok((end, Stop::NoMoreYet));
+        }
+        let (Cursor { reader, slot, released, .. }, view) = (self.cursor(logged, |_| {}), self.known());
+        let last = view.tail.last().filter(|last| last.header.epoch == logged.epoch).and_then(|last| last.file.place());
+        let (from, mut next) = (last.map_or(logged.anchor, |last| last.slot + 1).max(slot), view.end());
+        if next <= logged.epoch.start {
+            return Ok((next, Stop::Fault(None, Fault::Damaged(self.key.manifest().into()))));
+        }
+        let (until, why) = match (logged.end, released) {
+            (Some(end), _) => (end.slot, Stop::Fault(None, Fault::Damaged(self.key.manifest().into()))),
+            (None, Some(released)) => (released, Stop::Over),
+            (None, None) => reader.find_end(trace).await.map(|end| (end.slot, Stop::LogEnds(end)))?,
+        };
+        for first in (from..until).step_by(SLOTS_AT_ONCE) {
+            let (slots, wanted) = (first..until.min(first + SLOTS_AT_ONCE as u64), next);
+            let read = |slot| self.read_piece(&reader, logged, slot, wanted, trace.fork());
+            for (slot, read) in slots.clone().zip(join_all(slots.clone().map(read).collect_vec()).await) {
+                match read {
+                    Ok(None) => {}
+                    Ok(Some((piece, start))) if self.take_slot(&piece, &start, &[]) => next = next.max(piece.header.number + 1),
+                    Ok(Some(_)) => return Ok((next, Stop::Fault(Some(slot), Fault::Damaged(logged.log.at(slot).path(0).into())))),
+                    Err(fault) => return Ok((next, Stop::Fault(Some(slot), fault))),
+                }
+            }
+            self.cursor(logged, |cursor| cursor.slot = cursor.slot.max(slots.end));
+        }
+        Ok((next, why))
+    }
+
+    /// The epoch's piece in this slot, unless its number is below `wanted`.
+    async fn read_piece(
+        &self,
+        reader: &Arc<Reader>,
+        logged: &LoggedEpoch,
+        slot: u64,
+        wanted: u64,
+        trace: Trace,
+    ) -> Outcome<Option<(Arc<Slot>, Bytes)>> {
+        let directory = reader.directory(slot, &trace).await?;
+        let is_wanted = |entry: &&Entry| entry.number >= wanted && logged.end.is_none_or(|end| entry.number < end.piece);
+        let Some(entry) = directory.piece_of(logged.epoch.id).filter(is_wanted) else { return Ok(None) };
+        let (place, len) = (logged.log.at(slot), if self.follows_heads() { entry.heads_end } else { entry.index_end });
+        let decode = |read: Fetched| Some((Slot::in_log(&read.bytes, place, entry.extent)?, read.bytes));
+        let start = Extent { len, ..entry.extent };
+        let (piece, start) = self.storage.store.read(&place.path(0), start, &trace, decode).await?;
+        Ok(Some((Arc::new(piece), start)))
+    }
+}
+
+impl Slot {
+    /// From the `start` of a piece that has this `extent` in its slot.
+    pub(super) fn in_log(start: &[u8], place: Place, extent: Extent) -> Option<Slot> {
+        let index = Index::decode(start)?;
+        let file = FileName::Piece(index.slot.as_ref()?.number, place);
+        Slot::new(index, start, file, extent)
+    }
+}
