@@ -18,7 +18,11 @@ pub enum Object {
     LogEnd,
     Manifest,
     Watermark,
+    /// A key of a node's log. It may hold a fence.
     Slot,
+    LogMarker,
+    /// In a partition's folder: an epoch's receipt, a restored piece, or a slot of an earlier format.
+    FolderSlot,
     /// A slot that a repair has taken out of its log.
     SetAside,
     /// A file of a run.
@@ -52,7 +56,9 @@ impl Object {
             }
             ["trees", _, _, "manifest"] => Some(Object::Manifest),
             ["trees", _, _, "watermark"] => Some(Object::Watermark),
-            ["trees", _, _, "log", _] => Some(Object::Slot),
+            ["log-a" | "log-b" | "log-c", _, _] => Some(Object::Slot),
+            ["logs", _] => Some(Object::LogMarker),
+            ["trees", _, _, "log", _] => Some(Object::FolderSlot),
             ["trees", _, _, "data", ..] => Some(Object::Data),
             _ => None,
         }
@@ -65,7 +71,7 @@ pub fn original_of(key: &str) -> Option<&str> {
 }
 
 pub fn is_copy_of_slot(key: &str) -> bool {
-    original_of(key).and_then(Object::at) == Some(Object::Slot)
+    original_of(key).and_then(Object::at) == Some(Object::FolderSlot)
 }
 
 /// The number of the partition that an object belongs to, if it belongs to one.
@@ -78,7 +84,7 @@ pub fn partition_at(key: &str) -> Option<u64> {
 
 /// Whether this is the folder that is listed to find a log's slots.
 pub fn is_log(folder: &str) -> bool {
-    folder.ends_with("/log")
+    folder.ends_with("/log") || folder.starts_with("log-")
 }
 
 /// The parts of a slot's key.
@@ -164,6 +170,20 @@ impl World {
         let manifest = format!("trees/{incarnation}/0/manifest");
         let exists = self.store.bucket.lock().get(&manifest).is_ok();
         exists && self.inspect(&manifest).contains("closed: true")
+    }
+
+    /// The keys that hold slots of logs which no manifest names, and commits in partitions' folders.
+    pub fn unneeded_slots(&self) -> Vec<String> {
+        let manifests = Vec::from_iter(self.stored(Object::Manifest).iter().map(|key| self.inspect(key)));
+        let is_named = |key: &str| {
+            let writer = u64::from_str_radix(&key["log-a/".len()..][..16], 16).expect("a log's id");
+            manifests.iter().any(|manifest| manifest.contains(&format!("writer: {writer},")))
+        };
+        let in_logs = self.stored(Object::Slot).into_iter().filter(|key| !is_named(key));
+        let slots = in_logs.chain(self.stored(Object::FolderSlot));
+        slots
+            .filter(|key| ["slot ", "kind: Commit"].iter().any(|text| self.inspect(key).contains(text)))
+            .collect()
     }
 
     /// The log slots that hold commits, and not fences.

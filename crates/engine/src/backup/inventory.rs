@@ -70,7 +70,7 @@ async fn compare(shelf: &Shelf, image: &PartitionImage) -> Outcome<Option<Vec<Fi
         let mut verdicts = stream::iter(Vec::from_iter(found)).map(&judge).buffered(CHECKS_IN_FLIGHT);
         while let Some((file, bytes, verdict)) = verdicts.try_next().await? {
             match (verdict, file.name) {
-                (Verdict::Needed, FileName::Slot(_)) => slots += 1,
+                (Verdict::Needed, FileName::Slot(_) | FileName::Piece(..)) => slots += 1,
                 (Verdict::Needed, FileName::Data(_)) => data = (data.0 + 1, data.1 + bytes),
                 (Verdict::Replaced, _) => replaced.push(file),
                 (Verdict::Spared, _) => {}

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_macros::boxed;
 use object_store::path::Path;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use rustc_hash::FxHashMap;
 

@@ -55,7 +55,7 @@ pub async fn note_name(storage: &Storage, name: &str, expected: u64) -> Result<(
             ended => ended?,
         };
         let check = || read_descriptor(store.clone()).map_ok(drop);
-        if store.offer_record(&used, note, &Default::default(), check).await?.is_some() {
+        if store.offer_record(&used, note, check).await? {
             return Ok(());
         }
     }

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::load::Load;
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
-use crate::format::slot::Mark;
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId, StoredRoster};
+use crate::format::slot::Mark;
 
 #[derive(Serialize, Deserialize)]
 pub struct Call {

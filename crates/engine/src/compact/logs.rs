@@ -55,14 +55,16 @@ impl Compactor {
     pub(super) fn collects(&self, log: LogId) -> bool {
         let roster = self.membership.roster();
         self.storage.logs.writer(log).is_some()
-            || !roster.serves(log.writer) && self.membership.is_me(roster.member_for(Role::Compact, log.writer, 0, 1))
+            || !roster.serves(log.writer)
+                && self.membership.is_me(roster.member_for(Role::Compact, log.writer, 0, 1))
     }
 
     pub(super) async fn collect_log(&self, log: LogId) -> Result<()> {
         let (storage, writer) = (&self.storage, self.storage.logs.writer(log));
         let (epochs, unneeded) = (BTreeMap::new(), VecDeque::new());
         let mut collector = Collector { compactor: self, storage, log, epochs, unneeded, deleted: [0; KEYS] };
-        let (interval, mut is_read) = (storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE), false);
+        let (interval, mut is_read) =
+            (storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE), false);
         loop {
             sleep(interval).await;
             if !self.collects(log) || storage.runtime.unless_stopped().is_err() {
@@ -76,7 +78,10 @@ impl Compactor {
                 collector.pass(writer.as_deref()).await
             };
             match pass.await {
-                Ok(true) => return Ok(storage.logs.forget(log)),
+                Ok(true) => {
+                    storage.logs.forget(log);
+                    return Ok(());
+                }
                 Ok(false) => {}
                 Err(error) => tracing::warn!(%log, %error, "the collection of a log will go on"),
             }
@@ -91,7 +96,12 @@ impl Collector<'_> {
 
     fn track(&mut self, key: EpochKey, (first, last): (u64, u64), is_open: bool) {
         let partition = || Partition::new(self.storage.clone(), key.partition);
-        let tracked = self.epochs.entry(key).or_insert_with(|| Tracked { partition: partition(), slots: (first, last), is_open, needs: first });
+        let tracked = self.epochs.entry(key).or_insert_with(|| Tracked {
+            partition: partition(),
+            slots: (first, last),
+            is_open,
+            needs: first,
+        });
         (tracked.slots, tracked.is_open) = ((tracked.slots.0.min(first), tracked.slots.1.max(last)), is_open);
     }
 
@@ -100,17 +110,24 @@ impl Collector<'_> {
         let (reader, trace) = (&self.storage.logs.reader(self.log), &Trace::default());
         let (mut read, mut was_fenced) = (BTreeSet::new(), false);
         loop {
-            let listed = try_join_all((0..KEYS).map(|copy| self.storage.logs.keys.list(self.log, copy, 0, usize::MAX, trace))).await?;
+            let listed = try_join_all(
+                (0..KEYS).map(|copy| self.storage.logs.keys.list(self.log, copy, 0, usize::MAX, trace)),
+            )
+            .await?;
             let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
             let directory = async |slot| match reader.directory(slot, trace).await {
                 Err(Fault::Missing(_)) => Ok(None),
                 directory => directory.map(Some),
             };
             let new = slots.filter(|&slot| read.insert(slot)).map(directory).collect_vec();
-            let directories: Vec<_> = stream::iter(new).buffer_unordered(READS_IN_FLIGHT).try_collect().await?;
+            let directories: Vec<_> =
+                stream::iter(new).buffer_unordered(READS_IN_FLIGHT).try_collect().await?;
             for directory in directories.into_iter().flatten() {
                 reader.note_counted(directory.saved);
-                directory.entries.iter().for_each(|entry| self.track(entry.epoch, [directory.place.slot; 2].into(), false));
+                directory
+                    .entries
+                    .iter()
+                    .for_each(|entry| self.track(entry.epoch, [directory.place.slot; 2].into(), false));
             }
             // The fence may have taken a place that a living writer had collected. Then the listing has shown later slots.
             if read.is_empty() || was_fenced && reader.find_end(trace).await?.is_fenced {
@@ -127,19 +144,29 @@ impl Collector<'_> {
         written.into_iter().for_each(|(key, written)| self.track(key, written.slots, written.is_open));
 
         let grace = self.grace();
-        let due = self.unneeded.iter().take_while(|(since, _)| since.elapsed() >= grace).last().map_or(0, |&(_, end)| end);
+        let due = self
+            .unneeded
+            .iter()
+            .take_while(|(since, _)| since.elapsed() >= grace)
+            .last()
+            .map_or(0, |&(_, end)| end);
         let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[1];
-        let may_have_changed = |tracked: &Tracked| tracked.needs != ALL && !(tracked.is_open && tracked.needs == tracked.slots.1);
+        let may_have_changed = |tracked: &Tracked| {
+            tracked.needs != ALL && !(tracked.is_open && tracked.needs == tracked.slots.1)
+        };
         let looks = self.epochs.iter().filter(|(_, tracked)| deletes || may_have_changed(tracked));
-        let looks = looks.map(async |(&key, tracked)| (key, self.needs(key, tracked, writer).await)).collect_vec();
-        let (found, mut failure) = (stream::iter(looks).buffered(READS_IN_FLIGHT).collect::<Vec<_>>().await, Ok(()));
+        let looks =
+            looks.map(async |(&key, tracked)| (key, self.needs(key, tracked, writer).await)).collect_vec();
+        let (found, mut failure) =
+            (stream::iter(looks).buffered(READS_IN_FLIGHT).collect::<Vec<_>>().await, Ok(()));
         for (key, needs) in found {
             let tracked = self.epochs.get_mut(&key).expect("it was just looked at");
             // In doubt it needs all that it has.
             tracked.needs = *needs.as_ref().unwrap_or(&tracked.slots.0);
             failure = failure.and(needs.map(drop));
         }
-        let unneeded = self.epochs.values().map(|tracked| tracked.needs).chain(needed_by_looks).min().unwrap_or(ALL);
+        let unneeded =
+            self.epochs.values().map(|tracked| tracked.needs).chain(needed_by_looks).min().unwrap_or(ALL);
         if self.unneeded.back().is_none_or(|&(_, end)| end < unneeded) {
             self.unneeded.push_back((Instant::now(), unneeded));
         }
@@ -148,12 +175,16 @@ impl Collector<'_> {
             self.storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
             // guard copies-are-deleted-apart: `self.deleted[0]` -> `due.max($)`
             let second = self.deleted[0].min(unneeded);
-            for (copy, end) in [due.min(unneeded), second, if second == ALL { ALL } else { 0 }].into_iter().enumerate() {
+            for (copy, end) in
+                [due.min(unneeded), second, if second == ALL { ALL } else { 0 }].into_iter().enumerate()
+            {
                 self.storage.runtime.in_stage(Stage::Collection, self.delete(copy, end)).await?;
                 self.deleted[copy] = self.deleted[copy].max(end);
             }
             self.unneeded.retain(|&(_, end)| end >= self.deleted[0]);
-            let is_gone = |_: &EpochKey, tracked: &mut Tracked| tracked.needs == ALL && tracked.slots.1 < self.deleted[1];
+            let is_gone = |_: &EpochKey, tracked: &mut Tracked| {
+                tracked.needs == ALL && tracked.slots.1 < self.deleted[1]
+            };
             for (key, _) in self.epochs.extract_if(.., is_gone) {
                 writer.inspect(|writer| writer.forget(key));
             }
@@ -168,7 +199,9 @@ impl Collector<'_> {
     async fn needs(&self, key: EpochKey, tracked: &Tracked, writer: Option<&Writer>) -> Result<u64> {
         let (partition, trace) = (&tracked.partition, &Trace::default());
         partition.reload_manifest(trace).await?;
-        if !tracked.is_open && partition.known().manifest.log.open().is_some_and(|open| open.epoch.id == key.id) {
+        if !tracked.is_open
+            && partition.known().manifest.log.open().is_some_and(|open| open.epoch.id == key.id)
+        {
             partition.end_epoch(key.id).await?;
         }
         let manifest = partition.known().manifest.clone();
@@ -179,7 +212,9 @@ impl Collector<'_> {
             // Its last piece may have landed after all else had ended.
             if logged.end.is_some() {
                 match self.compactor.catalog.open(&manifest.log.tree, trace).await {
-                    Ok(tree) if tree.id == key.partition.tree => self.compactor.outbox.nudge(&tree, Some(key.partition.number)),
+                    Ok(tree) if tree.id == key.partition.tree => {
+                        self.compactor.outbox.nudge(&tree, Some(key.partition.number))
+                    }
                     Err(error) if error.code != Code::UnknownTree => return Err(error),
                     _ => {}
                 }

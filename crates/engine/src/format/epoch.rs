@@ -102,7 +102,10 @@ impl Epochs {
 
     /// For a merge that raises the floor over a piece of this `epoch` in this `place`.
     pub fn move_anchor(&mut self, epoch: u64, place: Place) {
-        self.unmerged.iter_mut().filter(|logged| logged.epoch.id == epoch).for_each(|logged| logged.anchor = place.slot);
+        self.unmerged
+            .iter_mut()
+            .filter(|logged| logged.epoch.id == epoch)
+            .for_each(|logged| logged.anchor = place.slot);
     }
 
     pub fn forget_merged(&mut self, floor: u64) {
@@ -116,7 +119,8 @@ impl LoggedEpoch {
     pub fn receipt(&self) -> File {
         let LogId { writer, serial } = self.log;
         let voucher = Some(Voucher { witness: writer, count: serial.into() });
-        let header = SlotHeader { voucher, ..SlotHeader::fence(self.epoch, SlotKind::Receipt, self.opened_ms) };
+        let header =
+            SlotHeader { voucher, ..SlotHeader::fence(self.epoch, SlotKind::Receipt, self.opened_ms) };
         FileWriter::default().finish(Some(header), self.epoch.id)
     }
 }

@@ -58,7 +58,8 @@ fn describe_slot(slot: &Bytes) -> Option<String> {
         return Some("the fence of a log\n".to_owned());
     }
     let Directory { place, saved, entries } = Directory::decode(slot)?;
-    let mut text = format!("slot {} of the log {}, which vouches for those before {saved}\n", place.slot, place.log);
+    let mut text =
+        format!("slot {} of the log {}, which vouches for those before {saved}\n", place.slot, place.log);
     for Entry { epoch: EpochKey { partition, id }, number, extent, .. } in entries {
         let folder = partition.folder();
         text += &match extent.len {

@@ -29,7 +29,8 @@ const COPIES: [&str; 3] = ["log-a/", "log-b/", "log-c/"];
 
 /// Which of so many stores holds an object. Each copy of a log keeps to one store, and the next copy to the next.
 pub fn stripe_of(key: &Path, stripes: usize) -> usize {
-    let in_log = |(copy, folder): (usize, &str)| Some((key.as_ref().strip_prefix(folder)?.split('/').next()?, copy));
+    let in_log =
+        |(copy, folder): (usize, &str)| Some((key.as_ref().strip_prefix(folder)?.split('/').next()?, copy));
     let (hashed, copy) = COPIES.into_iter().enumerate().find_map(in_log).unwrap_or((key.as_ref(), 0));
     ((xxh3_64(hashed.as_bytes()) % stripes as u64) as usize + copy) % stripes
 }

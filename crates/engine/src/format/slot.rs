@@ -132,7 +132,9 @@ impl Directory {
     }
 
     fn shifted(mut self, bytes: u32) -> Directory {
-        self.entries.iter_mut().for_each(|entry| entry.extent.start = entry.extent.start.saturating_add(bytes));
+        self.entries
+            .iter_mut()
+            .for_each(|entry| entry.extent.start = entry.extent.start.saturating_add(bytes));
         self
     }
 }

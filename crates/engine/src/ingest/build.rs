@@ -6,8 +6,8 @@
 use itertools::Itertools;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
 
-use super::pieces::Entry;
 use super::parents::{Ancestries, block_of};
+use super::pieces::Entry;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Block;

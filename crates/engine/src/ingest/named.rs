@@ -77,7 +77,7 @@ impl Ingest {
         };
         // This also mends a damaged copy.
         if copied.record.first_id.replace(value).is_none()
-            && store.offer_record(&copy, copied, &Default::default(), || ready(Ok(()))).await?.is_none()
+            && !store.offer_record(&copy, copied, || ready(Ok(()))).await?
         {
             claim(store, &copy, value, &void).await?;
         }

@@ -18,9 +18,9 @@ use tokio::time::Instant;
 
 use super::build::{build, work_bytes};
 use super::growth::Growth;
-use super::pieces::{Entry, Pieces};
 use super::numbering::Numbering;
 use super::parents::{Parents, outside_parents};
+use super::pieces::{Entry, Pieces};
 use super::room::Room;
 use super::slow::{Change, SlowChanges};
 use super::stream::{Stream, Turn, Waited};
@@ -63,7 +63,10 @@ impl Owner {
         let partition = tree.partition(number);
         let take_over = async {
             loop {
-                let tenure = partition.take_over(|| tree.clone().confirm()).await?.ok_or_else(|| unknown_tree(&tree.name))?;
+                let tenure = partition
+                    .take_over(|| tree.clone().confirm())
+                    .await?
+                    .ok_or_else(|| unknown_tree(&tree.name))?;
                 // Epochs fill a partition that was cut back to before a restore, or its next pieces would count as restored.
                 if tenure.logged.epoch.start + 1 >= tree.past_restores(number) {
                     return Ok(tenure);
@@ -229,8 +232,12 @@ impl Owner {
         let (own, committed) = outside_parents(batch, stream.committed());
         let number = self.partition.key.number;
         let mut ancestries = parents.look_up_for_commit(&self.tree, committed, number).await?;
-        let (youngest, sources) = (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.sources));
-        let ties = youngest.into_iter().filter(|tie| self.tree.known_partition_of(tie.parent) != Some(number)).collect();
+        let (youngest, sources) =
+            (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.sources));
+        let ties = youngest
+            .into_iter()
+            .filter(|tie| self.tree.known_partition_of(tie.parent) != Some(number))
+            .collect();
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);

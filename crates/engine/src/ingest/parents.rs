@@ -271,7 +271,12 @@ impl Parents {
     }
 
     /// The same for committed ones, with their [`Sources`]. The batch's `own` partition needs none.
-    pub async fn look_up_for_commit(self: &Arc<Self>, tree: &Arc<Tree>, mut ids: Vec<NodeId>, own: u16) -> Result<Ancestries> {
+    pub async fn look_up_for_commit(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        mut ids: Vec<NodeId>,
+        own: u16,
+    ) -> Result<Ancestries> {
         let (mut found, mut unmarked) = take_at_hand(tree, &mut ids, &[]);
         if !ids.is_empty() || !found.thin.is_empty() {
             unmarked.extend(Box::pin(self.fetch(tree, ids, &mut found)).await?);
@@ -361,8 +366,7 @@ impl Parents {
         ids: &[NodeId],
         found: &mut Ancestries,
     ) -> bool {
-        let (rosters, mut by_owner) =
-            (self.membership.rosters(), BTreeMap::<&Member, Vec<NodeId>>::new());
+        let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<&Member, Vec<NodeId>>::new());
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
             let Some(partition) = tree.known_partition_of(ids[0]) else { continue };
             let owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
@@ -373,10 +377,8 @@ impl Parents {
                 by_owner.entry(owner).or_default().extend(ids);
             }
         }
-        let answers = by_owner
-            .iter()
-            .map(|(&owner, ids)| self.enqueue(tree, owner, ids.clone()))
-            .collect_vec();
+        let answers =
+            by_owner.iter().map(|(&owner, ids)| self.enqueue(tree, owner, ids.clone())).collect_vec();
         for answer in answers {
             let (answer, ties, mark) = answer.await.unwrap_or_default();
             let mut fields = Reader(&answer);
@@ -390,12 +392,7 @@ impl Parents {
         !by_owner.is_empty()
     }
 
-    fn enqueue(
-        self: &Arc<Self>,
-        tree: &Tree,
-        owner: &Member,
-        ids: Vec<NodeId>,
-    ) -> oneshot::Receiver<Answer> {
+    fn enqueue(self: &Arc<Self>, tree: &Tree, owner: &Member, ids: Vec<NodeId>) -> oneshot::Receiver<Answer> {
         let (key, (answer, answered)) = ((owner.to_owned(), tree.id), oneshot::channel());
         let mut waiting = self.waiting.lock();
         if !waiting.contains_key(&key) {

@@ -114,7 +114,8 @@ struct Made {
 
 impl Pieces {
     pub fn new(partition: Arc<Partition>, tenure: Tenure, nudger: Arc<Nudger>) -> Arc<Self> {
-        let state = State { last: (tenure.logged.epoch.start, None), gathering: BTreeMap::new(), grown: None };
+        let state =
+            State { last: (tenure.logged.epoch.start, None), gathering: BTreeMap::new(), grown: None };
         let epoch = OwnEpoch::new(&partition, tenure);
         Arc::new(Pieces { partition, epoch, nudger, state: Mutex::new(state) })
     }
@@ -166,7 +167,13 @@ impl Pieces {
         self.push(Entry::default()).wait().await
     }
 
-    async fn commit(self: Arc<Self>, seat: Seat, number: u64, before: Option<Commit>, succeeded: oneshot::Sender<()>) {
+    async fn commit(
+        self: Arc<Self>,
+        seat: Seat,
+        number: u64,
+        before: Option<Commit>,
+        succeeded: oneshot::Sender<()>,
+    ) {
         match self.try_commit(seat, number, before).await {
             Ok(()) => _ = succeeded.send(()),
             Err(error) => {
@@ -182,15 +189,20 @@ impl Pieces {
         let (storage, tree, slot) = (&self.partition.storage, &self.nudger.tree, seat.slot);
         let saved = seat.until_cut().await;
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
-        let (saved, has_marks, unconfirmed) = (saved?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
+        let (saved, has_marks, unconfirmed) =
+            (saved?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
         let write = async {
             let made = self.make(number, piece).await;
             let File { bytes, prelude, .. } = &made.file;
-            let committed = seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
+            let committed =
+                seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
             Result::<_>::Ok((made, committed))
         };
         let confirm = async |other| tree.partition(other).confirm_view(&Trace::default()).await;
-        let checks = try_join(self.confirm_epoch(number, slot, saved), try_join_all(unconfirmed.into_iter().map(confirm)));
+        let checks = try_join(
+            self.confirm_epoch(number, slot, saved),
+            try_join_all(unconfirmed.into_iter().map(confirm)),
+        );
         // The slot waits for every piece, whatever becomes of its checks.
         let (written, checked) = join(write, checks).await;
         let (Made { file, earliest, held }, committed) = checked.and(written)?;
@@ -202,7 +214,9 @@ impl Pieces {
         OptionFuture::from(before.map(Commit::wait)).await.transpose()?;
         let nodes = tally.nodes();
         // guard closed-manifests-stop-commits: `|| self.partition.known().manifest.closed` -> ``
-        if !self.epoch.add(&self.partition, file, slot, committed.extent) || self.partition.known().manifest.closed {
+        if !self.epoch.add(&self.partition, file, slot, committed.extent)
+            || self.partition.known().manifest.closed
+        {
             return Err(Error::unavailable("the tree was dropped, or has gone on without this piece"));
         }
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
@@ -253,20 +267,30 @@ impl Pieces {
         let since = {
             let grown = &mut self.state.lock().grown;
             // This slot was cut after the epoch had opened, but perhaps before the banks were added.
-            let first = if grown.take_if(|grown| grown.0 != banks).is_some() { saved + IN_FLIGHT } else { slot };
+            let first =
+                if grown.take_if(|grown| grown.0 != banks).is_some() { saved + IN_FLIGHT } else { slot };
             match *grown.get_or_insert((banks, first, false)) {
                 (.., true) => return Ok(()),
                 (_, since, false) => since,
             }
         };
-        let receipt = OptionFuture::from((number == logged.epoch.start + 1).then(|| partition.write_receipt(logged)));
+        let receipt =
+            OptionFuture::from((number == logged.epoch.start + 1).then(|| partition.write_receipt(logged)));
         // guard look-at-a-new-epoch: `partition.reload_manifest(&Trace::default())` -> `std::future::ready(Ok(()))`
-        try_join3(receipt.map(Option::transpose), partition.reload_manifest(&Trace::default()), tree.clone().confirm()).boxed().await?;
+        try_join3(
+            receipt.map(Option::transpose),
+            partition.reload_manifest(&Trace::default()),
+            tree.clone().confirm(),
+        )
+        .boxed()
+        .await?;
         let view = partition.known();
         if view.epoch_before(number.min(view.end())).is_some_and(|id| id != logged.epoch.id) {
             return Err(has_changed_hands());
         }
-        if saved > since && let Some(grown) = self.state.lock().grown.as_mut().filter(|grown| grown.0 == banks) {
+        if saved > since
+            && let Some(grown) = self.state.lock().grown.as_mut().filter(|grown| grown.0 == banks)
+        {
             grown.2 = true;
             self.epoch.note_covered();
         }

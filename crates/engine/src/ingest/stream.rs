@@ -10,8 +10,8 @@ use rootline_protocol::{NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
-use super::pieces::Commit;
 use super::numbering::Numbering;
+use super::pieces::Commit;
 use super::room::REORDERING;
 use crate::base::Trace;
 use crate::base::id;

@@ -95,9 +95,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
         let delete = |file: FileKey| {
             let (gate, allows) = (self.clone(), allows.clone());
             // Nothing may end it between the delete and the look.
-            self.storage
-                .runtime
-                .spawn_detached(async move { gate.delete_with_spare(file, allows).await })
+            self.storage.runtime.spawn_detached(async move { gate.delete_with_spare(file, allows).await })
         };
         stream::iter(files).map(delete).buffer_unordered(DELETES_IN_FLIGHT).try_collect().await
     }

@@ -130,7 +130,9 @@ mod tests {
     fn slots_are_saved_and_acknowledged_in_order_and_looks_reach_what_may_have_been_overtaken() {
         let mut commits = Commits::new(LogId { writer: 1, serial: 0 });
         let looks = |commits: &mut Commits| {
-            Vec::from_iter(std::iter::from_fn(|| commits.next_look()).map(|(slot, mark)| (slot, mark.first..mark.end())))
+            Vec::from_iter(
+                std::iter::from_fn(|| commits.next_look()).map(|(slot, mark)| (slot, mark.first..mark.end())),
+            )
         };
         assert_eq!([(); 4].map(|()| commits.cut()), [0, 1, 2, 3]);
         assert!(!commits.has_room());

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
 use crate::base::Trace;
@@ -28,6 +29,7 @@ pub struct Listed {
 
 impl Keys {
     /// Whether any key holds the slot.
+    #[boxed]
     pub async fn has(&self, place: Place, trace: &Trace) -> Result<bool> {
         for copy in 0..KEYS {
             if self.nonce(place, copy, trace).await?.is_some() {
@@ -38,7 +40,15 @@ impl Keys {
     }
 
     /// The first of a log's keys of one `copy`, from a slot on.
-    pub async fn list(&self, log: LogId, copy: usize, from: u64, most: usize, trace: &Trace) -> Result<Vec<Listed>> {
+    #[boxed]
+    pub async fn list(
+        &self,
+        log: LogId,
+        copy: usize,
+        from: u64,
+        most: usize,
+        trace: &Trace,
+    ) -> Result<Vec<Listed>> {
         let folder = log.folder(copy);
         let after = from.checked_sub(1).map_or(folder.clone(), |slot| log.at(slot).path(copy));
         trace.count_read();
@@ -52,6 +62,7 @@ impl Keys {
     }
 
     /// A slot of the mark of which the store has neither copy as it was written.
+    #[boxed]
     pub(super) async fn lacks(&self, mark: &Mark) -> Result<Option<Place>> {
         let lacks = async |(slot, nonces): (u64, &[u64; 2])| {
             // The slots take turns, so that both stores are looked at.
@@ -59,7 +70,8 @@ impl Keys {
             if self.nonce(place, first, trace).await? == Some(nonces[first]) {
                 return Result::<_>::Ok(None);
             }
-            let (other, ()) = try_join(self.nonce(place, 1 - first, trace), self.confirm_witness(place)).await?;
+            let (other, ()) =
+                try_join(self.nonce(place, 1 - first, trace), self.confirm_witness(place)).await?;
             // guard nonces-of-a-look: `other != Some(nonces[1 - first])` -> `other.is_none()`
             Ok((other != Some(nonces[1 - first])).then_some(place))
         };
@@ -68,6 +80,7 @@ impl Keys {
     }
 
     /// For this node's own mark. Stops the node if the store has lost any of it.
+    #[boxed]
     pub(super) async fn look(&self, mark: &Mark) -> Result<()> {
         let check = || async {
             self.store.runtime().unless_stopped()?;
@@ -82,17 +95,26 @@ impl Keys {
     }
 
     /// In the stores that hold this place.
+    #[boxed]
     pub(super) async fn confirm_witness(&self, place: Place) -> Result<()> {
         let paths = Vec::from_iter((0..self.witness.stores().min(2)).map(|copy| place.path(copy)));
         try_join_all(paths.iter().map(|path| self.witness.confirm_store_of(path))).await.map(drop)
     }
 
+    #[boxed]
     async fn nonce(&self, place: Place, copy: usize, trace: &Trace) -> Result<Option<u64>> {
         let decode = |read: Fetched| Prelude::decode(&read.bytes);
         match self.store.read_start(&place.path(copy), PRELUDE_BYTES, trace, decode).await {
             Err(Fault::Other(error)) => Err(error),
             // Garbled reads say nothing of what is stored.
-            Err(_) if self.store.examine(&place.path(copy), |bytes| Prelude::decode(&bytes)).await?.content.is_ok() => {
+            Err(_)
+                if self
+                    .store
+                    .examine(&place.path(copy), |bytes| Prelude::decode(&bytes))
+                    .await?
+                    .content
+                    .is_ok() =>
+            {
                 Err(Error::unavailable(format!("the object store garbles the reads of {}", place.path(copy))))
             }
             read => Ok(read.ok().flatten().and_then(Prelude::nonce)),

@@ -39,7 +39,8 @@ impl Pace {
 
     /// A log `is_idle` if all its slots are acknowledged.
     pub fn due(&self, waiting: Waiting, is_idle: bool) -> Instant {
-        let waits = !waiting.is_full && (!is_idle || self.slots_without_wait == 0 && self.typical_write > FAST_WRITE);
+        let waits =
+            !waiting.is_full && (!is_idle || self.slots_without_wait == 0 && self.typical_write > FAST_WRITE);
         let interval = if waits { self.interval.max(LEAST_INTERVAL) } else { LEAST_INTERVAL };
         self.last_cut.map_or_else(Instant::now, |cut| cut + interval)
     }
@@ -48,7 +49,9 @@ impl Pace {
     pub fn note_cut(&mut self, waiting: Waiting) -> Duration {
         let Some(last) = self.last_cut.replace(Instant::now()) else { return Duration::MAX };
         // What comes earlier may be the answer to the last slot's acknowledgements.
-        if waiting.last_joined.is_some_and(|at| at > last + self.interval * 3 / 4) && last.elapsed() < 2 * self.interval {
+        if waiting.last_joined.is_some_and(|at| at > last + self.interval * 3 / 4)
+            && last.elapsed() < 2 * self.interval
+        {
             (self.fruitless_waits, self.slots_without_wait) = (0, 0);
         } else if self.slots_without_wait > 0 {
             self.slots_without_wait -= 1;

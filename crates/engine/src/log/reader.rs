@@ -23,6 +23,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join, try_join_all};
 use itertools::Itertools;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep};
 
@@ -98,7 +99,15 @@ impl End {
 impl Reader {
     pub(super) fn new(log: LogId, keys: Keys, directories: Arc<Cache<Place>>) -> Self {
         let (counted, read_bytes) = (0.into(), LEAST_READ.into());
-        Reader { log, keys, directories, counted, read_bytes, ends: Refresher::default(), fences: Refresher::default() }
+        Reader {
+            log,
+            keys,
+            directories,
+            counted,
+            read_bytes,
+            ends: Refresher::default(),
+            fences: Refresher::default(),
+        }
     }
 
     /// For slots that a manifest, a later slot or their writer shows to have been saved.
@@ -107,6 +116,7 @@ impl Reader {
     }
 
     /// Of a slot that counts.
+    #[boxed]
     pub async fn directory(self: &Arc<Self>, slot: u64, trace: &Trace) -> Outcome<Arc<Directory>> {
         let (reader, place) = (self.clone(), self.log.at(slot));
         let load = |trace| async move {
@@ -124,11 +134,13 @@ impl Reader {
     }
 
     /// As of the call or later.
+    #[boxed]
     pub async fn find_end(self: &Arc<Self>, trace: &Trace) -> Result<End> {
         self.ends.fresh(self.keys.store.runtime(), trace, |trace| self.clone().walk(trace)).await
     }
 
     /// Makes sure that the log gains no more slots.
+    #[boxed]
     pub async fn fence(self: &Arc<Self>) -> Result<()> {
         let fence = |trace| {
             let (reader, began) = (self.clone(), Instant::now());
@@ -153,7 +165,9 @@ impl Reader {
         for place in (from..from + IN_FLIGHT).map(|slot| self.log.at(slot)) {
             let offer = async |copy| self.keys.store.offer(&place.path(copy), None, || ready(Ok(()))).await;
             match try_join(offer(0), offer(1)).await? {
-                (Prelude::Fence, Prelude::Fence) if offer(KEYS - 1).await? == Prelude::Fence => return Ok(true),
+                (Prelude::Fence, Prelude::Fence) if offer(KEYS - 1).await? == Prelude::Fence => {
+                    return Ok(true);
+                }
                 (Prelude::Slot { .. }, Prelude::Slot { .. }) => {}
                 _ => break,
             }
@@ -167,7 +181,9 @@ impl Reader {
             from = self.counted.load(SeqCst).max(from);
             // Far from the end, later slots vouch for most, and one key of each is enough.
             let copies = if window == PROBE_WINDOW.start { 2 } else { 1 };
-            let probe = |slot| try_join_all((0..copies).map(|copy| self.read_aside(slot, copy, &trace)).collect_vec());
+            let probe = |slot| {
+                try_join_all((0..copies).map(|copy| self.read_aside(slot, copy, &trace)).collect_vec())
+            };
             let probed = try_join_all((from..from + window).map(probe).collect_vec()).await?;
             let saved = |key: &Key| if let Key::Slot(directory) = key { directory.saved } else { 0 };
             let vouched = probed.iter().flatten().map(saved).max().unwrap_or(0);
@@ -181,7 +197,11 @@ impl Reader {
                         verdict => Some(matches!(verdict, Verdict::Fenced)),
                     };
                     if let Some(is_fenced) = is_fenced {
-                        return Ok(End { slot, is_fenced, is_hole: self.clone().is_hole(slot).boxed().shared() });
+                        return Ok(End {
+                            slot,
+                            is_fenced,
+                            is_hole: self.clone().is_hole(slot).boxed().shared(),
+                        });
                     }
                 }
                 if let Some(Key::Slot(directory)) = keys.into_iter().find(|key| matches!(key, Key::Slot(_))) {
@@ -235,10 +255,12 @@ impl Reader {
     }
 
     /// Says whether the key `to` then holds the slot, and not a fence. `None` if the slot has gone since it was seen.
+    #[boxed]
     async fn copy(&self, place: Place, from: usize, to: usize) -> Outcome<Option<bool>> {
         let store = &self.keys.store;
         let decode = |read: Fetched| Body::of(&read.bytes).filter(|_| has_sound_pieces(&read.bytes));
-        let Some(body) = store.read_start(&place.path(from), u32::MAX, &Trace::default(), decode).await? else {
+        let Some(body) = store.read_start(&place.path(from), u32::MAX, &Trace::default(), decode).await?
+        else {
             return Ok(None);
         };
         // A failure may be a restore under way, and the slot would prove a loss in the copy.
@@ -275,11 +297,17 @@ impl Reader {
     }
 
     /// On a strand of its own, and to its end even if the walk has failed.
-    fn read_aside(self: &Arc<Self>, slot: u64, copy: usize, trace: &Trace) -> impl Future<Output = Result<Key>> + use<> {
+    fn read_aside(
+        self: &Arc<Self>,
+        slot: u64,
+        copy: usize,
+        trace: &Trace,
+    ) -> impl Future<Output = Result<Key>> + use<> {
         let (reader, trace) = (self.clone(), trace.fork());
         self.keys.store.runtime().spawn_detached(async move { reader.read(slot, copy, &trace).await })
     }
 
+    #[boxed]
     async fn read(&self, slot: u64, copy: usize, trace: &Trace) -> Result<Key> {
         let (place, mut extent) = (self.log.at(slot), Extent::first(self.read_bytes.load(SeqCst)));
         loop {
@@ -287,7 +315,8 @@ impl Reader {
                 Prelude::Fence => Some(Ok(Key::Fence)),
                 Prelude::Slot { directory_end, .. } if directory_end > extent.len => Some(Err(directory_end)),
                 Prelude::Slot { .. } => {
-                    let directory = Directory::decode(&read.bytes).filter(|directory| directory.place == place);
+                    let directory =
+                        Directory::decode(&read.bytes).filter(|directory| directory.place == place);
                     Some(Ok(Key::Slot(directory?.into())))
                 }
             };
@@ -308,6 +337,7 @@ impl Reader {
 /// A read that was garbled on its way must not become a copy.
 fn has_sound_pieces(slot: &Bytes) -> bool {
     let pieces = Directory::decode(slot).into_iter().flat_map(|directory| directory.entries);
-    let is_sound = |extent: Extent| extent.within(slot, 0).and_then(crate::format::soundness::if_sound).is_some();
+    let is_sound =
+        |extent: Extent| extent.within(slot, 0).and_then(crate::format::soundness::if_sound).is_some();
     pieces.map(|entry| entry.extent).filter(|extent| extent.len > 0).all(is_sound)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, OptionFuture, Shared, join_all, try_join, try_join3, try_join_all};
+use futures::future::{BoxFuture, OptionFuture, Shared, join_all, try_join, try_join_all, try_join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rootline_protocol::{Error, Result};
@@ -128,7 +128,8 @@ impl Seat {
     pub async fn fill(self, number: u64, piece: Bytes, index_end: u32, heads_end: u32) -> Result<Committed> {
         let entry = Entry { epoch: self.epoch, number, extent: Extent::default(), index_end, heads_end };
         let _or_the_log_has_ended = self.piece.send((entry, piece));
-        let Acknowledged { directory, has_marks } = self.acknowledged.await.map_err(|_| has_changed_hands())?;
+        let Acknowledged { directory, has_marks } =
+            self.acknowledged.await.map_err(|_| has_changed_hands())?;
         Ok(Committed { extent: directory.entries[self.position].extent, has_marks })
     }
 }
@@ -185,7 +186,10 @@ impl Writer {
     pub async fn release(&self, partition: PartitionKey, id: Option<u64>) -> Option<u64> {
         let (last, saved) = {
             let State { epochs, commits, .. } = &mut *self.state.lock();
-            let of_partition = EpochKey { partition, id: id.unwrap_or(0) }..=EpochKey { partition, id: id.unwrap_or(u64::MAX) };
+            let of_partition = EpochKey { partition, id: id.unwrap_or(0) }..=EpochKey {
+                partition,
+                id: id.unwrap_or(u64::MAX),
+            };
             let released = epochs.range_mut(of_partition);
             let close = |(_, written): (_, &mut Written)| {
                 written.is_open = false;
@@ -209,7 +213,8 @@ impl Writer {
     }
 
     pub fn is_congested(&self) -> bool {
-        let is_overdue = |group: &Group| group.bytes >= self.full_bytes && group.began.elapsed() > LONGEST_QUEUE;
+        let is_overdue =
+            |group: &Group| group.bytes >= self.full_bytes && group.began.elapsed() > LONGEST_QUEUE;
         self.state.lock().waiting.front().is_some_and(is_overdue)
     }
 
@@ -288,7 +293,11 @@ impl Writer {
     }
 
     /// Starts all that is due, and says when the next slot will be.
-    fn advance(self: &Arc<Self>, state: &mut State, start: impl Fn(BoxFuture<'static, Result<Event>>)) -> Option<Instant> {
+    fn advance(
+        self: &Arc<Self>,
+        state: &mut State,
+        start: impl Fn(BoxFuture<'static, Result<Event>>),
+    ) -> Option<Instant> {
         while state.commits.next_acknowledgement().is_some() {
             let Sent { acknowledged, outcome } = state.sent.pop_front().expect("it was sent");
             let _or_nobody_waits = acknowledged.send(outcome.expect("it is saved"));
@@ -301,7 +310,8 @@ impl Writer {
                 break Some(due);
             }
             let Group { pieces, marks, cut, acknowledged, .. } = state.waiting.pop_front().expect("it waits");
-            let (saved, slot, silence) = (state.commits.saved(), state.commits.cut(), state.pace.note_cut(waiting));
+            let (saved, slot, silence) =
+                (state.commits.saved(), state.commits.cut(), state.pace.note_cut(waiting));
             state.sent.push_back(Sent { acknowledged: acknowledged.0, outcome: None });
             let _or_nobody_waits = cut.0.send(saved);
             start(self.clone().write(slot, saved, pieces, marks, silence > SILENCE).boxed());
@@ -328,7 +338,8 @@ impl Writer {
             async move { try_join(keys.look(&mark), keys.confirm_witness(place)).await.map(drop) }
         };
         let write = async {
-            let pieces = try_join_all(pieces).await.map_err(|_| Error::unavailable("a piece was not made"))?;
+            let pieces =
+                try_join_all(pieces).await.map_err(|_| Error::unavailable("a piece was not made"))?;
             let (began, (directory, body)) = (Instant::now(), Directory::assemble(place, saved, pieces));
             let offer = async |copy| {
                 let held = keys.store.offer(&place.path(copy), Some(&body), look_again).await?;
@@ -349,18 +360,25 @@ impl Writer {
         let ((directory, nonces, took), (), lacking) = try_join3(write, beside, find_marks).await?;
         // guard look-at-parents: `*lacks == Ok(None)` -> `$ || true`
         let has_marks = lacking.iter().all(|lacks| *lacks == Ok(None));
-        Ok(Event::Written { outcome: Acknowledged { directory: Arc::new(directory), has_marks }, nonces, took })
+        Ok(Event::Written {
+            outcome: Acknowledged { directory: Arc::new(directory), has_marks },
+            nonces,
+            took,
+        })
     }
 }
 
 impl State {
     /// In the last group, which is this `slot`'s.
     fn seat(&mut self, epoch: EpochKey, slot: u64) -> Seat {
-        let (group, (piece, filled)) = (self.waiting.back_mut().expect("one is gathered"), oneshot::channel());
-        let (position, cut, acknowledged) = (group.pieces.len(), group.cut.1.clone(), group.acknowledged.1.clone());
+        let (group, (piece, filled)) =
+            (self.waiting.back_mut().expect("one is gathered"), oneshot::channel());
+        let (position, cut, acknowledged) =
+            (group.pieces.len(), group.cut.1.clone(), group.acknowledged.1.clone());
         group.pieces.push(filled);
         let first = self.epochs.get(&epoch).map_or(slot, |written| written.slots.0);
-        self.epochs.insert(epoch, Written { slots: (first, slot), is_open: true, last: acknowledged.clone() });
+        self.epochs
+            .insert(epoch, Written { slots: (first, slot), is_open: true, last: acknowledged.clone() });
         Seat { slot, epoch, position, cut, piece, acknowledged }
     }
 

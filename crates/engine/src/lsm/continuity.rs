@@ -12,6 +12,7 @@ use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
@@ -46,19 +47,28 @@ impl Default for Continuity {
 
 impl Partition {
     /// Whether the store still has the piece and so many slots of its log `before` that, or has merged or dropped them.
-    pub(super) async fn still_has(self: &Arc<Self>, piece: &Slot, before: u64, trace: &Trace) -> Result<bool> {
+    #[boxed]
+    pub(super) async fn still_has(
+        self: &Arc<Self>,
+        piece: &Slot,
+        before: u64,
+        trace: &Trace,
+    ) -> Result<bool> {
         let (view, SlotHeader { number, epoch, .. }) = (self.known(), &piece.header);
         let anchor = |view: &View| view.manifest.log.find(epoch.id).map(|logged| logged.anchor);
         let mut lacking = None;
         if let Some(last) = piece.file.place() {
-            let slots = last.slot.saturating_sub(before).max(anchor(&view).unwrap_or(0)).min(last.slot)..=last.slot;
+            let slots =
+                last.slot.saturating_sub(before).max(anchor(&view).unwrap_or(0)).min(last.slot)..=last.slot;
             let has = async |slot, trace: Trace| self.storage.logs.keys.has(last.log.at(slot), &trace).await;
             let found = try_join_all(slots.clone().map(|slot| has(slot, trace.fork())).collect_vec()).await?;
             lacking = slots.zip(found).filter(|(_, has)| !has).map(|(slot, _)| slot).last();
             if lacking.is_none() {
                 return Ok(true);
             }
-        } else if self.storage.store.slot_nonce(&view.file_of(piece).path(), trace).await? == Some(piece.nonce) {
+        } else if self.storage.store.slot_nonce(&view.file_of(piece).path(), trace).await?
+            == Some(piece.nonce)
+        {
             return Ok(true);
         }
         self.reload_manifest(trace).await?;
@@ -73,7 +83,8 @@ impl Partition {
             let partition = self.clone();
             async move {
                 let [one, other] = [trace.fork(), trace.fork()];
-                try_join(partition.confirm_last_commit(IN_FLIGHT, &one), partition.reload_manifest(&other)).await?;
+                try_join(partition.confirm_last_commit(IN_FLIGHT, &one), partition.reload_manifest(&other))
+                    .await?;
                 Ok(())
             }
         };
@@ -81,6 +92,7 @@ impl Partition {
     }
 
     /// For a reader that is about to take the piece after the view's last for the end.
+    #[boxed]
     pub(super) async fn check_last_slot(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         let (began, checked) = (Instant::now(), &self.continuity.last_slot_checked);
         if checked.lock().is_none_or(|checked| checked.elapsed() >= TRUSTED_FOR) {

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join3};
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 
 use super::follow::Reached;
@@ -55,24 +56,38 @@ fn has_moved_on() -> Error {
 
 impl Partition {
     /// `None` if the partition is closed. `is_wanted` says that the store has the partition, and is asked before each write.
-    pub async fn take_over<F: Future<Output = Result<()>>>(self: &Arc<Self>, is_wanted: impl Fn() -> F) -> Result<Option<Tenure>> {
+    pub async fn take_over<F: Future<Output = Result<()>>>(
+        self: &Arc<Self>,
+        is_wanted: impl Fn() -> F,
+    ) -> Result<Option<Tenure>> {
         let trace = &Trace::default();
-        let ((view, reached), (), ()) =
-            try_join3(self.stop_writer(None), is_wanted(), self.storage.witness.confirm(Duration::ZERO, trace)).await?;
+        let ((view, reached), (), ()) = try_join3(
+            self.stop_writer(None),
+            is_wanted(),
+            self.storage.witness.confirm(Duration::ZERO, trace),
+        )
+        .await?;
         if view.is_closed() {
             return Ok(None);
         }
         let id = self.seal(&view, &reached).await?;
-        let (key, epoch) = (EpochKey { partition: self.key, id }, Epoch { id, start: view.end(), follows: view.epoch().id });
+        let (key, epoch) =
+            (EpochKey { partition: self.key, id }, Epoch { id, start: view.end(), follows: view.epoch().id });
         let ((writer, seat), opened_ms) = (self.storage.logs.open(key), self.storage.runtime.unix_ms());
         let logged = LoggedEpoch { epoch, opened_ms, log: writer.id, anchor: seat.slot, end: None };
         let tenure = Tenure { key, logged, writer };
-        try_join3(seat.fill(epoch.start, Bytes::new(), 0, 0), self.confirm_stop(&view, &reached), is_wanted()).await?;
+        try_join3(
+            seat.fill(epoch.start, Bytes::new(), 0, 0),
+            self.confirm_stop(&view, &reached),
+            is_wanted(),
+        )
+        .await?;
         self.swap_epochs(&view, id, Some(logged)).await?;
         Ok(Some(tenure))
     }
 
     /// Ends the epoch with this id, if it is open.
+    #[boxed]
     pub async fn end_epoch(self: &Arc<Self>, id: u64) -> Result<()> {
         let (view, reached) = self.stop_writer(Some(id)).await?;
         if view.is_closed() || view.manifest.log.open().is_none_or(|open| open.epoch.id != id) {
@@ -84,6 +99,7 @@ impl Partition {
     }
 
     /// Makes sure that no epoch opens under this seal any more.
+    #[boxed]
     pub async fn break_seal(self: &Arc<Self>, seal: u64) -> Result<()> {
         let break_it = |manifest: &mut Manifest| {
             if manifest.log.seal == seal && manifest.log.find(seal).is_none() {
@@ -95,7 +111,10 @@ impl Partition {
     }
 
     /// For a tree that `is_dropped`: no epoch opens afterwards. The write replaces only a manifest that is younger than the drop.
-    pub async fn close<F: Future<Output = Result<()>>>(self: &Arc<Self>, is_dropped: impl Fn() -> F) -> Result<()> {
+    pub async fn close<F: Future<Output = Result<()>>>(
+        self: &Arc<Self>,
+        is_dropped: impl Fn() -> F,
+    ) -> Result<()> {
         self.reload_manifest(&Trace::default()).await?;
         while !self.known().manifest.closed {
             let announce = |manifest: &mut Manifest| {
@@ -115,6 +134,7 @@ impl Partition {
     }
 
     /// For a closed partition: no commit succeeds afterwards. If it `is_damaged`, its manifest may not name its writer.
+    #[boxed]
     pub async fn stop_writers(self: &Arc<Self>, is_damaged: bool) -> Result<()> {
         // guard closing-fence: `self.known().manifest.log.open()` -> `$.filter(|_| false)`
         if let Some(open) = self.known().manifest.log.open()
@@ -134,6 +154,7 @@ impl Partition {
     }
 
     /// Returns a view after which no piece can follow. With `only`, it stops the writer of no other epoch.
+    #[boxed]
     async fn stop_writer(self: &Arc<Self>, only: Option<u64>) -> Result<(Arc<View>, Reached)> {
         let (trace, mut asked, mut own_fence) = (&Trace::default(), None, None);
         let is_meant = |open: &&LoggedEpoch| only.is_none_or(|only| only == open.epoch.id);
@@ -143,12 +164,16 @@ impl Partition {
                 && asked.replace(open.epoch.id) != Some(open.epoch.id)
             {
                 let released = self.release(open).await;
-                self.cursor(open, |cursor| (cursor.released, cursor.is_being_ended) = (released.or(cursor.released), true));
+                self.cursor(open, |cursor| {
+                    (cursor.released, cursor.is_being_ended) = (released.or(cursor.released), true)
+                });
             }
             let (view, reached) = self.prove_end(trace).await?;
             match reached.home {
                 _ if view.is_closed() => return Ok((view, reached)),
-                _ if only.is_some() && view.manifest.log.open().filter(is_meant).is_none() => return Ok((view, reached)),
+                _ if only.is_some() && view.manifest.log.open().filter(is_meant).is_none() => {
+                    return Ok((view, reached));
+                }
                 _ if view.end() != reached.end => {}
                 // guard fence: `reached.is_over()` -> `true`
                 _ if reached.is_over() => return Ok((view, reached)),
@@ -156,7 +181,9 @@ impl Partition {
                     self.cursor(&open, |cursor| cursor.is_being_ended = true).reader.fence().await?
                 }
                 Home::Log(_) | Home::Nowhere => {}
-                Home::Folder { .. } if view.end() == 0 || own_fence == Some(view.epoch().id) => return Ok((view, reached)),
+                Home::Folder { .. } if view.end() == 0 || own_fence == Some(view.epoch().id) => {
+                    return Ok((view, reached));
+                }
                 Home::Folder { .. } => own_fence = Some(self.fence_old_log(&view).await?),
             }
             self.storage.runtime.unless_stopped()?;
@@ -172,17 +199,24 @@ impl Partition {
         self.ask_to_release(roster.member(open.log.writer)?, Some(open)).await
     }
 
+    #[boxed]
     async fn ask_to_release(&self, writer: &Member, open: Option<&LoggedEpoch>) -> Option<u64> {
-        let (membership, epoch) = (self.storage.membership.get()?.upgrade()?, open.map(|open| (open.log, open.epoch.id)));
+        let (membership, epoch) =
+            (self.storage.membership.get()?.upgrade()?, open.map(|open| (open.log, open.epoch.id)));
         if *writer == membership.me {
             return self.storage.logs.release(self.key, epoch).await;
         }
-        match membership.messenger.ask(writer, Request::Release { partition: self.key, epoch }, RELEASE_PATIENCE).await {
+        match membership
+            .messenger
+            .ask(writer, Request::Release { partition: self.key, epoch }, RELEASE_PATIENCE)
+            .await
+        {
             Ok(Reply::Released(end)) => end,
             _ => None,
         }
     }
 
+    #[boxed]
     async fn seal(self: &Arc<Self>, view: &View, reached: &Reached) -> Result<u64> {
         self.storage.runtime.unless_stopped()?;
         let seal = |manifest: &mut Manifest| {
@@ -200,6 +234,7 @@ impl Partition {
     }
 
     /// Succeeds if the store still has all of the view, and whatever has stopped its writer.
+    #[boxed]
     async fn confirm_stop(self: &Arc<Self>, view: &View, reached: &Reached) -> Result<()> {
         let trace = &Trace::default();
         let is_stopped = async {
@@ -214,6 +249,7 @@ impl Partition {
         if is_stopped { Ok(()) } else { Err(has_moved_on()) }
     }
 
+    #[boxed]
     async fn swap_epochs(self: &Arc<Self>, view: &View, seal: u64, next: Option<LoggedEpoch>) -> Result<()> {
         let (end, last) = (view.end(), view.tail.last().and_then(|last| last.file.place()));
         let swap = |manifest: &mut Manifest| {
@@ -228,7 +264,10 @@ impl Partition {
             manifest.log.end_at(end, last);
             manifest.log.forget_merged(manifest.floor);
             manifest.log.unmerged.extend(next);
-            self.tree_name.get().filter(|_| next.is_some()).inspect(|name| manifest.log.tree.clone_from(name));
+            self.tree_name
+                .get()
+                .filter(|_| next.is_some())
+                .inspect(|name| manifest.log.tree.clone_from(name));
             // Such a merge has read pieces that were lost since, and whose numbers will be used again.
             manifest.jobs.revoke(|claim| matches!(&claim.work, Work::Merge(pieces) if pieces.end > end));
             Ok(())
@@ -236,7 +275,10 @@ impl Partition {
         self.swap_manifest(swap).await
     }
 
-    async fn swap_manifest(self: &Arc<Self>, change: impl Fn(&mut Manifest) -> Result<()> + Sync) -> Result<()> {
+    async fn swap_manifest(
+        self: &Arc<Self>,
+        change: impl Fn(&mut Manifest) -> Result<()> + Sync,
+    ) -> Result<()> {
         self.storage.runtime.unless_stopped()?;
         let seen = self.known();
         let change = |manifest: &mut Manifest| {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join;
 use futures::stream::FuturesOrdered;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
 use super::{Partition, Slot, View};
@@ -49,6 +50,7 @@ impl StoredSlot {
 
 impl Partition {
     /// Reads a slot's index.
+    #[boxed]
     pub async fn read_slot(&self, number: u64, trace: &Trace) -> Outcome<Option<StoredSlot>> {
         let (path, mut bytes) = (self.key.slot(number).path(), PREFIX_BYTES);
         let (mut index, Fetched { bytes: start, meta }) = loop {
@@ -75,7 +77,13 @@ impl Partition {
     }
 
     /// Takes the slots from this one on, up to an `end` or to one that is missing or does not follow. Returns that one's number.
-    pub(super) async fn read_folder(self: &Arc<Self>, mut next: u64, end: u64, trace: &Trace) -> (u64, Outcome<()>) {
+    #[boxed]
+    pub(super) async fn read_folder(
+        self: &Arc<Self>,
+        mut next: u64,
+        end: u64,
+        trace: &Trace,
+    ) -> (u64, Outcome<()>) {
         let mut window = PROBE_WINDOW.start;
         while next < end {
             let probe = |number| {
@@ -95,25 +103,36 @@ impl Partition {
     }
 
     /// What shows that an old log goes on past the view's end, or has gone another way.
+    #[boxed]
     pub(super) async fn loss_in_old_log(&self, view: &View, trace: &Trace) -> Result<Option<Error>> {
         let (path, [own, beside]) = (self.key.log_end(), [trace.fork(), trace.fork()]);
         let list = self.list_slots_from(view.end(), LISTED_SLOTS, &own);
-        let (mut listed, record): (_, LogEnd) = try_join(list, self.storage.store.load(&path, &beside)).await?;
+        let (mut listed, record): (_, LogEnd) =
+            try_join(list, self.storage.store.load(&path, &beside)).await?;
         let lost = |number| Ok(Some(self.lost(Fault::Missing(self.key.slot(number).path().into()))));
-        let has_departed = view.epoch_before(record.end).is_some_and(|id| record.end > 0 && id != record.epoch.id);
-        if (record.end > view.end() || has_departed) && !self.storage.witness.refutes(record.voucher, trace).await? {
+        let has_departed =
+            view.epoch_before(record.end).is_some_and(|id| record.end > 0 && id != record.epoch.id);
+        if (record.end > view.end() || has_departed)
+            && !self.storage.witness.refutes(record.voucher, trace).await?
+        {
             return lost(view.end().min(record.end - 1));
         }
-        let is_unacknowledged = |epoch| epoch == record.epoch && epoch != Epoch::default() && record.end <= view.end();
+        let is_unacknowledged =
+            |epoch| epoch == record.epoch && epoch != Epoch::default() && record.end <= view.end();
         loop {
             for &number in &listed {
                 // Unless it has been collected since, the store denies an object that it has.
-                let Some(StoredSlot { slot, .. }) = self.read_slot(number, trace).await? else { return lost(number) };
+                let Some(StoredSlot { slot, .. }) = self.read_slot(number, trace).await? else {
+                    return lost(number);
+                };
                 let is_next = number == view.end() && slot.header.follows() == view.epoch().id;
                 if slot.header.kind == SlotKind::Receipt {
                     return Ok(Some(self.lacks_epoch(number)));
                 // guard strays-are-no-holes: `&& !self.is_stray(view, &slot.header, trace).await?` -> ``
-                } else if !is_next && !is_unacknowledged(slot.header.epoch) && !self.is_stray(view, &slot.header, trace).await? {
+                } else if !is_next
+                    && !is_unacknowledged(slot.header.epoch)
+                    && !self.is_stray(view, &slot.header, trace).await?
+                {
                     return lost(view.end());
                 }
             }
@@ -125,7 +144,8 @@ impl Partition {
     /// Offers a fence to the end of an old log, where a paused owner of an earlier release would write next. Returns the
     /// id of its epoch.
     pub(super) async fn fence_old_log(&self, view: &View) -> Result<u64> {
-        let (store, runtime, path) = (&self.storage.store, &self.storage.runtime, self.key.slot(view.end()).path());
+        let (store, runtime, path) =
+            (&self.storage.store, &self.storage.runtime, self.key.slot(view.end()).path());
         let epoch = Epoch { id: runtime.random(), start: view.end(), follows: view.epoch().id };
         let found = store.examine(&path, |bytes| Index::decode(&bytes)?.slot).await?;
         let gives_way = match &found.content {
@@ -140,8 +160,10 @@ impl Partition {
     }
 
     /// For an epoch that the manifest has. Whatever else has the key is of a history that was lost.
+    #[boxed]
     pub async fn write_receipt(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {
-        let (store, path, receipt) = (&self.storage.store, self.key.slot(logged.epoch.start).path(), logged.receipt().bytes);
+        let (store, path, receipt) =
+            (&self.storage.store, self.key.slot(logged.epoch.start).path(), logged.receipt().bytes);
         let mut is_written = store.create(&path, receipt.clone()).await?;
         while !is_written {
             let found = store.examine(&path, |bytes| Index::decode(&bytes).map(|_| bytes)).await?;
@@ -159,7 +181,12 @@ impl Partition {
 
     /// The same, where it is likely to be there. Once an epoch is merged, only its receipt says where it began.
     pub async fn ensure_receipt(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {
-        match self.storage.store.slot_nonce(&self.key.slot(logged.epoch.start).path(), &Trace::default()).await {
+        match self
+            .storage
+            .store
+            .slot_nonce(&self.key.slot(logged.epoch.start).path(), &Trace::default())
+            .await
+        {
             Ok(Some(nonce)) if nonce == logged.epoch.id => Ok(()),
             Err(error) if error.code != Code::Corrupt => Err(error),
             _ => self.write_receipt(logged).await,

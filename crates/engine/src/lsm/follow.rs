@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join_all, try_join};
 use itertools::Itertools;
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
@@ -73,7 +74,9 @@ impl Reached {
         // guard floor-check-of-readers: `manifest.floor <= self.end` -> `true || $`
         manifest.floor <= self.end
             && match (self.home, manifest.log.home_of(self.end)) {
-                (Home::Log(then), Home::Log(now)) => (then.epoch, then.end) == (now.epoch, now.end) && now.anchor <= slot,
+                (Home::Log(then), Home::Log(now)) => {
+                    (then.epoch, then.end) == (now.epoch, now.end) && now.anchor <= slot
+                }
                 (then, now) => then == now,
             }
     }
@@ -95,6 +98,7 @@ impl Partition {
     }
 
     /// Takes a loss for the end.
+    #[boxed]
     pub async fn prove_up_to_a_hole(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
         loop {
             let reached = self.follow_log(trace).await?;
@@ -105,17 +109,23 @@ impl Partition {
         }
     }
 
+    #[boxed]
     pub(super) async fn prove_end(self: &Arc<Self>, trace: &Trace) -> Result<(Arc<View>, Reached)> {
         let mut suspected = None;
         loop {
             let reached = self.follow_log(trace).await?;
-            let ((), loss) = try_join(self.reload_manifest(&trace.fork()), self.find_loss(&reached, &trace.fork())).await?;
+            let ((), loss) =
+                try_join(self.reload_manifest(&trace.fork()), self.find_loss(&reached, &trace.fork()))
+                    .await?;
             let Some(view) = self.view_that_reaches(&reached) else { continue };
             // guard holes: `!view.is_closed()` -> `false`
             match loss.filter(|_| !view.is_closed()) {
                 None => return Ok((view, reached)),
                 // Only a manifest that is read after the evidence can fail to explain it.
-                Some(loss) if suspected.replace((reached.end, reached.home)) == Some((reached.end, reached.home)) => {
+                Some(loss)
+                    if suspected.replace((reached.end, reached.home))
+                        == Some((reached.end, reached.home)) =>
+                {
                     // This node stops if it has seen more.
                     return self.confirm_view(trace).await.and(Err(loss));
                 }
@@ -125,6 +135,7 @@ impl Partition {
     }
 
     /// Reads pieces until there is none. Proves nothing, but finds a recent node a round sooner.
+    #[boxed]
     pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
         self.replace_stale_manifest(trace).await?;
         let read = |trace: Trace| {
@@ -132,7 +143,9 @@ impl Partition {
             async move {
                 let began = Instant::now();
                 // guard last-slot-of-readers: `partition.check_last_slot(&trace.fork())` -> `std::future::ready(Ok(()))`
-                let (reached, ()) = try_join(partition.read_to_end(&trace.fork()), partition.check_last_slot(&trace.fork())).await?;
+                let (reached, ()) =
+                    try_join(partition.read_to_end(&trace.fork()), partition.check_last_slot(&trace.fork()))
+                        .await?;
                 *partition.log_followed.lock() = Some(began);
                 Ok(reached)
             }
@@ -145,7 +158,13 @@ impl Partition {
         let mut cursor = self.cursor.lock();
         if cursor.as_ref().is_none_or(|cursor| cursor.epoch != logged.epoch.id) {
             let reader = self.storage.logs.reader(logged.log);
-            *cursor = Some(Cursor { epoch: logged.epoch.id, reader, slot: 0, released: None, is_being_ended: false });
+            *cursor = Some(Cursor {
+                epoch: logged.epoch.id,
+                reader,
+                slot: 0,
+                released: None,
+                is_being_ended: false,
+            });
         }
         let cursor = cursor.as_mut().expect("one was just ensured");
         change(cursor);
@@ -158,6 +177,7 @@ impl Partition {
         Some(self.known()).filter(|view| view.manifest.closed || reaches(view))
     }
 
+    #[boxed]
     async fn find_loss(&self, Reached { end, home, why }: &Reached, trace: &Trace) -> Result<Option<Error>> {
         if let Stop::Fault(_, fault) = why {
             return Ok(Some(self.lost(fault)));
@@ -175,7 +195,9 @@ impl Partition {
         let receipt = async {
             let found = self.read_slot(*end, &trace.fork()).await?;
             // guard receipts: `== SlotKind::Receipt` -> `$ && false`
-            Ok(found.filter(|found| found.slot.header.kind == SlotKind::Receipt).map(|_| self.lacks_epoch(*end)))
+            Ok(found
+                .filter(|found| found.slot.header.kind == SlotKind::Receipt)
+                .map(|_| self.lacks_epoch(*end)))
         };
         try_join(hole, receipt).await.map(|(hole, receipt)| hole.or(receipt))
     }
@@ -186,10 +208,15 @@ impl Partition {
             let home = if view.is_closed() { Home::Nowhere } else { view.manifest.log.home_of(view.end()) };
             let (end, why, decided) = match home {
                 Home::Nowhere => (view.end(), Stop::Over, None),
-                Home::Folder { end: decided } => match self.read_folder(view.end(), decided.unwrap_or(u64::MAX), trace).await {
+                Home::Folder { end: decided } => match self
+                    .read_folder(view.end(), decided.unwrap_or(u64::MAX), trace)
+                    .await
+                {
                     (end, Err(fault)) => (end, Stop::Fault(None, fault), decided),
                     (end, Ok(())) if decided.is_none() => (end, Stop::NoMoreYet, None),
-                    (end, Ok(())) => (end, Stop::Fault(None, Fault::Missing(self.key.slot(end).path().into())), decided),
+                    (end, Ok(())) => {
+                        (end, Stop::Fault(None, Fault::Missing(self.key.slot(end).path().into())), decided)
+                    }
                 },
                 Home::Log(logged) => {
                     let (end, why) = self.read_epoch(&logged, trace).await?;
@@ -204,6 +231,7 @@ impl Partition {
         }
     }
 
+    #[boxed]
     async fn read_epoch(self: &Arc<Self>, logged: &LoggedEpoch, trace: &Trace) -> Result<(u64, Stop)> {
         if logged.end.is_none()
             && let Some((epoch, end)) = self.ask_owner(trace).await?
@@ -212,7 +240,11 @@ impl Partition {
             return Ok((end, Stop::NoMoreYet));
         }
         let (Cursor { reader, slot, released, .. }, view) = (self.cursor(logged, |_| {}), self.known());
-        let last = view.tail.last().filter(|last| last.header.epoch == logged.epoch).and_then(|last| last.file.place());
+        let last = view
+            .tail
+            .last()
+            .filter(|last| last.header.epoch == logged.epoch)
+            .and_then(|last| last.file.place());
         let (from, mut next) = (last.map_or(logged.anchor, |last| last.slot + 1).max(slot), view.end());
         if next <= logged.epoch.start {
             return Ok((next, Stop::Fault(None, Fault::Damaged(self.key.manifest().into()))));
@@ -228,8 +260,15 @@ impl Partition {
             for (slot, read) in slots.clone().zip(join_all(slots.clone().map(read).collect_vec()).await) {
                 match read {
                     Ok(None) => {}
-                    Ok(Some((piece, start))) if self.take_slot(&piece, &start, &[]) => next = next.max(piece.header.number + 1),
-                    Ok(Some(_)) => return Ok((next, Stop::Fault(Some(slot), Fault::Damaged(logged.log.at(slot).path(0).into())))),
+                    Ok(Some((piece, start))) if self.take_slot(&piece, &start, &[]) => {
+                        next = next.max(piece.header.number + 1)
+                    }
+                    Ok(Some(_)) => {
+                        return Ok((
+                            next,
+                            Stop::Fault(Some(slot), Fault::Damaged(logged.log.at(slot).path(0).into())),
+                        ));
+                    }
                     Err(fault) => return Ok((next, Stop::Fault(Some(slot), fault))),
                 }
             }
@@ -248,9 +287,11 @@ impl Partition {
         trace: Trace,
     ) -> Outcome<Option<(Arc<Slot>, Bytes)>> {
         let directory = reader.directory(slot, &trace).await?;
-        let is_wanted = |entry: &&Entry| entry.number >= wanted && logged.end.is_none_or(|end| entry.number < end.piece);
+        let is_wanted =
+            |entry: &&Entry| entry.number >= wanted && logged.end.is_none_or(|end| entry.number < end.piece);
         let Some(entry) = directory.piece_of(logged.epoch.id).filter(is_wanted) else { return Ok(None) };
-        let (place, len) = (logged.log.at(slot), if self.follows_heads() { entry.heads_end } else { entry.index_end });
+        let (place, len) =
+            (logged.log.at(slot), if self.follows_heads() { entry.heads_end } else { entry.index_end });
         let decode = |read: Fetched| Some((Slot::in_log(&read.bytes, place, entry.extent)?, read.bytes));
         let start = Extent { len, ..entry.extent };
         let (piece, start) = self.storage.store.read(&place.path(0), start, &trace, decode).await?;

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -165,8 +166,7 @@ impl Partition {
         let view = self.known();
         if self.follows_heads() && view.epoch_before(slot.header.number) == Some(slot.header.follows()) {
             let heads = slot.index.blocks.iter().enumerate().filter_map(|(at, block)| {
-                let head =
-                    Head::decode_from(slot.file, &block.head.within(start, slot.offset)?);
+                let head = Head::decode_from(slot.file, &block.head.within(start, slot.offset)?);
                 Some(head?.with_keys(keys.get(at)))
             });
             heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));

@@ -73,7 +73,9 @@ async fn read_frames<T>(
     extents: Vec<Extent>,
     decode: impl Fn(Bytes) -> Option<T>,
 ) -> Outcome<Vec<T>> {
-    let at_hand = |(whole, offset): &(_, _)| extents.iter().map(|extent| decode(extent.within(whole, *offset)?)).collect();
+    let at_hand = |(whole, offset): &(_, _)| {
+        extents.iter().map(|extent| decode(extent.within(whole, *offset)?)).collect()
+    };
     match file.whole.as_ref().and_then(at_hand) {
         Some(frames) => Ok(frames),
         None => storage.store.read_frames(file.file, extents, decode).await,

@@ -56,7 +56,8 @@ struct Recent {
 
 impl OwnEpoch {
     pub fn new(partition: &Partition, tenure: Tenure) -> Arc<Self> {
-        let recent = Recent { slots: VecDeque::new(), end: tenure.logged.epoch.start + 1, seats: VecDeque::new() };
+        let recent =
+            Recent { slots: VecDeque::new(), end: tenure.logged.epoch.start + 1, seats: VecDeque::new() };
         let own = Arc::new(OwnEpoch { tenure, is_covered: false.into(), state: Mutex::new(recent) });
         *partition.follower.own.lock() = Arc::downgrade(&own);
         own
@@ -78,11 +79,17 @@ impl OwnEpoch {
         let name = FileName::Piece(number, self.tenure.logged.log.at(slot));
         let memory = storage.whole_slots.as_ref().and_then(|budget| budget.try_reserve(extent.len.into()));
         let piece = Slot::new(file.index, &file.bytes, name, extent).expect("it was just made");
-        if !partition.install_slot(&Arc::new(Slot { whole: memory.map(|memory| (file.bytes, memory)), ..piece })) {
+        if !partition
+            .install_slot(&Arc::new(Slot { whole: memory.map(|memory| (file.bytes, memory)), ..piece }))
+        {
             return false;
         }
         let mut state = self.state.lock();
-        assert_eq!((state.end, state.seats.pop_front()), (number, Some(slot)), "pieces are committed in order");
+        assert_eq!(
+            (state.end, state.seats.pop_front()),
+            (number, Some(slot)),
+            "pieces are committed in order"
+        );
         state.end += 1;
         // Older ones make room for it.
         loop {
@@ -125,14 +132,17 @@ impl OwnEpoch {
             let keys = if with_keys && without_heads.is_none() { start.keys.clone() } else { Vec::new() };
             SlotStart { bytes: start.bytes.slice(..end), keys, ..*start }
         });
-        let (slots, cursor) = (wanted.take_while(fits).collect(), seats.front().map_or(saved, |&seat| seat.min(saved)));
+        let (slots, cursor) =
+            (wanted.take_while(fits).collect(), seats.front().map_or(saved, |&seat| seat.min(saved)));
         Tail { slots, end: *end, cursor, is_complete: seats.is_empty() }
     }
 }
 
 fn start_of(file: &File, slot: u64, extent: Extent) -> SlotStart {
-    let keys = |block: &BlockEntry| block.keys()?.within(&file.bytes, 0).map(|frame| Bytes::copy_from_slice(&frame));
-    let (blocks, has_keys) = (file.index.blocks.iter(), file.index.blocks.iter().any(|block| block.keys().is_some()));
+    let keys =
+        |block: &BlockEntry| block.keys()?.within(&file.bytes, 0).map(|frame| Bytes::copy_from_slice(&frame));
+    let (blocks, has_keys) =
+        (file.index.blocks.iter(), file.index.blocks.iter().any(|block| block.keys().is_some()));
     SlotStart {
         bytes: Bytes::copy_from_slice(&file.bytes[..file.heads_end() as usize]),
         keys: blocks.filter(|_| has_keys).map(|block| keys(block).unwrap_or_default()).collect(),
@@ -173,11 +183,15 @@ impl Partition {
 
     async fn take_tail(self: Arc<Self>, trace: Trace) -> Outcome<Option<(u64, u64)>> {
         let view = self.known();
-        let Home::Log(open @ LoggedEpoch { end: None, .. }) = view.manifest.log.home_of(view.end()) else { return Ok(None) };
+        let Home::Log(open @ LoggedEpoch { end: None, .. }) = view.manifest.log.home_of(view.end()) else {
+            return Ok(None);
+        };
         if self.cursor(&open, |_| {}).is_being_ended {
             return Ok(None);
         }
-        let Some(Tail { slots, end, cursor, is_complete }) = self.call_owner(&open, view.end()).await else { return Ok(None) };
+        let Some(Tail { slots, end, cursor, is_complete }) = self.call_owner(&open, view.end()).await else {
+            return Ok(None);
+        };
         drop(view);
         if !self.take_starts(&open, slots, &trace).await? || self.known().end() < end {
             self.cursor(&open, |_| {}).reader.note_counted(cursor);
@@ -188,7 +202,12 @@ impl Partition {
         Ok(is_complete.then_some((open.epoch.id, end)))
     }
 
-    async fn take_starts(self: &Arc<Self>, open: &LoggedEpoch, slots: Vec<SlotStart>, trace: &Trace) -> Result<bool> {
+    async fn take_starts(
+        self: &Arc<Self>,
+        open: &LoggedEpoch,
+        slots: Vec<SlotStart>,
+        trace: &Trace,
+    ) -> Result<bool> {
         let decode = |start: &SlotStart| Slot::in_log(&start.bytes, open.log.at(start.slot), start.extent);
         let decoded: Vec<_> = slots.iter().map_while(decode).collect();
         let Some(last) = decoded.last() else { return Ok(true) };
@@ -207,13 +226,17 @@ impl Partition {
         let (true, ()) = try_join(is_stored, self.check_last_slot(&trace.fork())).await? else {
             return Ok(false);
         };
-        Ok(decoded.into_iter().zip(slots).all(|(slot, start)| self.take_slot(&Arc::new(slot), &start.bytes, &start.keys)))
+        Ok(decoded
+            .into_iter()
+            .zip(slots)
+            .all(|(slot, start)| self.take_slot(&Arc::new(slot), &start.bytes, &start.keys)))
     }
 
     async fn call_owner(&self, open: &LoggedEpoch, from: u64) -> Option<Tail> {
         let (Follower { own, failed, .. }, epoch) = (&self.follower, open.epoch.id);
         if open.log.writer == self.storage.witness.id {
-            let own = own.lock().upgrade().filter(|own| own.tenure.key.id == epoch && own.tenure.is_held())?;
+            let own =
+                own.lock().upgrade().filter(|own| own.tenure.key.id == epoch && own.tenure.is_held())?;
             return Some(own.tail(from, false));
         } else if failed.lock().is_some_and(|failed| failed.elapsed() < SHUNNED_FOR) {
             return None;

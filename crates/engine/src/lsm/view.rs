@@ -49,7 +49,8 @@ impl Slot {
 
     /// The manifest says all that it does, so its receipt is not read.
     fn first_of(&LoggedEpoch { epoch, opened_ms, .. }: &LoggedEpoch) -> Slot {
-        let (header, file) = (SlotHeader::fence(epoch, SlotKind::Fence, opened_ms), FileName::Slot(epoch.start));
+        let (header, file) =
+            (SlotHeader::fence(epoch, SlotKind::Fence, opened_ms), FileName::Slot(epoch.start));
         Slot { header, nonce: epoch.id, index: Arc::default(), file, offset: 0, bytes: 0, whole: None }
     }
 

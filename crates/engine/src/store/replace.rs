@@ -9,11 +9,11 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Class, Fetched, Request, Store};
+use super::{Class, Fetched, Request, Store, checking_repeats};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
-use crate::format::record::Record;
+use crate::format::record::{Record, Versioned};
 
 /// What was under a key.
 pub struct Examined<T> {
@@ -22,7 +22,40 @@ pub struct Examined<T> {
     pub(super) unchanged: PutMode,
 }
 
+/// A record as this node has read it.
+pub struct Held<T> {
+    pub record: T,
+    unchanged: PutMode,
+}
+
 impl Store {
+    /// Reads a record that only repeats what others say. So one that is damaged counts as absent, and can be replaced.
+    pub async fn hold<T: Versioned>(&self, path: &Path) -> Result<Held<T>> {
+        let found = self.examine_in(Class::Record, path, |bytes| T::decode(&bytes)).await?;
+        Ok(Held { record: found.content.unwrap_or_default(), unchanged: found.unchanged })
+    }
+
+    /// Writes a record's next version. False if another write may have come between, perhaps an attempt of this very call.
+    /// After a failure, an attempt waits for `before_repeat`.
+    pub async fn offer_record<T: Versioned, F>(
+        &self,
+        path: &Path,
+        Held { mut record, unchanged }: Held<T>,
+        before_repeat: impl Fn() -> F + Sync,
+    ) -> Result<bool>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        if !self.0.traffic.pacer.take_turn(path).await {
+            return Ok(false);
+        }
+        *record.version() += 1;
+        let bytes = record.encode();
+        let attempt = || self.clone().put(path.clone(), bytes.clone(), unchanged.clone());
+        let request = Request { class: Class::Commit, bytes: bytes.len(), written: Some(path) };
+        self.0.traffic.run_in_turn(request, checking_repeats(before_repeat, attempt)).await
+    }
+
     /// Reads a whole object until `decode` accepts it. It is damaged only if most reads give the same bytes:
     /// those that are garbled on the way differ, and say nothing of what is stored.
     pub async fn examine<T>(&self, path: &Path, decode: impl Fn(Bytes) -> Option<T>) -> Result<Examined<T>> {

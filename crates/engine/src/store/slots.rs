@@ -17,7 +17,12 @@ use crate::format::slot::{Body, Prelude};
 impl Store {
     /// Offers a slot, or with no `body` a fence, to an empty key. Returns what the key then holds, whoever wrote it.
     /// After a failure, an attempt waits for `before_repeat`. After an error, an attempt may still land.
-    pub async fn offer<F>(&self, path: &Path, body: Option<&Body>, before_repeat: impl Fn() -> F + Sync) -> Result<Prelude>
+    pub async fn offer<F>(
+        &self,
+        path: &Path,
+        body: Option<&Body>,
+        before_repeat: impl Fn() -> F + Sync,
+    ) -> Result<Prelude>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
@@ -37,7 +42,9 @@ impl Store {
                 }
                 // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
                 let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
-                found.and_then(|found| Prelude::decode(&found.bytes)).ok_or_else(|| "a clash left no readable slot".into())
+                found
+                    .and_then(|found| Prelude::decode(&found.bytes))
+                    .ok_or_else(|| "a clash left no readable slot".into())
             }
         };
         let bytes = body.map_or(0, Body::byte_len);
@@ -85,7 +92,10 @@ impl Store {
         let mut others = names::other_copies(path);
         let (mut other, mut first_fault) = (None, None);
         loop {
-            let fault = match self.read_key(class, other.as_ref().unwrap_or(path), extent, trace, &decode).await {
+            let fault = match self
+                .read_key(class, other.as_ref().unwrap_or(path), extent, trace, &decode)
+                .await
+            {
                 Err(fault @ (Fault::Missing(_) | Fault::Damaged(_))) => first_fault.take().unwrap_or(fault),
                 read => return read,
             };

@@ -70,7 +70,8 @@ pub async fn repair(partition: &Partition) -> Result<Option<String>> {
     let done = match found.content {
         Ok(_) => return Ok(None),
         Err(Fault::Damaged(_)) => {
-            let aside = partition.keep_aside(store.read_whole(file, Some).await?).await?;
+            let aside = partition.key.set_aside(store.runtime().random());
+            store.upload(&aside, store.read_whole(file, Some).await?).await?;
             format!("the damaged fence {path} has moved to {aside}, and has been written again")
         }
         Err(_) => format!("the lost fence {path} has been written again"),

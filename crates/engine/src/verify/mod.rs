@@ -110,7 +110,6 @@ async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
     let repair = async |number| {
         let (partition, trace) = (tree.partition(number), &Trace::default());
         let repaired = match partition.prove(trace).await {
-            Err(error) if error.code == Code::Corrupt => partition.set_strays_aside(trace).await,
             Err(error) => Err(error),
             Ok(_) => fences::repair(&partition).await.map(Vec::from_iter),
         };
@@ -293,6 +292,11 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
 /// No reader meets bytes after the last frame, but a backup refuses them.
 async fn verify_length(storage: &Storage, source: &Source) -> Outcome<()> {
     let (path, trace) = (source.file.path(), &Trace::default());
+    if source.file.name.place().is_some()
+        || source.cached_index(storage).is_some_and(|index| index.blocks.is_empty() && index.pages.is_empty())
+    {
+        return Ok(());
+    }
     let decode = |read: Fetched| Some((Prelude::decode(&read.bytes)?, read.meta.size));
     let (prelude, bytes) = storage.store.read(&path, Extent::first(PRELUDE_BYTES), trace, decode).await?;
     if checked_bytes(prelude, &*source.index(storage, trace).await?) == bytes {

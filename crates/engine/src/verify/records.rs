@@ -151,7 +151,7 @@ async fn log_end(partition: &Arc<Partition>) -> Result<LogEnd> {
     let view = partition.prove_up_to_a_hole(trace).await?;
     // guard no-new-end-at-a-hole: `last >= key.slot(view.end()).path()` -> `$ && false`
     if last.is_some_and(|last| last >= key.slot(view.end()).path()) {
-        return Err(partition.hole_at(view.end()));
+        return Err(Fault::Missing(key.slot(view.end()).path().into()).into());
     }
     Ok(LogEnd { version: 1, end: view.end(), epoch: view.epoch(), ..LogEnd::default() })
 }

@@ -35,8 +35,14 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
             cluster.add(Role::Query).await;
             fall_silent(cluster).await;
         }
-        // No sweep visits a tree that was dropped and collected.
-        for key in late.iter().filter(|key| cluster.world.is_in_dropped_tree(key)) {
+        // No sweep visits a log that was collected, or a tree that was dropped and collected.
+        let is_in_collected_log = |key: &str| {
+            let marker = format!("logs/{}", key.split('/').nth(1).expect("a key in a folder"));
+            Object::at(key) == Some(Object::Slot)
+                && !cluster.world.stored(Object::LogMarker).contains(&marker)
+        };
+        for key in late.iter().filter(|key| is_in_collected_log(key) || cluster.world.is_in_dropped_tree(key))
+        {
             cluster.world.store.bucket.lock().delete(key);
         }
     }
@@ -96,7 +102,7 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
 
 fn files(world: &World) -> Vec<String> {
     let others = [Object::Data, Object::Spans, Object::Rows].map(|object| world.stored(object));
-    [world.commits(), others.concat()].concat()
+    [world.unneeded_slots(), others.concat()].concat()
 }
 
 /// Asks for every saved node in every way. Nothing may be in flight, and no fault in force.

@@ -7,8 +7,8 @@ use rootline_protocol::{NodeId, Result};
 
 use super::Stage;
 use crate::Cluster;
-use crate::layout::{Object, SlotKey};
-use crate::world::{Request, World};
+use crate::layout::Object;
+use crate::world::Request;
 
 /// The files of the levels have an incident of their own.
 const KINDS: [Object; 13] = {
@@ -20,7 +20,7 @@ const KINDS: [Object; 13] = {
         UsedName,
         StreamName,
         StreamNameCopy,
-        LogEnd,
+        FolderSlot,
         Manifest,
         Watermark,
         Slot,
@@ -35,8 +35,7 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     // The loss of an object together with its second record need not show.
     let Ok(_only_loss) = stage.loss.try_lock() else { return };
     let named = open_named(cluster).await;
-    let mut stored = world.stored(world.dice.pick(&KINDS));
-    stored.retain(|key| !is_unacknowledged_slot(world, key));
+    let stored = world.stored(world.dice.pick(&KINDS));
     if stored.is_empty() {
         return;
     }
@@ -68,16 +67,4 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
 async fn open_named(cluster: &Cluster) -> Result<NodeId> {
     let open = |node: Node| async move { Ok(node.open_named_stream("main", "named").await?.value) };
     cluster.call(&cluster.any(), open).await
-}
-
-/// Nothing shows the loss of a slot that the record of the log's end does not cover yet.
-fn is_unacknowledged_slot(world: &World, key: &str) -> bool {
-    let Some(slot) = SlotKey::parse(key) else { return false };
-    let record = slot.log_end();
-    if world.store.bucket.lock().get(&record).is_err() {
-        return true;
-    }
-    let record = world.inspect(&record);
-    let end = record.split_once("end: ").and_then(|(_, rest)| rest.split_once(',')?.0.parse().ok());
-    slot.number >= end.expect("the record has an end")
 }
