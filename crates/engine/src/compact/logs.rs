@@ -239,6 +239,10 @@ impl Collector<'_> {
 
     async fn delete(&self, copy: usize, end: u64) -> Result<()> {
         let (Storage { logs, store, metrics, .. }, mut from) = (&**self.storage, self.deleted[copy]);
+        if end == ALL && from < ALL {
+            // A write that was sent twice may have landed after its slot was collected.
+            from = 0;
+        }
         while from < end {
             let page = logs.keys.list(self.log, copy, from, PAGE_OBJECTS, &Trace::default()).await?;
             // guard fences-stay: `!listed.is_fence && ` -> ``

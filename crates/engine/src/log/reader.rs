@@ -213,7 +213,7 @@ impl Reader {
         }
     }
 
-    async fn judge(&self, slot: u64, keys: &mut [Key], trace: &Trace) -> Outcome<Verdict> {
+    async fn judge(self: &Arc<Self>, slot: u64, keys: &mut [Key], trace: &Trace) -> Outcome<Verdict> {
         let (place, began) = (self.log.at(slot), Instant::now());
         loop {
             let Some(whole) = keys.iter().position(|key| matches!(key, Key::Slot(_))) else {
@@ -235,6 +235,10 @@ impl Reader {
                 Key::Absent if began.elapsed() < COPY_PATIENCE => {
                     sleep(COPY_PAUSE.max(began.elapsed() / 4)).await;
                     keys[other] = self.read(slot, other, trace).await?;
+                }
+                // It may be half collected.
+                Key::Absent if self.is_vouched(slot, self.later_slots(slot + 1).await?).await? => {
+                    return Ok(Verdict::Counts);
                 }
                 // guard completing-a-half-slot: `self.copy(place, whole, other).await?` -> `Some(true)`
                 Key::Absent => match self.copy(place, whole, other).await? {
@@ -275,25 +279,32 @@ impl Reader {
     }
 
     async fn is_hole(self: Arc<Self>, end: u64) -> Result<bool> {
-        let trace = &Trace::default();
-        let list = |copy| self.keys.list(self.log, copy, end, LISTED_SLOTS, trace);
-        let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
-        let later = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
-        let later = later.sorted_unstable().dedup().collect_vec();
-        if later.first().is_none_or(|&first| first == end) {
-            return Ok(false);
-        }
-        // Without a look: no slot is cut so far ahead of one that is not saved.
-        let mut is_vouched = later.last() >= Some(&(end + IN_FLIGHT));
-        if !is_vouched {
-            let vouches = async |&slot: &u64| match self.directory(slot, trace).await {
-                Err(Fault::Other(error)) => Err(error),
-                read => Ok(read.is_ok_and(|directory| directory.saved > end)),
-            };
-            is_vouched = try_join_all(later.iter().map(vouches)).await?.contains(&true);
-        }
+        let later = self.later_slots(end).await?;
         // A listing is no snapshot, and may have missed a slot that came while it ran.
-        Ok(is_vouched && !self.keys.has(self.log.at(end), trace).await?)
+        Ok(later.first() != Some(&end)
+            && self.is_vouched(end, later).await?
+            && !self.keys.has(self.log.at(end), &Trace::default()).await?)
+    }
+
+    /// The first few that are stored from this one on.
+    async fn later_slots(&self, from: u64) -> Result<Vec<u64>> {
+        let trace = &Trace::default();
+        let list = |copy| self.keys.list(self.log, copy, from, LISTED_SLOTS, trace);
+        let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
+        let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
+        Ok(slots.sorted_unstable().dedup().collect())
+    }
+
+    async fn is_vouched(self: &Arc<Self>, slot: u64, later: Vec<u64>) -> Result<bool> {
+        // No slot is cut so far ahead of one that is not saved.
+        if later.last() >= Some(&(slot + IN_FLIGHT)) {
+            return Ok(true);
+        }
+        let vouches = async |later: u64| match self.directory(later, &Trace::default()).await {
+            Err(Fault::Other(error)) => Err(error),
+            read => Ok(read.is_ok_and(|directory| directory.saved > slot)),
+        };
+        Ok(try_join_all(later.into_iter().map(vouches)).await?.contains(&true))
     }
 
     /// On a strand of its own, and to its end even if the walk has failed.

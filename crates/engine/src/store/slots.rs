@@ -55,7 +55,17 @@ impl Store {
     /// Creates a small object that a commit waits for. False if the key is taken, perhaps by an attempt of this very call.
     pub async fn create(&self, path: &Path, bytes: Bytes) -> Result<bool> {
         self.runtime().unless_stopped()?;
-        let attempt = || self.clone().try_create(path.clone(), bytes.clone().into());
+        let attempt = || {
+            let (store, path, payload) = (self.clone(), path.clone(), bytes.clone().into());
+            async move {
+                if store.clone().try_create(path.clone(), payload).await? {
+                    return Ok(true);
+                }
+                // After a 409, nothing may be there.
+                let found = store.get(path, Some(Extent::first(1)), Trace::default()).await?;
+                found.map(|_| false).ok_or_else(|| "the write clashed with another".into())
+            }
+        };
         self.write(Class::Commit, path, bytes.len(), attempt).await
     }
 

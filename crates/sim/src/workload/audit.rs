@@ -36,12 +36,9 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
             fall_silent(cluster).await;
         }
         // No sweep visits a log that was collected, or a tree that was dropped and collected.
-        let is_in_collected_log = |key: &str| {
-            let marker = format!("logs/{}", key.split('/').nth(1).expect("a key in a folder"));
-            Object::at(key) == Some(Object::Slot)
-                && !cluster.world.stored(Object::LogMarker).contains(&marker)
-        };
-        for key in late.iter().filter(|key| is_in_collected_log(key) || cluster.world.is_in_dropped_tree(key))
+        for key in late
+            .iter()
+            .filter(|key| Object::at(key) == Some(Object::Slot) || cluster.world.is_in_dropped_tree(key))
         {
             cluster.world.store.bucket.lock().delete(key);
         }
