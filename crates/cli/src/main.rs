@@ -70,6 +70,8 @@ enum Command {
     Serve(Box<rootline_server::Args>),
     /// Check a tree's checksums, links, counts and levels in the store, and name any damaged object
     Verify(rootline_server::VerifyArgs),
+    /// Give up the appends that the store has lost for good, so that their trees serve again
+    Recover(rootline_server::RecoverArgs),
     /// Copy a snapshot of a tree to another bucket while appends go on; only what is new is copied
     Backup(rootline_server::BackupArgs),
     /// Put a tree's backup into a store that has never held that tree
@@ -107,6 +109,7 @@ impl Command {
             Command::Status(command) => command.run(leading, status::run).await,
             Command::Completions { shell } => print_completions(shell),
             Command::Serve(args) => rootline_server::run(*args).await,
+            Command::Recover(args) => rootline_server::run_recover(args).await,
             Command::Verify(args) => rootline_server::run_verify(args).await,
             Command::Backup(args) => rootline_server::run_backup(args).await,
             Command::Restore(args) => rootline_server::run_restore(args).await,

@@ -19,6 +19,7 @@
 //! | `compact` | merging |
 //! | `query` | paths, search, keys, common ancestors and descriptions |
 //! | `verify` | checking a whole tree |
+//! | `recover` | giving up appends that the store has lost |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
 //! | `node` | one of each, behind the engine's public face |
 
@@ -35,6 +36,7 @@ mod log;
 mod lsm;
 mod node;
 mod query;
+mod recover;
 mod skiptree;
 mod store;
 mod verify;
@@ -51,5 +53,6 @@ pub use ingest::Routed;
 pub use node::Node;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
+pub use recover::{GivenUp, Recovered, live_trees, recover};
 pub use store::{REWRITE_INTERVAL, Throttling, is_copy_of_slow_request, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

@@ -65,6 +65,7 @@ impl Node {
         let storage = Storage::new(&environment, settings, role);
         // guard store-probe: drop
         storage.store.probe_conditional_writes().await?;
+        storage.store.shut_earlier_releases_out().await?;
         storage.witness.start().await?;
         storage.runtime.spawn(storage.store.clone().keep_time());
         let membership = Membership::join(storage.witness.clone(), environment.peers, role, url).await?;

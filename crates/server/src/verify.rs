@@ -14,7 +14,7 @@ pub struct VerifyArgs {
     /// The tree whose checksums, links, counts and levels to check
     pub tree: String,
 
-    /// Write damaged levels and second records again, and set aside what a restore has left past a log's end. Without this, nothing is written
+    /// Write damaged levels, second records and lost copies of slots again. Without this, nothing is written
     #[arg(long)]
     pub repair: bool,
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rootline_engine::{Copied, Environment, Host, Node, Settings, Verification, VerifyOptions};
+use rootline_engine::{Copied, Environment, Host, Node, Recovered, Settings, Verification, VerifyOptions};
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -200,6 +200,11 @@ impl Cluster {
             rootline_engine::verify(environment, &tree, options).await
         })
         .await
+    }
+
+    /// Runs `rootline recover` as a process of its own.
+    pub async fn recover(&self, tree: &'static str) -> Result<Recovered> {
+        self.command("recover", |environment| rootline_engine::recover(environment, tree, false)).await
     }
 
     /// Runs `rootline backup` as a process of this name. Backups are kept in the cluster's own bucket.

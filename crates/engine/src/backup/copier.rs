@@ -11,11 +11,12 @@ use rootline_protocol::Result;
 use rustc_hash::FxHashMap;
 
 use super::files::{COPIES_IN_FLIGHT, Listed, RUNS_AT_ONCE, archived};
+use super::image::Elsewhere;
 use super::shelf::Shelf;
 use super::{Copied, another_history};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::format::file::{Extent, Prelude};
+use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
 use crate::format::record::Record;
@@ -96,7 +97,7 @@ impl Copier {
     pub fn new(from: Origin, (to, to_tree): (Destination, u64), there: Vec<Listed>) -> Arc<Self> {
         let check =
             |name| if matches!(name, FileName::Data(_)) { Check::Nothing } else { Check::SizeAndStart };
-        let there = there.into_iter().map(|Listed { file, print }| (file, (print, check(file.name))));
+        let there = there.into_iter().map(|Listed { file, print, .. }| (file, (print, check(file.name))));
         let (there, of_others) = (Mutex::new(there.collect()), Mutex::new(Check::SizeAndStart));
         Arc::new(Copier { from, to, to_tree, there, of_others, copied: Mutex::default() })
     }
@@ -145,8 +146,9 @@ impl Copier {
 
     /// One may have refilled a slot that the other side has as a commit, so what should be there says nothing.
     pub async fn copy_fences(&self, key: PartitionKey, fences: &BTreeMap<u64, u64>) -> Outcome<()> {
-        let copy =
-            |(number, print)| self.transfer(Listed { file: key.slot(number), print }, Check::SizeAndStart);
+        let copy = |(number, print)| {
+            self.transfer(Listed { file: key.slot(number), print, elsewhere: None }, Check::SizeAndStart)
+        };
         stream::iter(fences.clone()).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
     }
 
@@ -197,16 +199,23 @@ impl Copier {
         Ok(())
     }
 
-    async fn transfer(&self, Listed { file, print }: Listed, check: Check) -> Outcome<()> {
+    async fn transfer(&self, Listed { file, print, elsewhere }: Listed, check: Check) -> Outcome<()> {
         let (from, to) = (self.from.locate(file.path()), self.copy_of(file).path());
-        let nonce = matches!(file.name, FileName::Slot(_)).then_some(print);
+        let (store, nonce) = (&self.from.storage.store, file.name.piece().map(|_| print));
         if check == Check::Nothing
-            || check == Check::SizeAndStart && self.start_alike(&from, &to, nonce).await?
+            || check == Check::SizeAndStart && self.start_alike(&from, elsewhere, &to, nonce).await?
         {
             return Ok(());
         }
-        // guard backups-check-reads: `if_sound` -> `|bytes| $(bytes.clone()).or(Some(bytes))`
-        let bytes = self.from.storage.store.examine(&from, if_sound).await?.content?;
+        let bytes = match (elsewhere, file.name) {
+            (Some(Elsewhere::InLog(place, extent)), FileName::Slot(number)) => {
+                let piece = FileKey { name: FileName::Piece(number, place), ..file };
+                store.read_frames(piece, vec![extent], if_sound).await?.remove(0)
+            }
+            (Some(Elsewhere::InManifest(epoch, ms)), _) => File::fence(epoch, SlotKind::Fence, ms).bytes,
+            // guard backups-check-reads: `if_sound` -> `|bytes| $(bytes.clone()).or(Some(bytes))`
+            _ => without_its_log(store.examine(&from, if_sound).await?.content?),
+        };
         // A slot that was collected may have been refilled with a fence.
         if lacks_nonce(&bytes, nonce) {
             return Err(Fault::Missing(from.into()));
@@ -218,7 +227,13 @@ impl Copier {
         Ok(())
     }
 
-    async fn start_alike(&self, from: &Path, to: &Path, nonce: Option<u64>) -> Outcome<bool> {
+    async fn start_alike(
+        &self,
+        from: &Path,
+        elsewhere: Option<Elsewhere>,
+        to: &Path,
+        nonce: Option<u64>,
+    ) -> Outcome<bool> {
         let start = async |storage: &Storage, path: &Path| {
             let keep = |read: Fetched| Some((read.meta.size, read.bytes));
             storage.store.read(path, Extent::first(START_BYTES), &Trace::default(), keep).await
@@ -226,9 +241,18 @@ impl Copier {
         match start(self.to.storage(), to).await {
             Err(Fault::Missing(_)) => Ok(false),
             Ok((_, start)) if lacks_nonce(&start, nonce) => Ok(false),
+            // Its nonce is random, and all that the backup has is read before the commit.
+            Ok(_) if elsewhere.is_some() => Ok(true),
             there => Ok(there? == start(&self.from.storage, from).await?),
         }
     }
+}
+
+/// A receipt names a log that no restored tree has, so a copy has a plain fence in its place.
+fn without_its_log(file: Bytes) -> Bytes {
+    let receipt =
+        Index::decode(&file).and_then(|index| index.slot).filter(|slot| slot.kind == SlotKind::Receipt);
+    receipt.map_or(file, |receipt| File::fence(receipt.epoch, SlotKind::Fence, receipt.written_ms).bytes)
 }
 
 fn lacks_nonce(start: &[u8], nonce: Option<u64>) -> bool {

@@ -11,7 +11,7 @@ use rootline_protocol::Result;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::image::PartitionImage;
+use super::image::{Elsewhere, PartitionImage};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::archive::Target;
@@ -31,11 +31,13 @@ pub struct Listed {
     pub file: FileKey,
     /// A slot's nonce, or a hash of what the manifest says of a file. It differs if another history wrote it.
     pub print: u64,
+    pub elsewhere: Option<Elsewhere>,
 }
 
 impl Listed {
     fn data(key: PartitionKey, name: u64, facts: &impl Serialize) -> Listed {
-        Listed { file: key.data(name), print: xxh3_64(&postcard::to_stdvec(facts).expect("plain data")) }
+        let print = xxh3_64(&postcard::to_stdvec(facts).expect("plain data"));
+        Listed { file: key.data(name), print, elsewhere: None }
     }
 }
 
@@ -46,9 +48,12 @@ fn of_run(key: PartitionKey, run: &Run) -> impl Iterator<Item = Listed> {
 /// All but the archived runs, in the order in which compaction is likely to collect them.
 pub async fn recent(storage: &Arc<Storage>, partitions: &[PartitionImage]) -> Outcome<Vec<Listed>> {
     let mut ranked = Vec::new();
-    for PartitionImage { key, manifest, nonces, .. } in partitions {
-        let slots =
-            (manifest.floor..).zip(nonces).map(|(number, &print)| Listed { file: key.slot(number), print });
+    for PartitionImage { key, manifest, nonces, elsewhere, .. } in partitions {
+        let slots = (manifest.floor..).zip(nonces).map(|(number, &print)| Listed {
+            file: key.slot(number),
+            print,
+            elsewhere: elsewhere.get(&number).copied(),
+        });
         ranked.extend(slots.map(|slot| (0, slot)));
         let files = &Partition::new(storage.clone(), *key).files();
         let mut data = manifest.runs.iter().flat_map(|run| of_run(*key, run)).collect_vec();
@@ -104,10 +109,10 @@ pub async fn fences(storage: &Storage, part: &PartitionImage) -> Result<BTreeMap
         _ => Ok(None),
     };
     let listed = stream::iter(storage.store.list(&part.key.log()).await?);
-    listed
-        .map(read)
-        .buffer_unordered(COPIES_IN_FLIGHT)
-        .try_filter_map(|fence| ready(Ok(fence)))
-        .try_collect()
-        .await
+    let stored = listed.map(read).buffer_unordered(COPIES_IN_FLIGHT).try_filter_map(|fence| ready(Ok(fence)));
+    let opened = part.elsewhere.iter().filter_map(|(&number, place)| match place {
+        Elsewhere::InManifest(epoch, _) => Some(Ok((number, epoch.id))),
+        Elsewhere::InLog(..) => None,
+    });
+    stored.chain(stream::iter(opened.collect_vec())).try_collect().await
 }

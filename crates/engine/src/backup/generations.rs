@@ -68,7 +68,13 @@ async fn was_spared(
         }
         slot = end;
     }
-    let merged = PartitionImage { key, manifest, nonces: Vec::new(), fences: Default::default() };
+    let merged = PartitionImage {
+        key,
+        manifest,
+        nonces: Vec::new(),
+        fences: Default::default(),
+        elsewhere: Default::default(),
+    };
     Ok(files::recent(storage, &[merged]).await?.iter().all(is_spared))
 }
 

@@ -13,9 +13,10 @@ use crate::base::fault::{Fault, Outcome};
 use crate::catalog::{History, Snapshot, Tree, unknown_tree};
 use crate::format::backup::BackupRecord;
 use crate::format::descriptor::Descriptor;
-use crate::format::file::SlotKind;
+use crate::format::epoch::{Epoch, Epochs};
+use crate::format::file::{Extent, SlotKind};
 use crate::format::manifest::Manifest;
-use crate::format::names::{self, PartitionKey};
+use crate::format::names::{self, PartitionKey, Place};
 use crate::format::record::Record;
 use crate::lsm::{Storage, View};
 
@@ -41,6 +42,15 @@ pub struct PartitionImage {
     pub nonces: Vec<u64>,
     /// The nonce of each by its number. They say whether a token or a backup from before is of this history.
     pub fences: BTreeMap<u64, u64>,
+    /// The pieces that a live tree does not have in the partition's folder. A backup has them all there.
+    pub elsewhere: BTreeMap<u64, Elsewhere>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Elsewhere {
+    InLog(Place, Extent),
+    /// An epoch's first piece, with its time. Its receipt may not be written yet.
+    InManifest(Epoch, u64),
 }
 
 impl PartitionImage {
@@ -68,7 +78,7 @@ impl PartitionImage {
 
     /// The same, in another incarnation's folder.
     pub fn under(&self, tree: u64) -> PartitionImage {
-        PartitionImage { key: PartitionKey { tree, ..self.key }, ..self.clone() }
+        PartitionImage { key: PartitionKey { tree, ..self.key }, elsewhere: BTreeMap::new(), ..self.clone() }
     }
 
     /// The `earlier` view's manifest, and the slots from its floor to `end`.
@@ -87,7 +97,23 @@ impl PartitionImage {
         let nonces = try_join_all((earlier.manifest.floor..end).map(nonce).collect_vec()).await?;
         let mut manifest = Manifest::clone(&earlier.manifest);
         manifest.jobs.forget_garbage_before(u64::MAX);
-        Ok(PartitionImage { key: earlier.key, manifest: manifest.into(), nonces, fences: BTreeMap::new() })
+        manifest.log = Epochs::default();
+        let elsewhere = |number| {
+            let piece = earlier.slot(number).or(later.slot(number))?;
+            match piece.file.place() {
+                Some(place) => Some((number, Elsewhere::InLog(place, piece.extent()))),
+                None => (piece.bytes == 0)
+                    .then_some((number, Elsewhere::InManifest(piece.header.epoch, piece.header.written_ms))),
+            }
+        };
+        let elsewhere = (manifest.floor..end).filter_map(elsewhere).collect();
+        Ok(PartitionImage {
+            key: earlier.key,
+            manifest: manifest.into(),
+            nonces,
+            fences: BTreeMap::new(),
+            elsewhere,
+        })
     }
 }
 
@@ -180,6 +206,7 @@ impl Image {
                 manifest: manifest.into(),
                 nonces: nonces.clone(),
                 fences,
+                elsewhere: BTreeMap::new(),
             });
         }
         let BackupRecord { unix_ms, nodes, history, generation, .. } = *record;

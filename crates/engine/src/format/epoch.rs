@@ -45,6 +45,14 @@ pub struct Epochs {
     pub seal: u64,
     /// The tree's name, by which a log's collector asks for a merge.
     pub tree: String,
+    pub last_recovery: Option<Recovery>,
+}
+
+/// An operator has given up the partition's pieces from one on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub unix_ms: u64,
+    pub first_piece: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +106,16 @@ impl Epochs {
             let last = last.filter(|_| open.epoch.start + 1 < piece).map_or(0, |place| place.slot);
             open.end = Some(EpochEnd { piece, slot: last.max(open.anchor) + 1 });
         }
+    }
+
+    /// The same for any unmerged `piece`. Later epochs are forgotten.
+    pub fn cut_at(&mut self, piece: u64, last: Option<Place>) {
+        self.folder_end = self.folder_end.filter(|&end| end < piece);
+        self.unmerged.retain(|logged| logged.epoch.start < piece);
+        if let Some(logged) = self.unmerged.last_mut() {
+            logged.end.take_if(|end| end.piece > piece);
+        }
+        self.end_at(piece, last);
     }
 
     /// For a merge that raises the floor over a piece of this `epoch` in this `place`.

@@ -53,6 +53,11 @@ pub struct Seat {
 }
 
 impl StoredRoster {
+    /// `None` if it fails its checksum.
+    pub fn is_of_earlier_format(bytes: &[u8]) -> Option<bool> {
+        Some(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION - 1).is_some())
+    }
+
     pub fn seat(&self, id: MemberId) -> Option<&Seat> {
         self.seats.iter().find(|seat| seat.member.id == id)
     }
@@ -68,7 +73,7 @@ impl StoredRoster {
 
 impl Record for StoredRoster {
     const MAGIC: [u8; 4] = *b"RLRO";
-    const VERSION: u16 = 5;
+    const VERSION: u16 = 8;
 
     fn encode(&self) -> Bytes {
         let version = if self.is_of_old_release { VERSION } else { Self::VERSION };

@@ -13,6 +13,7 @@ use super::after_header;
 use super::file::Extent;
 pub use super::file::PRELUDE_BYTES;
 use super::names::{LogId, PartitionKey, Place};
+use super::soundness::if_sound;
 use crate::base::wire::{frame, unframe};
 
 const MAGIC: [u8; 4] = *b"RLLS";
@@ -152,4 +153,12 @@ impl Mark {
     pub fn end(&self) -> u64 {
         self.first + self.nonces.len() as u64
     }
+}
+
+/// Whether this is a whole slot, with every checksum right.
+pub fn is_sound(slot: &Bytes) -> bool {
+    let Some(Directory { entries, .. }) = Directory::decode(slot) else { return false };
+    let is_sound = |extent: Extent| extent.len == 0 || extent.within(slot, 0).and_then(if_sound).is_some();
+    entries.last().is_none_or(|last| last.extent.end() as usize == slot.len())
+        && entries.iter().all(|entry| is_sound(entry.extent))
 }

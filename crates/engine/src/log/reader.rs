@@ -19,7 +19,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join, try_join_all};
 use itertools::Itertools;
@@ -33,7 +32,7 @@ use crate::base::fault::{Fault, Outcome};
 use crate::base::{Refresher, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, Place};
-use crate::format::slot::{Body, Directory, Prelude};
+use crate::format::slot::{Body, Directory, Prelude, is_sound};
 use crate::store::{Cache, Cached, Fetched};
 
 /// How many places are probed at once.
@@ -262,7 +261,8 @@ impl Reader {
     #[boxed]
     async fn copy(&self, place: Place, from: usize, to: usize) -> Outcome<Option<bool>> {
         let store = &self.keys.store;
-        let decode = |read: Fetched| Body::of(&read.bytes).filter(|_| has_sound_pieces(&read.bytes));
+        // A read that was garbled on its way must not become a copy.
+        let decode = |read: Fetched| Body::of(&read.bytes).filter(|_| is_sound(&read.bytes));
         let Some(body) = store.read_start(&place.path(from), u32::MAX, &Trace::default(), decode).await?
         else {
             return Ok(None);
@@ -343,12 +343,4 @@ impl Reader {
             }
         }
     }
-}
-
-/// A read that was garbled on its way must not become a copy.
-fn has_sound_pieces(slot: &Bytes) -> bool {
-    let pieces = Directory::decode(slot).into_iter().flat_map(|directory| directory.entries);
-    let is_sound =
-        |extent: Extent| extent.within(slot, 0).and_then(crate::format::soundness::if_sound).is_some();
-    pieces.map(|entry| entry.extent).filter(|extent| extent.len > 0).all(is_sound)
 }

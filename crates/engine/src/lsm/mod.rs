@@ -13,6 +13,7 @@ mod epochs;
 mod file_blocks;
 mod folder;
 mod follow;
+mod give_up;
 pub mod kinds;
 mod lost_manifest;
 mod partition;

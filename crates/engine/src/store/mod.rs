@@ -12,6 +12,7 @@ mod slots;
 mod solo;
 mod suspects;
 mod traffic;
+mod upgrade;
 mod witness;
 
 use std::collections::BTreeSet;

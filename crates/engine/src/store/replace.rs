@@ -77,7 +77,7 @@ impl Store {
         };
         let most_agree =
             |reads: &[u64]| reads.iter().counts().into_values().any(|alike| 2 * alike > reads.len());
-        match self.read_in(class, path, None, &Trace::default(), decode).await {
+        match self.read_key(class, path, None, &Trace::default(), decode).await {
             Err(Fault::Other(error)) => Err(error),
             Err(Fault::Damaged(_)) if !most_agree(&refused.lock()) => {
                 Err(Error::unavailable(format!("the object store garbles the reads of {path}")))

@@ -1,6 +1,7 @@
 //! Checks a whole tree: every checksum, every link, the counts and the levels. It may run beside a live
 //! cluster, and writes nothing unless it is asked to repair.
 
+mod copies;
 mod excerpts;
 mod fences;
 mod levels;
@@ -11,7 +12,7 @@ mod tables;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 
@@ -108,11 +109,12 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
 
 async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
     let repair = async |number| {
-        let (partition, trace) = (tree.partition(number), &Trace::default());
-        let repaired = match partition.prove(trace).await {
-            Err(error) => Err(error),
-            Ok(_) => fences::repair(&partition).await.map(Vec::from_iter),
-        };
+        let partition = tree.partition(number);
+        let repaired = partition
+            .prove(&Trace::default())
+            .and_then(|_| fences::repair(&partition))
+            .await
+            .map(Vec::from_iter);
         // The check that follows names what is still damaged.
         repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
     };

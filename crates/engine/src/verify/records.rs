@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use rootline_protocol::Result;
 
-use super::{PARTITIONS_IN_FLIGHT, as_problem};
+use super::{PARTITIONS_IN_FLIGHT, as_problem, copies};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{Tree, note_name};
@@ -36,6 +36,12 @@ enum Remedy {
 }
 
 impl Flaw {
+    /// `None` if the object is there and whole.
+    pub fn of(path: Path, examined: Examined<Bytes>, sound: Option<Bytes>) -> Option<Flaw> {
+        let problem = examined.content.as_ref().err()?.to_string();
+        Some(Flaw { problem, remedy: sound.map(|sound| Remedy::Write(path, examined, sound)) })
+    }
+
     pub fn is_mendable(&self) -> bool {
         self.remedy.is_some()
     }
@@ -46,6 +52,7 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
     let check = async |number| of_partition(&tree.partition(number)).await;
     let of_partitions = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     let mut flaws = of_partitions.try_concat().await?;
+    flaws.extend(copies::flaws(tree).await?);
     flaws.extend(of_stream_names(tree).await?);
     let claim = Found::read::<RestoreClaim>(store, names::restore_claim(tree.id)).await?;
     flaws.extend(claim.if_damaged().and_then(|claim| claim.flaw(Some(RestoreClaim::ENDED.encode()))));
@@ -95,10 +102,8 @@ impl Found {
         matches!(self.examined.content, Err(Fault::Damaged(_))).then_some(self)
     }
 
-    /// `None` if it is there and whole.
     fn flaw(self, sound: Option<Bytes>) -> Option<Flaw> {
-        let problem = self.examined.content.as_ref().err()?.to_string();
-        Some(Flaw { problem, remedy: sound.map(|sound| Remedy::Write(self.path, self.examined, sound)) })
+        Flaw::of(self.path, self.examined, sound)
     }
 }
 

@@ -1,0 +1,57 @@
+//! Checks that each slot with unmerged pieces is stored twice. No reader misses one copy, so only this shows its loss.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rootline_protocol::{Code, Result};
+
+use super::records::Flaw;
+use crate::base::Trace;
+use crate::catalog::Tree;
+use crate::format::names::Place;
+use crate::format::slot::{Prelude, is_sound};
+use crate::log::KEYS;
+
+/// Each holds its copies in memory.
+const SLOTS_IN_FLIGHT: usize = 16;
+
+pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
+    let mut places = BTreeMap::new();
+    for number in 0..tree.partition_count() {
+        let view = match tree.partition(number).prove_for_merge(&Trace::default()).await {
+            // The check of the partition names it.
+            Err(error) if error.code == Code::Corrupt => continue,
+            view => view?,
+        };
+        places.extend(
+            view.tail.iter().filter_map(|piece| Some((piece.file.place()?, (number, piece.header.number)))),
+        );
+    }
+    let check = async |(place, (number, piece)): (Place, (u16, u64))| {
+        let (flaws, partition) = (of_place(tree, place).await?, tree.partition(number));
+        if !flaws.is_empty() {
+            partition.reload_manifest(&Trace::default()).await?;
+        }
+        // The copies of a merged piece are collected one after the other.
+        Result::<_>::Ok(if partition.known().manifest.floor > piece { Vec::new() } else { flaws })
+    };
+    stream::iter(places).map(check).buffered(SLOTS_IN_FLIGHT).try_concat().await
+}
+
+async fn of_place(tree: &Tree, place: Place) -> Result<Vec<Flaw>> {
+    let is_fence = |bytes: &Bytes| Prelude::decode(bytes) == Some(Prelude::Fence);
+    let examine = async |copy| {
+        let decode = |bytes: Bytes| (is_fence(&bytes) || is_sound(&bytes)).then_some(bytes);
+        tree.storage.store.examine(&place.path(copy), decode).await
+    };
+    let mut keys = try_join_all((0..KEYS - 1).map(examine)).await?;
+    // Where a fence has taken one key, the third has the second copy.
+    if keys.iter().any(|key| key.content.as_ref().is_ok_and(is_fence)) {
+        keys.push(examine(KEYS - 1).await?);
+    }
+    let sound = keys.iter().filter_map(|key| key.content.clone().ok()).find(|bytes| !is_fence(bytes));
+    let flaw = |(copy, key): (usize, _)| Flaw::of(place.path(copy), key, sound.clone());
+    Ok(keys.into_iter().enumerate().filter_map(flaw).collect())
+}

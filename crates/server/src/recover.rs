@@ -1,0 +1,69 @@
+//! `rootline recover`: gives up the appends that the store has lost for good, so that their trees serve again.
+
+use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::ensure;
+use rootline_engine::{GivenUp, Recovered};
+use rootline_macros::boxed;
+use rootline_protocol::{Code, validate_tree_name};
+
+use crate::StoreArgs;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RecoverArgs {
+    /// The trees to recover. One log holds the newest appends of many, so the default is all
+    pub trees: Vec<String>,
+
+    /// Only say what would be given up
+    #[arg(long)]
+    pub dry_run: bool,
+
+    #[command(flatten)]
+    pub store: StoreArgs,
+}
+
+#[boxed]
+pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs) -> anyhow::Result<()> {
+    trees.iter().try_for_each(|tree| validate_tree_name(tree))?;
+    let environment = store.environment().await?;
+    if trees.is_empty() {
+        trees = rootline_engine::live_trees(environment.clone()).await?;
+    }
+    let mut damaged = Vec::new();
+    for tree in trees {
+        let done = match rootline_engine::recover(environment.clone(), &tree, dry_run).await {
+            Err(error) if error.code == Code::Corrupt => {
+                Recovered { problems: vec![error.message], ..Recovered::default() }
+            }
+            done => done?,
+        };
+        // A closed pipe must not leave the other trees as they are.
+        let _unprinted = std::io::stdout().write_all(report(&tree, &done, dry_run).as_bytes());
+        damaged.extend((!done.problems.is_empty()).then_some(tree));
+    }
+    let damaged = damaged.join(", ");
+    ensure!(
+        damaged.is_empty(),
+        "still damaged: {damaged}; put back the objects named above, or restore from a backup"
+    );
+    Ok(())
+}
+
+fn report(tree: &str, Recovered { given_up, set_aside, problems }: &Recovered, dry_run: bool) -> String {
+    let (verb, mut report) = (if dry_run { "would give up" } else { "gave up" }, String::new());
+    for GivenUp { partition, after_ms, readable_nodes, cause } in given_up {
+        let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
+        let appends = after_ms
+            .map_or("all appends".to_owned(), |ms| format!("the appends of the last {:.1} s", age(ms)));
+        report += &format!(
+            "{tree}: {verb} {appends} in partition {partition}, of which {readable_nodes} nodes were readable\n  cause: {cause}\n"
+        );
+    }
+    report.extend(set_aside.iter().map(|moved| format!("{tree}: {moved}\n")));
+    report.extend(problems.iter().map(|problem| format!("{tree}: damaged: {problem}\n")));
+    if given_up.is_empty() && problems.is_empty() {
+        report += &format!("{tree}: its logs have lost nothing\n");
+    }
+    report
+}
