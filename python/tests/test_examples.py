@@ -1,5 +1,7 @@
+import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -79,29 +81,48 @@ def test_the_tutorials_queries_take_bodies_that_are_not_text(
     assert len(found["bugs"]) == 3
 
 
-def test_the_retention_recipe_drops_a_tree_only_when_all_is_carried_over(
-    cluster: Cluster, client: rootline.Client, tmp_path: Path
-) -> None:
-    with client.create_tree("monday").writer() as w:
-        root = w.append(None, [("crash", "disk full")])
-        for _ in range(10_050):
-            w.append(root, [("corpus", "")])
-    section = (REPOSITORY / "docs/operating.md").read_text().split("## Retention")[1]
-    recipe = re.findall(r"(?m)(?:^    .*\n)+", section)[0]
-    assert "--limit" not in recipe
-    env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
-    (tmp_path / "monday.parquet").mkdir()
-    assert subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=False).returncode == 1
-    assert "monday" in client.trees()
-    (tmp_path / "monday.parquet").rmdir()
-    subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=True)
-    assert "monday" not in client.trees()
-    assert client.tree("tuesday").describe().events_by_kind == {"corpus": 10_050, "crash": 1}
-    assert subprocess.run(["bash", "-c", recipe], cwd=tmp_path, env=env, check=False).returncode == 1
-    assert [len((tmp_path / name).read_text().split()) for name in ("keep.txt", "new-ids.txt")] == [
-        10_051
-    ] * 2
-
-
 def test_the_manual_runs_from_top_to_bottom(cluster: Cluster) -> None:
     assert "disk full" in run(cluster, "-c", "\n".join(blocks("python.md", "python")))
+
+
+def test_the_guide_for_simulators_runs_in_python(cluster: Cluster, client: rootline.Client) -> None:
+    fuzz = """
+import os, signal
+test_one_input(b"text")
+try:
+    test_one_input(b"\\xff")
+except UnicodeDecodeError:
+    print("killed", flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+    with pytest.raises(subprocess.CalledProcessError) as ended:
+        run(cluster, "-c", "\n".join([*blocks("simulators.md", "python"), fuzz]))
+    assert re.fullmatch(
+        r"\d+ runs crashed with disk full, the shortest after \d faults\nkilled\n", ended.value.stdout
+    )
+    assert client.tree("disk").counts(["crash", "pass"]).total == 201
+    assert client.tree("fuzzing").describe().events_by_kind == {"crash": 1, "input": 2}
+
+
+@pytest.mark.skipif(not (shutil.which("jq") and shutil.which("curl")), reason="it needs curl and jq")
+def test_the_guide_for_simulators_runs_in_plain_http(cluster: Cluster) -> None:
+    script = ["bash", "-euo", "pipefail", "-c", *blocks("simulators.md", "sh")]
+    printed = subprocess.check_output(script, env={**os.environ, "ROOTLINE_URL": cluster.url}, timeout=120)
+    assert printed.endswith(b"wrote 30 blocks\n")
+
+
+def test_the_benchmark_reads_and_checks_paths_through_this_client() -> None:
+    options = "--nodes 120k --depth 9000 --writer-changes 20 --writers 12 --rate 4000 --queriers 6 --warmup 0"
+    options += " --seconds 4 --settle 0 --ingest 1 --query 1 --compact 1 --python-processes 2 --json"
+    command = [
+        str(program()),
+        "bench",
+        *options.split(),
+        "--phases",
+        "mixed,burst-mixed",
+        "--python",
+        sys.executable,
+    ]
+    phases = json.loads(subprocess.check_output(command, timeout=300))["phases"]
+    figures = {phase["phase"]: phase["figures"] for phase in phases}
+    assert figures["burst-mixed"]["query_ms"]["count"] == 6

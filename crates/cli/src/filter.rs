@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Result, ensure};
 use rootline_client::Client;
-use rootline_protocol::{EventFilter, NodeId, Pattern, Rows, Selection};
+use rootline_protocol::{EventFilter, NodeId, Pattern, Rows, Selection, Signature};
 
 use crate::nodes::{NumberArgs, with_ids};
 use crate::output::note;
@@ -60,7 +60,7 @@ pub struct SelectionArgs {
     /// After an event of one of these kinds on their path
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     preceded_by: Option<Vec<String>>,
-    /// After no event of these kinds
+    /// After no event of these kinds, which the tree must have
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     not_preceded_by: Option<Vec<String>>,
     /// For both: only earlier events whose body holds this text count
@@ -69,6 +69,9 @@ pub struct SelectionArgs {
     /// For both: only earlier events at most N depths above count
     #[arg(long, value_name = "N", requires = "earlier")]
     within: Option<u32>,
+    /// Of this bug, as `rootline bugs` names it
+    #[arg(long)]
+    signature: Option<Signature>,
     #[command(flatten)]
     numbers: NumberArgs,
 }
@@ -86,9 +89,10 @@ impl SelectionArgs {
             let selection = Selection {
                 under: ids.get(nodes.len()).copied(),
                 preceded_by: kind_set(&self.preceded_by),
-                not_preceded_by: kind_set(&self.not_preceded_by),
+                not_preceded_by: self.not_preceded_by.clone().map(BTreeSet::from_iter),
                 preceded_by_contains: needle(&self.preceded_by_contains),
                 within: self.within,
+                signature: self.signature,
             };
             query(&ids[..nodes.len()], selection).await
         };
@@ -102,6 +106,13 @@ fn kind_set(kinds: &Option<Vec<String>>) -> Option<BTreeSet<String>> {
 
 fn needle(text: &Option<OsString>) -> Option<Vec<u8>> {
     text.as_ref().filter(|text| !text.is_empty()).map(|text| text.as_bytes().into())
+}
+
+/// Whether a path leaves out its nodes without a matching event, unless the user says. That decides what `--last` counts,
+/// so there the format plays no part. Otherwise every format has the same events, and only text leaves those nodes out.
+pub fn keeps_only_matching(filter: &EventFilter, last: Option<u32>, is_text: bool) -> bool {
+    let keeps_events = !filter.kinds.as_ref().is_some_and(BTreeSet::is_empty);
+    keeps_events && if last.is_some() { *filter != EventFilter::default() } else { is_text }
 }
 
 /// Asks the tree only about the kinds that the replies do not show.

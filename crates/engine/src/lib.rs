@@ -13,11 +13,13 @@
 //! | `log` | the commit protocol: each node's log, and its fences |
 //! | `lsm` | a partition's pieces and runs, and lookups by id or row |
 //! | `catalog` | trees, their lives, and snapshots |
+//! | `project` | the rules and marks that a project's trees share |
 //! | `jobs` | background work: requests for it, claims and collection |
 //! | `levels` | the skiptree's stored levels: building and reading them |
 //! | `ingest` | streams, the parent check and group commit |
 //! | `compact` | merging |
 //! | `query` | paths, search, keys, common ancestors and descriptions |
+//! | `triage` | crashes grouped into bugs, and the table that keeps their counts |
 //! | `verify` | checking a whole tree |
 //! | `recover` | giving up appends that the store has lost |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
@@ -35,10 +37,12 @@ mod levels;
 mod log;
 mod lsm;
 mod node;
+mod project;
 mod query;
 mod recover;
 mod skiptree;
 mod store;
+mod triage;
 mod verify;
 
 pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -34,6 +35,9 @@ use crate::lsm::Storage;
 use crate::query::across::Chunks;
 use crate::query::{Fold, PathReply};
 use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
+use crate::triage::Triage;
+
+mod triage;
 
 /// A cheap handle. Every call is safe to cancel, and ends by itself.
 ///
@@ -50,6 +54,7 @@ struct Parts {
     ingest: Arc<Ingest>,
     compactor: Arc<Compactor>,
     queries: Arc<Queries>,
+    triage: Arc<Triage>,
 }
 
 impl Node {
@@ -72,6 +77,7 @@ impl Node {
         storage.membership.get_or_init(|| Arc::downgrade(&membership));
         let (catalog, outbox) =
             (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
+        let queries = Queries::new(&storage, &shares);
         let node = Node(Arc::new(Parts {
             ingest: Ingest::new(
                 storage.clone(),
@@ -79,7 +85,8 @@ impl Node {
                 outbox.clone(),
                 Budget::new(shares.appends),
             ),
-            queries: Queries::new(&storage, &shares),
+            triage: Triage::new(queries.clone(), outbox.clone()),
+            queries,
             role,
             compactor: Compactor::new(
                 storage.clone(),
@@ -236,6 +243,13 @@ impl Node {
         })
     }
 
+    /// Waits until the batch's parents in other streams are saved, for use before [`Self::append`].
+    #[boxed]
+    pub async fn await_parents(&self, tree: &str, batch: &Batch, wait: Duration) -> Result<()> {
+        let wait = |tree| self.0.ingest.await_parents(tree, batch, wait);
+        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), wait).await
+    }
+
     /// Says that an append was refused before it got here, so that those behind it do not wait for it.
     pub fn note_refusal(&self, error: &Error) {
         if error.code == rootline_protocol::Code::Overloaded {
@@ -257,9 +271,24 @@ impl Node {
         query: PathQuery,
         format: Format,
     ) -> Result<PathReply> {
-        let trace = Trace::default();
-        self.query(tree, Freshness::Refusals, &trace, |tree| {
-            path::path(&self.0.queries, tree, leaf, &query, format, &trace)
+        self.rest_of_path(tree, leaf, &[], query, format).await
+    }
+
+    /// For a caller that holds the paths to `held`. It starts at the deepest node that is on one of those.
+    #[boxed]
+    pub async fn rest_of_path(
+        &self,
+        tree: &str,
+        leaf: NodeId,
+        held: &[NodeId],
+        query: PathQuery,
+        format: Format,
+    ) -> Result<PathReply> {
+        let (queries, trace) = (&self.0.queries, Trace::default());
+        self.query(tree, Freshness::Refusals, &trace, |tree| async {
+            let shared = ancestor::deepest_held(queries, &tree, leaf, held, &trace).await?;
+            let from_depth = query.from_depth.max(shared.min(query.to_depth.or(shared)));
+            path::path(queries, tree, leaf, &PathQuery { from_depth, ..query.clone() }, format, &trace).await
         })
         .await
     }
@@ -294,6 +323,13 @@ impl Node {
         let trace = Trace::default();
         self.query(tree, Freshness::All, &trace, |tree| keys::find_key(&self.0.queries, tree, key, &trace))
             .await
+    }
+
+    /// The nodes of each key.
+    #[boxed]
+    pub async fn find_keys(&self, tree: &str, keys: Vec<String>) -> Result<Vec<Vec<NodeId>>> {
+        let ask = |tree| keys::find_keys(&self.0.queries, tree, &keys);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
     #[boxed]
@@ -467,6 +503,9 @@ impl Node {
                 // A visit to a partition leads to one to the levels.
                 let number = if let Folder::Partition(key) = folder { key.number } else { 0 };
                 catalog.opened(folder.tree()).inspect(|tree| outbox.nudge(tree, Some(number)));
+            }
+            if self.0.role == Role::Compact {
+                self.0.triage.keep_up(catalog.all_opened(), membership);
             }
             catalog.forget_idle();
             ingest.forget_idle();

@@ -12,11 +12,14 @@ pub const KIND_BYTES: usize = 255;
 /// A tree's description lists the first so many by name. The tree may have any number.
 pub const LISTED_KINDS: usize = 65_536;
 pub const STREAM_BATCHES_IN_FLIGHT: usize = 16;
+/// A longer wait for parents ends then, so that the answer comes before a client gives the request up.
+pub const PARENT_WAIT: std::time::Duration = std::time::Duration::from_secs(20);
 pub const STREAM_IDS: u64 = 4_000_000_000;
 pub const PATH_NODES: u32 = 10_000_000;
 pub const PARTITIONS: u16 = 512;
 pub const SEARCH_PAGE_NODES: usize = 10_000;
 pub const COMMON_ANCESTOR_IDS: usize = 1000;
+pub const HELD_PATHS: usize = 8;
 pub const REGEX_BYTES: usize = 4096;
 /// Of a regular expression once it is compiled.
 pub const COMPILED_REGEX_BYTES: usize = 1 << 20;
@@ -27,5 +30,13 @@ pub const UNION_REQUEST_BYTES: usize = 4 << 20;
 pub const COUNTED_EVENTS: u64 = 500_000_000;
 /// The kinds whose outcomes one call counts.
 pub const OUTCOME_KINDS: usize = 64;
+/// The keys or ids of one lookup. Its body may be as large as a union's.
+pub const LOOKUP_NAMES: usize = 65_536;
 /// Nodes that one key lookup may return.
 pub const KEY_MATCHES: usize = 1_000_000;
+/// A project's rules for signatures.
+pub const RULES: usize = 32;
+/// Of a mark's link.
+pub const LINK_BYTES: usize = 2048;
+/// Of a project's marks and rules together, as stored. A mark with a link takes about 100.
+pub const PROJECT_BYTES: usize = 4 << 20;

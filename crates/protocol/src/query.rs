@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use crate::{NodeId, Pattern};
+use crate::{NodeId, Pattern, Signature};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Format {
@@ -47,12 +47,14 @@ pub struct Selection {
     pub under: Option<NodeId>,
     /// An event of one of these kinds comes earlier on its path, which may be in the same node.
     pub preceded_by: Option<BTreeSet<String>>,
-    /// No event of these kinds does.
+    /// No event of these kinds does. The tree must have each, since a mistyped one would keep every event.
     pub not_preceded_by: Option<BTreeSet<String>>,
     /// For both: only earlier events whose body holds these bytes count...
     pub preceded_by_contains: Option<Vec<u8>>,
     /// ...and only those at most this many depths above.
     pub within: Option<u32>,
+    /// Its body has this signature, under the rules of the tree's project.
+    pub signature: Option<Signature>,
 }
 
 /// Which nodes of a reply carry their key.
@@ -118,6 +120,8 @@ pub struct SearchQuery {
     pub cursor: Option<String>,
     /// From an earlier search's last page, or [`Self::NOW`]. Keeps what was committed after that.
     pub since: Option<String>,
+    /// Such a token too. Keeps what a search with it as `since` leaves out.
+    pub until: Option<String>,
 }
 
 impl SearchQuery {
@@ -128,7 +132,7 @@ impl SearchQuery {
 impl Default for SearchQuery {
     fn default() -> Self {
         let (filter, selection) = Default::default();
-        SearchQuery { filter, selection, limit: PAGE_NODES, cursor: None, since: None }
+        SearchQuery { filter, selection, limit: PAGE_NODES, cursor: None, since: None, until: None }
     }
 }
 
@@ -179,4 +183,6 @@ pub enum ExportQuery {
     Whole { under: Option<NodeId> },
     /// One of the parts of an [`crate::ExportPlan`].
     Part(String),
+    /// These nodes. They travel in a request's body.
+    Nodes(Vec<NodeId>),
 }

@@ -1,7 +1,7 @@
 //! The random simulation: a quick fixed set of seeds, and every seed that ever failed.
 //! `examples/sweep.rs` runs more.
 
-use rootline_sim::workload::{FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES};
+use rootline_sim::workload::{FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS};
 use rootline_sim::workload::{FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
 use rootline_sim::world::Ending;
 
@@ -67,6 +67,13 @@ fn seeds_whose_store_goes_back_keep_every_promise() {
 }
 
 #[test]
+fn seeds_of_every_sort_count_their_bugs_exactly() {
+    let firsts = [0, FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_LOSSES, FIRST_SEED_THAT_GOES_BACK];
+    let total = run(firsts.into_iter().flat_map(|first| (first + SEEDS_WITH_BUGS..).take(21)));
+    assert!(total.bug_tables > 200, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let total = run(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));
@@ -96,12 +103,6 @@ fn a_seed_whose_store_has_gone_back_lacks_no_fence() {
 #[should_panic(expected = "main lags")] // A known issue.
 fn a_seed_whose_idle_tree_loses_its_levels_manifest_catches_up() {
     run([2000007001702]);
-}
-
-#[test]
-#[should_panic(expected = "files are live")] // A known issue.
-fn a_seed_whose_slot_comes_back_late_leaves_no_garbage() {
-    run([2000007011533]);
 }
 
 #[test]

@@ -52,14 +52,15 @@ from rootline.reports import (
 )
 from rootline.tables import FOREST_SCHEMA, NODE_SCHEMA, events, since, summary
 from rootline.tree import Tree
+from rootline.triage import Bug, Bugs, Mark, Project
 from rootline.writer import Writer
 
 __all__ = [
-    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "CallbackFailed", "Client",
+    "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Bug", "Bugs", "CallbackFailed", "Client",
     "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff", "Durable", "Event", "EventLike", "FinalError",
-    "Follower", "Forbidden", "Fork", "Group", "IncompleteReply", "LevelStatus", "MemberStatus", "Outcomes",
-    "Overloaded", "PartitionStatus", "PathSummary", "RetryableError", "RootlineError", "SearchPage",
-    "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "TurningPoint",
-    "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent",
-    "UnknownTree", "Writer", "events", "since", "summary",
+    "Follower", "Forbidden", "Fork", "Group", "IncompleteReply", "LevelStatus", "Mark", "MemberStatus",
+    "Outcomes", "Overloaded", "PartitionStatus", "PathSummary", "Project", "RetryableError", "RootlineError",
+    "SearchPage", "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus",
+    "TurningPoint", "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode",
+    "UnknownParent", "UnknownTree", "Writer", "events", "since", "summary",
 ]  # fmt: skip

@@ -35,6 +35,8 @@ class Selection(Filter, total=False):
     #: For both: only earlier events whose body holds this count, and only those at most so many depths above.
     preceded_by_contains: str | bytes | None
     within: int | None
+    #: Of this bug, as `Tree.bugs` names it.
+    signature: str | None
 
 
 def exact_number(number: SupportsIndex | None) -> int | None:
@@ -76,6 +78,8 @@ def _joined(kinds: Kinds) -> str | None:
 
 
 def _checked(name: str, value: Any) -> Any:
+    if name == "not_preceded_by" and isinstance(value, str):
+        return exact_text(value)  # With any empty kind, which the server refuses.
     if name in ("preceded_by", "not_preceded_by"):
         return _joined(value)
     if name.endswith("contains") and not isinstance(value, str | bytes | bytearray | memoryview | None):

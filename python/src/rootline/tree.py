@@ -7,18 +7,19 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from types import EllipsisType
 from typing import Literal, SupportsIndex, Unpack
+from urllib.parse import quote
 
 import pyarrow as pa
 
-from rootline import forest, limits, streams, tables
+from rootline import forest, limits, streams, tables, triage
 from rootline.batch import check_id, exact_text
-from rootline.decoding import Decoder
 from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
 from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of_selection
+from rootline.held import HeldPaths
 from rootline.keys import NodeName, plain, resolve
 from rootline.outbox import Outbox
 from rootline.pages import Follower, Pages
-from rootline.parallel import as_finished
+from rootline.parallel import map_on_threads
 from rootline.path import Keys, PathQuery, narrowing
 from rootline.reports import (
     CommonAncestor,
@@ -35,7 +36,7 @@ from rootline.reports import (
     TurningPoint,
     from_json,
 )
-from rootline.transport import Transport
+from rootline.transport import Reply, Transport
 from rootline.writer import Writer
 
 #: A search without a `limit` is refused past this many nodes, before it fills the caller's memory.
@@ -50,13 +51,13 @@ class Tree:
     Safe to share between threads and to pickle. Wherever a node is asked for, text is taken as its key.
     """
 
-    def __init__(self, transport: Transport, decoder: Decoder, name: str) -> None:
+    def __init__(self, transport: Transport, held: HeldPaths, name: str) -> None:
         if not re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,62}(--rootline-copies)?", name):
             rule = "1 to 63 of a-z, 0-9, _ and -, starting with a letter or a digit"
             raise BadRequest(f"{name!r} is not a tree's name: use {rule}")
         self.name = exact_text(name)
         self._transport = transport
-        self._decoder = decoder
+        self._held = held
         self._path = f"/v1/trees/{self.name}"
 
     def __repr__(self) -> str:
@@ -241,6 +242,48 @@ class Tree:
             {kind: from_json(TurningPoint, point) for kind, point in reply["turning_points"].items()},
         )
 
+    def bugs(
+        self,
+        kinds: Kinds = "crash",
+        *,
+        against: "str | Tree | None" = None,
+        hide: triage.Status | Iterable[triage.Status] = (),
+        limit: int | None = None,
+    ) -> triage.Bugs:
+        """The tree's crashes, grouped into bugs by their signatures.
+
+        Args:
+            against: An earlier tree, against which each bug gets a `trend`.
+            hide: Leaves out the bugs with these statuses, unless they have returned.
+            limit: Keeps the largest bugs.
+        """
+        reply = self._transport.json(
+            "GET",
+            f"{self._path}/bugs",
+            against=against.name if isinstance(against, Tree) else against,
+            hide=hide if isinstance(hide, str) else ",".join(hide),
+            limit=limit,
+            **of_filter(kinds, {}),
+        )
+        self._warn(reply["unknown_kinds"])
+        return triage.read_bugs(reply)
+
+    def mark(
+        self, signature: str, status: triage.Status, *, link: str | None = None, kinds: Kinds = "crash"
+    ) -> triage.Mark:
+        """Gives a bug a status in all the trees of this one's project. Its link stays unless one is given."""
+        path = f"{self._path}/bugs/{quote(signature, safe='')}/mark"
+        reply = self._transport.json("PUT", path, status=status, link=link, **of_filter(kinds, {}))
+        return from_json(triage.Mark, reply)
+
+    def project(self) -> triage.Project:
+        """The rules and the marks that this tree shares with the others of its project."""
+        return triage.read_project(self._transport.json("GET", f"{self._path}/project"))
+
+    def set_rules(self, rules: Iterable[triage.Rule]) -> None:
+        r"""Replaces the project's rules. Each is like `("mask", r"user \w+")`."""
+        self._transport.call(triage.rules_request(self._path, rules), Reply.json)
+
     def export(self, *, under: NodeName | None = None) -> pa.RecordBatchReader:
         """Streams every node of one snapshot, in no order, as `FOREST_SCHEMA`.
 
@@ -297,8 +340,7 @@ class Tree:
         ancestor = self.common_ancestor(leaves)
         start = 0 if ancestor is None else ancestor.depth + 1
         queries = [PathQuery(leaf, events, matching_only, start, None, None, keys) for leaf in leaves]
-        fetched = dict(as_finished(lambda side: (side, self._fetch(queries[side])), (0, 1), at_once=2))
-        sides = fetched[0], fetched[1]
+        sides = map_on_threads(self._fetch, queries, threads=2)
         self._warn(self._unknown_among(names, pa.concat_tables(sides)))
         return Diff(ancestor, *sides)
 
@@ -336,7 +378,7 @@ class Tree:
         )
 
     def _fetch(self, query: PathQuery) -> pa.Table:
-        return self._transport.call(query.request(self._path), lambda reply: query.read(reply, self._decoder))
+        return query.fetch(self._transport, self._path, self._held)
 
     def _unknown_among(self, kinds: list[str] | None, nodes: pa.Table) -> dict[str, list[str]]:
         absent = tables.kinds_not_in(nodes, kinds) if kinds else None

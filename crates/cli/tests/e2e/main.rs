@@ -4,12 +4,15 @@
 
 mod across;
 mod appends;
+mod bugs;
 mod commands;
 mod copies;
 mod failures;
+mod guide;
 mod import;
 mod import_exports;
 mod import_files;
+mod import_growth;
 mod import_losses;
 mod import_parquet;
 mod import_spellings;

@@ -45,6 +45,15 @@ impl Cut {
         Cut(views.iter().map(|view| view.end()).collect())
     }
 
+    /// What has been merged into runs. It may hold a child without its parent.
+    pub fn of_merged(views: &[Arc<View>]) -> Cut {
+        Cut(views.iter().map(|view| view.manifest.floor).collect())
+    }
+
+    pub fn from_ends(ends: Vec<u64>) -> Cut {
+        Cut(ends)
+    }
+
     pub fn end(&self, partition: u16) -> u64 {
         self.0.get(usize::from(partition)).copied().unwrap_or(0)
     }
@@ -79,12 +88,12 @@ pub struct Snapshot {
 }
 
 /// Consecutive nodes of one slot.
-struct Commit {
+pub(super) struct Commit {
     partition: usize,
     slot: u64,
     ids: Range<NodeId>,
     /// Their last parent in each other stream. Nothing is known of those in a slot that is out anyway.
-    parents: Vec<NodeId>,
+    pub parents: Vec<NodeId>,
 }
 
 impl Tree {
@@ -157,7 +166,7 @@ impl Tree {
     }
 }
 
-async fn commits_in(file: RegionFile, with_parents: bool) -> Result<Vec<Commit>> {
+pub(super) async fn commits_in(file: RegionFile, with_parents: bool) -> Result<Vec<Commit>> {
     let (partition, mut commits) = (usize::from(file.region.partition.key.number), Vec::new());
     for blocks in file.open().await? {
         if let (Some(slot), false) = (blocks.file.name.piece(), with_parents) {

@@ -79,6 +79,10 @@ enum Chore {
     },
     Log(LogId),
     Packs(PartitionKey),
+    Ties {
+        tree: String,
+        key: PartitionKey,
+    },
     /// Finishes a drop, and collects dropped incarnations.
     Retire {
         tree: String,
@@ -278,6 +282,7 @@ impl Compactor {
             }
             Chore::Log(log) => self.collect_log(*log).boxed().await,
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
+            Chore::Ties { tree, key } => self.open(tree, key.tree).await?.rebuild_ties(key.number).await,
             Chore::Retire { tree } => self.retire(tree).await,
             Chore::RetireAgain { tree, key } => self.retire_again(tree.clone(), *key).await,
             Chore::Stragglers { tree, key } => {

@@ -13,7 +13,7 @@ use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::Place;
 use crate::format::tally::{KindCount, KindCounts, Tally, are_few};
-use crate::format::ties::Ties;
+use crate::format::ties::{Ties, extended_to};
 use crate::lsm::kinds::count_in_slots;
 use crate::lsm::table::{Segment, Writer};
 use crate::lsm::{Slot, View};
@@ -32,6 +32,9 @@ pub struct LogSummary {
     epoch: Epoch,
     /// The manifest's with the slots'.
     ties: Ties,
+    /// The manifest's when the merge began. Rebuilt ones may join them meanwhile.
+    earlier_ties: Ties,
+    untied: Vec<u64>,
     /// The slots in the partition's folder that are no fences.
     commits: Vec<u64>,
     /// The last merged piece of each epoch, by its id.
@@ -47,10 +50,11 @@ impl LogSummary {
 
     pub async fn of(tree: &Tree, view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
         let (mut summary, mut counts) = (LogSummary::default(), KindCounts::first(usize::MAX));
-        for Slot { header, file, .. } in slots.iter().map(Arc::as_ref) {
+        for Slot { header, index, file, .. } in slots.iter().map(Arc::as_ref) {
             summary.nodes.add_nodes(&header.tally);
             summary.streams = summary.streams.max(header.streams);
             summary.epoch = header.epoch;
+            summary.untied.extend(index.lacks_ties.then_some(header.number));
             if let Some(place) = file.place() {
                 summary.anchors.insert(header.epoch.id, place);
                 continue;
@@ -61,6 +65,7 @@ impl LogSummary {
         let of_slots = slots.iter().flat_map(|slot| slot.header.ties.iter());
         let ties = of_slots.chain(view.manifest.ties.iter()).collect();
         summary.ties = timeout(TIES_PATIENCE, tree.fewer_ties(&ties)).await.unwrap_or(ties);
+        summary.earlier_ties.clone_from(&view.manifest.ties);
         counts.add_all(&view.manifest.tally.kinds);
         let kinds = count_in_slots(&writer.files.storage, view, slots, counts).await?.events;
         if are_few(&kinds) {
@@ -78,7 +83,9 @@ impl LogSummary {
         manifest.kinds.add_run(self.many_kinds.clone());
         manifest.streams = manifest.streams.max(self.streams);
         manifest.epoch = self.epoch;
-        manifest.ties.clone_from(&self.ties);
+        let rebuilt = manifest.ties.iter().filter(|tie| !self.earlier_ties.as_slice().contains(tie));
+        manifest.ties = self.ties.iter().chain(rebuilt).collect();
+        manifest.untied = self.untied.iter().copied().fold(manifest.untied.clone(), extended_to);
         manifest.jobs.discard_slots(self.commits.iter().copied());
         self.anchors.iter().for_each(|(&epoch, &place)| manifest.log.move_anchor(epoch, place));
         manifest.log.forget_merged(manifest.floor);

@@ -48,9 +48,12 @@ pub struct Manifest {
     pub may_have_packs: bool,
     /// Of the slot before the floor.
     pub epoch: Epoch,
-    /// Of the slots before the floor. These two follow the rest.
+    /// Of the slots before the floor. These three follow the rest.
     #[serde(skip)]
     pub ties: Ties,
+    /// The slots whose ties are still to be rebuilt. An earlier release may have dropped any.
+    #[serde(skip)]
+    pub untied: Range<u64>,
     #[serde(skip)]
     pub log: Epochs,
 }
@@ -182,23 +185,28 @@ impl Record for Manifest {
     const VERSION: u16 = 8;
 
     fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, &self.ties, &self.log))
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.ties, &self.untied, &self.log))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        match [2, 3, 4, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
-            [Some(fields), ..] => upgrade::manifest(fields),
-            [_, Some(fields), ..] => upgrade::extended(fields, Epoch::default()),
-            [_, _, Some(fields), _] => match postcard::take_from_bytes(fields).ok()? {
-                (manifest, []) => Some(manifest),
-                (manifest, ties) => Some(Manifest { ties: postcard::from_bytes(ties).ok()?, ..manifest }),
-            },
-            [.., fields] => {
-                let (manifest, ties, log) = postcard::from_bytes(fields?).ok()?;
-                Some(Manifest { ties, log, ..manifest })
-            }
+        let (mut manifest, mut rest): (Manifest, &[u8]) =
+            match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
+                [Some(fields), ..] => (upgrade::manifest(fields)?, &[]),
+                [_, Some(fields), _] => (upgrade::extended(fields, Epoch::default())?, &[]),
+                [.., fields] => postcard::take_from_bytes(fields?).ok()?,
+            };
+        if !rest.is_empty() {
+            (manifest.ties, rest) = postcard::take_from_bytes(rest).ok()?;
         }
+        manifest.untied = 0..manifest.floor;
+        if !rest.is_empty() {
+            (manifest.untied, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if after_header(record, Self::MAGIC, Self::VERSION - 1).is_none() {
+            manifest.log = postcard::from_bytes(rest).ok()?;
+        }
+        Some(manifest)
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod build;
 mod growth;
+mod hand_over;
 mod named;
 mod numbering;
 mod owner;
@@ -125,6 +126,10 @@ impl Ingest {
                     let owner = self.owner(tree, partition).await?;
                     owner.prove(owner.await_turn(first_id).boxed().await).await
                 }
+                Command::AwaitSaved { ids, wait } => {
+                    let owner = self.owner(tree, partition).await?;
+                    owner.prove(owner.await_saved(ids, wait).boxed().await).await
+                }
             }
         };
         in_time(run).await
@@ -210,6 +215,7 @@ fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {
         }
         Command::Append(ref batch) => batch.first_id,
         Command::Seal { first_id } | Command::AwaitTurn { first_id } => first_id,
+        Command::AwaitSaved { ref ids, .. } => ids.first().copied().unwrap_or_default(),
     };
     tree.known_partition_of(first_id).ok_or_else(|| owner::unopened(first_id))
 }

@@ -3,7 +3,7 @@
 
 mod copies;
 mod excerpts;
-mod fences;
+pub mod fences;
 mod levels;
 mod links;
 mod records;

@@ -3,11 +3,13 @@
 //! Values are form-encoded bytes: `+` is a space and `%XX` any byte. An unknown or repeated parameter
 //! is refused, since ignoring it would answer another question than the one that was meant.
 
+mod bugs;
 mod queries;
 mod union;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
@@ -44,6 +46,16 @@ pub fn parse_stream_name(query: &str) -> Result<Option<String>> {
 
 pub fn format_stream_name(name: &str) -> String {
     pair("name", name)
+}
+
+/// `wait_for_parents_ms=N`, which is optional.
+pub fn parse_parent_wait(query: &str) -> Result<Option<Duration>> {
+    let [wait] = parameters(query, ["wait_for_parents_ms"])?;
+    wait.read(|ms| Ok(Duration::from_millis(number(ms)?.into())))
+}
+
+pub fn format_parent_wait(wait: Duration) -> String {
+    format!("wait_for_parents_ms={}", wait.as_millis())
 }
 
 /// `ids=a,b`
@@ -152,8 +164,12 @@ fn only<T>(query: &str, name: &'static str, parse: impl FnOnce(&str) -> Result<T
 }
 
 fn kind_set(kinds: &str) -> Result<BTreeSet<String>> {
-    let kinds = kinds.split(',').filter(|kind| !kind.is_empty());
-    kinds.map(|kind| rules::check_kind_length(kind.len()).map(|()| kind.to_owned())).collect()
+    Ok(listed_kinds(kinds)?.into_iter().filter(|kind| !kind.is_empty()).collect())
+}
+
+/// With any that is empty.
+fn listed_kinds(kinds: &str) -> Result<BTreeSet<String>> {
+    kinds.split(',').map(|kind| rules::check_kind_length(kind.len()).map(|()| kind.to_owned())).collect()
 }
 
 /// A number past 32 bits means the same as the largest one: no depth or count comes near either.

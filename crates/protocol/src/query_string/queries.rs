@@ -1,12 +1,13 @@
 //! The queries that take several parameters.
 
-use super::{Parameter, Parameters, count, kind_set, list, number, pair};
+use super::{Parameter, Parameters, count, kind_set, list, listed_kinds, number, pair};
 use crate::error::{bad_request, quoted};
 use crate::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, GroupBy, Keys, OutcomesQuery};
 use crate::{PathQuery, Pattern, Result, SearchQuery, Selection, limits, rules};
 
 const FILTER: &[&str] = &["kinds", "contains", "regex", "from_time", "to_time"];
-const SELECTION: &[&str] = &["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within"];
+const SELECTION: &[&str] =
+    &["under", "preceded_by", "not_preceded_by", "preceded_by_contains", "within", "signature"];
 const PAGE: &[&str] = &["limit", "cursor"];
 
 impl PathQuery {
@@ -44,13 +45,14 @@ impl PathQuery {
 
 impl SearchQuery {
     pub fn parse(query: &str) -> Result<Self> {
-        let mut given = Parameters::of(query, &[FILTER, SELECTION, PAGE, &["since"]].concat())?;
+        let mut given = Parameters::of(query, &[FILTER, SELECTION, PAGE, &["since", "until"]].concat())?;
         Ok(SearchQuery {
             filter: EventFilter::take(&mut given)?,
             selection: Selection::take(&mut given)?,
             limit: given.take("limit").read(page_limit)?.unwrap_or(Self::default().limit),
             cursor: given.take("cursor").token()?,
             since: given.take("since").token()?,
+            until: given.take("until").token()?,
         })
     }
 
@@ -59,6 +61,7 @@ impl SearchQuery {
             shown("limit", Some(self.limit)),
             shown("cursor", self.cursor.as_ref()),
             shown("since", self.since.as_ref()),
+            shown("until", self.until.as_ref()),
         ]))
     }
 }
@@ -135,6 +138,7 @@ impl ExportQuery {
         match self {
             ExportQuery::Whole { under } => join([shown("under", *under)]),
             ExportQuery::Part(part) => pair("part", part),
+            ExportQuery::Nodes(_) => String::new(),
         }
     }
 }
@@ -170,9 +174,10 @@ impl Selection {
         let selection = Selection {
             under: given.take("under").read(rules::decimal_id)?,
             preceded_by: given.take("preceded_by").read(kind_set)?,
-            not_preceded_by: given.take("not_preceded_by").read(kind_set)?,
+            not_preceded_by: given.take("not_preceded_by").read(listed_kinds)?,
             preceded_by_contains: given.take("preceded_by_contains").bytes(),
             within: given.take("within").read(number)?,
+            signature: given.take("signature").read(str::parse)?,
         };
         let narrows = selection.preceded_by_contains.is_some() || selection.within.is_some();
         if narrows && selection.preceded_by.is_none() && selection.not_preceded_by.is_none() {
@@ -181,8 +186,9 @@ impl Selection {
         Ok(selection)
     }
 
-    fn pairs(&self) -> [Option<String>; 5] {
+    fn pairs(&self) -> [Option<String>; 6] {
         [
+            shown("signature", self.signature),
             shown("under", self.under),
             self.preceded_by.as_ref().map(|kinds| list("preceded_by", kinds)),
             self.not_preceded_by.as_ref().map(|kinds| list("not_preceded_by", kinds)),
@@ -212,13 +218,13 @@ fn time(text: &str) -> Result<i64> {
     text.parse().map_err(|_| bad_request(format!("{} is not a signed 64-bit whole number", quoted(text))))
 }
 
-fn either<T, const N: usize>(text: &str, choices: [(&str, T); N]) -> Result<T> {
+pub(super) fn either<T, const N: usize>(text: &str, choices: [(&str, T); N]) -> Result<T> {
     let names = choices.each_ref().map(|(name, _)| format!("{name:?}"));
     let chosen = choices.into_iter().find_map(|(name, value)| (name == text).then_some(value));
     chosen.ok_or_else(|| bad_request(format!("{} is neither {}", quoted(text), names.join(" nor "))))
 }
 
-fn shown(name: &str, value: Option<impl ToString>) -> Option<String> {
+pub(super) fn shown(name: &str, value: Option<impl ToString>) -> Option<String> {
     value.map(|value| pair(name, value.to_string()))
 }
 

@@ -16,15 +16,22 @@ fn queries_come_back_unchanged() {
         ..EventFilter::of_kinds(["crash", "pass"])
     };
     let selection = Selection {
+        signature: Some(rootline_protocol::Signature(0xab)),
         under: Some(u64::MAX),
         preceded_by: filter.kinds.clone(),
-        not_preceded_by: Some([].into()),
+        not_preceded_by: Some([String::new(), "fault".into()].into()),
         preceded_by_contains: Some(vec![0, 255]),
         within: Some(0),
     };
     let (filter, selection, token) = (|| filter.clone(), || selection.clone(), || Some("a/+=".to_owned()));
-    let search =
-        SearchQuery { filter: filter(), selection: selection(), limit: 3, cursor: token(), since: token() };
+    let search = SearchQuery {
+        filter: filter(),
+        selection: selection(),
+        limit: 3,
+        cursor: token(),
+        since: token(),
+        until: token(),
+    };
     assert_eq!(SearchQuery::parse(&search.to_query_string()), Ok(search));
     let children = ChildrenQuery { filter: filter(), limit: 3, cursor: token() };
     assert_eq!(ChildrenQuery::parse(&children.to_query_string()), Ok(children));

@@ -35,7 +35,8 @@ const ENTRY_BYTES: usize = 160;
     get, path = "/v1/trees/{tree}/events", tag = "reading",
     params(
         TreeName, EventFilter, Selection, Paging,
-        ("since" = Option<String>, Query, description = "From an earlier search's last page, or `now`")
+        ("since" = Option<String>, Query, description = "From an earlier search's last page, or `now`"),
+        ("until" = Option<String>, Query, description = "Such a token too; keeps what was committed before it")
     ),
     responses((status = 200, body = SearchBody))
 )]
@@ -147,12 +148,12 @@ pub async fn export(call: Call) -> Reply<impl IntoResponse> {
 }
 
 /// The compact format is for paths alone.
-fn forest_format(call: &Call) -> Result<Format> {
+pub(super) fn forest_format(call: &Call) -> Result<Format> {
     call.streamed_format().map(|format| if format == Format::Compact { Format::Arrow } else { format })
 }
 
 /// Keeps the permit until the last chunk.
-fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoResponse {
+pub(super) fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoResponse {
     let chunks = in_turns(chunks).inspect_ok(move |_| {
         let _held = &permit;
     });
@@ -163,7 +164,7 @@ async fn render_page((page, permit): (SearchPage, Permit)) -> Result<impl IntoRe
     render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_packed_json()).await
 }
 
-async fn render_json(
+pub async fn render_json(
     permit: Permit,
     bytes: usize,
     reply: impl Serialize + Send + 'static,

@@ -2,7 +2,9 @@
 
 mod across;
 mod appends;
+mod bugs;
 mod call;
+mod lookups;
 mod node;
 mod openapi;
 mod origin;
@@ -12,6 +14,7 @@ mod queries;
 mod refusal;
 mod repeats;
 mod trees;
+mod unread;
 mod web;
 
 use std::sync::Arc;
@@ -51,14 +54,18 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(proofs::vouch))
         .routes(routes!(queries::path))
         .routes(routes!(outline::outline))
-        .routes(routes!(queries::find_key))
+        .routes(routes!(queries::find_key, lookups::find_keys))
         .routes(routes!(across::search))
         .routes(routes!(across::children))
         .routes(routes!(across::counts))
         .routes(routes!(across::outcomes))
         .routes(routes!(across::paths))
+        .routes(routes!(bugs::bugs))
+        .routes(routes!(bugs::mark))
+        .routes(routes!(bugs::project))
+        .routes(routes!(bugs::set_rules))
         .routes(routes!(across::export_plan))
-        .routes(routes!(across::export))
+        .routes(routes!(across::export, lookups::export_nodes))
         .routes(routes!(queries::common_ancestor))
         .routes(routes!(queries::unknown_kinds))
         .merge(writes)
@@ -71,7 +78,9 @@ async fn forbid_caching(mut response: Response) -> Response {
 }
 
 pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
-    let mut router = Router::from(api(app.role)).route(PEER_ROUTE, post(node::answer_peer));
+    let mut router = Router::from(api(app.role))
+        .route_layer(middleware::from_fn(unread::refuse))
+        .route(PEER_ROUTE, post(node::answer_peer));
     if app.role != Role::Compact {
         router = router.route(proofs::PEER_PROOF_ROUTE, post(proofs::prove_to_peer));
         router = router.route("/openapi.json", get(openapi::serve)).merge(web::routes());

@@ -23,7 +23,7 @@ use crate::tokens::Right;
 )]
 struct Frame;
 
-static DOCUMENT: LazyLock<utoipa::openapi::OpenApi> = LazyLock::new(|| {
+pub static DOCUMENT: LazyLock<utoipa::openapi::OpenApi> = LazyLock::new(|| {
     let mut document = Frame::openapi().merge_from(super::api(Role::Query).into_openapi());
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", token);
@@ -80,12 +80,14 @@ pub struct Selection {
     under: Option<String>,
     /// Keeps an event if one of these kinds, separated by commas, comes earlier on its path.
     preceded_by: Option<String>,
-    /// Keeps an event if none of these kinds does.
+    /// Keeps an event if none of these kinds does. A kind that the tree has never seen is refused.
     not_preceded_by: Option<String>,
     /// Only earlier events whose body holds these exact bytes count.
     preceded_by_contains: Option<String>,
     /// Only earlier events at most this many depths above count.
     within: Option<u32>,
+    /// Keeps the events of this bug.
+    signature: Option<String>,
 }
 
 #[derive(IntoParams)]

@@ -1,11 +1,11 @@
 //! What the columns of a file mean, in every format.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
 
 use crate::import::Options;
-use crate::import::spelling::is_null_word;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
@@ -75,10 +75,8 @@ pub struct Header {
     /// `None` for one that is left out.
     pub columns: Vec<Option<Column>>,
     pub links: Links,
-    /// The columns that are left out unasked. Whoever reads the rows checks that they hold nothing else.
+    /// The columns that are left out unasked. Whoever reads the rows checks them with [`RowNumbers`].
     pub row_numbers: Vec<usize>,
-    /// Up to 0.5.0 these were left out, since a `skip` of a name like theirs comes first in `--columns`.
-    pub once_skipped: Vec<Column>,
 }
 
 impl Header {
@@ -94,8 +92,9 @@ impl Header {
     /// For the items of an `events` column.
     pub fn of_event(names: &[&str], options: &Options) -> Result<Header> {
         let columns = keep(names, |column| Column::OF_EVENT.contains(&column), options)?;
-        let row_numbers = refuse_unknown(names, &columns, options)?;
-        Ok(Header { columns, links: Links::Keys, row_numbers, once_skipped: once_skipped(names, options)? })
+        let unnamed = refuse_unknown(names, &columns, options)?;
+        ensure!(unnamed.is_empty(), would_be_lost(&[names[unnamed[0]]]));
+        Ok(Header { columns, links: Links::Keys, row_numbers: Vec::new() })
     }
 
     /// How many of the names are known, which tells a header from a title.
@@ -122,7 +121,7 @@ impl Header {
             (true, true) => Links::Ids,
             (true, false) => Links::Order,
         };
-        Ok(Header { columns, links, row_numbers, once_skipped: once_skipped(names, options)? })
+        Ok(Header { columns, links, row_numbers })
     }
 }
 
@@ -130,27 +129,6 @@ impl Header {
 fn naming_of<'a>(name: &str, options: &'a Options) -> Option<&'a Naming> {
     let alike = || options.columns.iter().filter(|naming| is_same(&naming.1, name));
     alike().find(|naming| naming.1.trim() == name.trim()).or_else(|| alike().next())
-}
-
-/// Up to 0.5.0 a column went by the first item whose name is like its own.
-fn once_skipped(names: &[&str], options: &Options) -> Result<Vec<Column>> {
-    let mut skipped = Vec::new();
-    for name in names {
-        match options.columns.iter().find(|naming| is_same(&naming.1, name)) {
-            Some(Naming(None, _)) => skipped.extend(meaning(name, options)),
-            // Beside a namesake, those releases refused it.
-            Some(Naming(Some(first), other)) => ensure!(
-                Some(*first) == meaning(name, options)
-                    || names.iter().filter(|other| is_same(other, name)).count() > 1,
-                "the column {name:?} fits two items of --columns, and up to 0.5.0 it was taken for the {first}; to \
-                 find or continue such an import, give only {first}={name}, and for a new one put its own item before \
-                 that of {other:?}",
-                first = first.name()
-            ),
-            None => {}
-        }
-    }
-    Ok(skipped)
 }
 
 /// `skip=_time` does not ask to leave out `time`. Nor does `skip=Time`, if there is also a column of that very name.
@@ -190,16 +168,20 @@ fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options)
     Ok(row_numbers)
 }
 
-pub fn check_row_number(name: &str, cell: &str, options: &Options) -> Result<()> {
-    /// No data frame has so many rows, and times since 1970 have been larger since 2001.
-    const MOST_ROWS: f64 = 1e9;
-    let text = cell.trim();
-    let is_missing = text.is_empty() || is_null_word(text) || options.null.as_deref() == Some(cell);
-    ensure!(
-        is_missing || text.parse().is_ok_and(|number: f64| number.fract() == 0.0 && number.abs() < MOST_ROWS),
-        would_be_lost(&[name])
-    );
-    Ok(())
+/// Checks that columns only count the rows, from 0 or from 1. Any other numbers may be data, such as times.
+#[derive(Default)]
+pub struct RowNumbers(BTreeMap<String, u64>);
+
+impl RowNumbers {
+    pub fn check(&mut self, name: &str, cell: &str) -> Result<()> {
+        let number: Option<u64> = cell.trim().parse().ok();
+        match (self.0.get_mut(name), number) {
+            (Some(last), Some(number)) if number == *last + 1 => *last = number,
+            (None, Some(first @ (0 | 1))) => _ = self.0.insert(name.into(), first),
+            _ => bail!(would_be_lost(&[name])),
+        }
+        Ok(())
+    }
 }
 
 pub fn would_be_lost(names: &[&str]) -> String {

@@ -20,13 +20,13 @@ use self::lines::Lines;
 use self::nulls::NullWords;
 use self::padding::Padding;
 use self::quoting::Dialect;
-use super::header::{Column, Header, Links, check_row_number};
+pub use self::quoting::{ESCAPES, unescape};
+use super::header::{Column, Header, Links, RowNumbers};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
-use crate::import::former::{Quotes, Reading};
+use crate::import::Options;
 use crate::import::options::Roots;
 use crate::import::spelling::whole_float;
-use crate::import::{Options, former};
 use crate::output::from_spreadsheet_text;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -42,7 +42,10 @@ pub struct Table {
     null_words: NullWords,
     ids: Ids,
     keys: Keys,
+    row_numbers: RowNumbers,
     headers_seen: u64,
+    /// It has an export's quoted header above depths without quotes. Programs that rewrite it quote both or neither.
+    is_as_exported: bool,
 }
 
 pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()> {
@@ -65,7 +68,7 @@ pub fn read(mut table: Table, mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -
         emit().with_context(|| format!("line {line}"))?;
         lines.row.clear();
     }
-    table.escapes.check(table.dialect, table.header.links != Links::Keys)?;
+    table.escapes.check(table.dialect, table.is_as_exported)?;
     table.keys.check()?;
     table.ids.check(table.dialect.quotes_header || table.header.links == Links::Order)
 }
@@ -84,6 +87,7 @@ impl Table {
                 let names = Vec::from_iter(&record);
                 match Header::of_table(&names, options) {
                     Ok(header) => {
+                        let is_as_exported = header.links != Links::Keys && line.starts_with(b"\"depth\",");
                         let padding = Padding::of(&names, &header);
                         let names = record.iter().map(String::from).collect();
                         return Ok(Table {
@@ -96,7 +100,9 @@ impl Table {
                             null_words: NullWords::default(),
                             ids: Ids::default(),
                             keys: Keys::default(),
+                            row_numbers: RowNumbers::default(),
                             headers_seen: 0,
+                            is_as_exported,
                         });
                     }
                     Err(error) => refusals.push(((Header::known(&names, options), names.len()), error)),
@@ -118,14 +124,15 @@ impl Table {
             cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell) == name.as_bytes()
         };
         let is_header = record.len() == self.names.len() && record.iter().zip(&self.names).all(is_name);
-        self.headers_seen += u64::from(is_header);
+        if is_header {
+            (self.headers_seen, self.row_numbers) = (self.headers_seen + 1, RowNumbers::default());
+        }
         if is_header || record.as_slice().trim_ascii().is_empty() {
             return Ok(());
         }
         utf8(record.as_slice())?;
-        let other = |&quotes| (quotes, self.dialect.read_with(quotes, record, written, self.padding));
-        let others = Vec::from_iter(self.dialect.other_quotes().iter().map(other));
         let quoted = self.dialect.unquote(record, written, self.padding)?;
+        self.is_as_exported &= quoted.first() != Some(&0);
         let may_be_ours = self.header.links != Links::Keys && self.dialect.delimiter == b',';
         self.escapes.note(record, &quoted, line, |index| {
             may_be_ours
@@ -136,8 +143,8 @@ impl Table {
         });
         self.check_length(record)?;
         ensure!(
-            !(lines.stops_in_row() && self.may_be_cut(record)),
-            "the file ends inside this row, so it may be cut short; if the row is whole, add a line end"
+            rows.options.whole || !lines.stops_in_row(),
+            "the last row has no line end, so the file may be cut short; if it is whole, add a line end or --whole"
         );
         // Otherwise such a row is refused for its parent.
         if rows.options.roots == Some(Roots::Unlisted) {
@@ -147,14 +154,13 @@ impl Table {
             ensure!(!is_header, "this header differs from the first; give all parts the same columns");
         }
         for &index in &self.header.row_numbers {
-            check_row_number(&self.names[index], utf8(record.get(index).unwrap_or_default())?, rows.options)?;
+            self.row_numbers.check(&self.names[index], utf8(record.get(index).unwrap_or_default())?)?;
         }
-        let (mut cells, links) = (Cells::default().under(&self.header), self.header.links);
+        let (mut cells, links) = (Cells::default(), self.header.links);
         cells.part = self.headers_seen;
         for (index, (column, cell)) in self.header.columns.iter().zip(&*record).enumerate() {
             let Some(column) = *column else { continue };
             let mut cell = utf8(cell)?;
-            cells.set_former(column, self.former_cell(column, cell, rows.options).as_bytes());
             let is_name = column == if links == Links::Keys { Column::Key } else { Column::Id };
             let is_quoted = || quoted.contains(&index);
             if rows.options.null.as_deref() == Some(cell) {
@@ -165,7 +171,7 @@ impl Table {
             } else if is_name {
                 // Rounding may have given several nodes this name.
                 if cell.contains(['.', '+']) {
-                    whole_float(&cell.trim().replace(',', "."))?;
+                    whole_float(&cell.trim().replace(',', "."), rows.options)?;
                 }
                 if column == Column::Id {
                     self.ids.note(cell.trim());
@@ -190,70 +196,7 @@ impl Table {
             }
             cells.set(column, cell.as_bytes());
         }
-        let unadvised = self.unadvised(record, &others, rows.options)?;
-        cells.unadvised = &unadvised;
         rows.emit(&cells, links, line)
-    }
-
-    /// See [`Cells::unadvised`]. `others` has the row with other quotes.
-    fn unadvised<'a>(
-        &self,
-        record: &'a ByteRecord,
-        others: &'a [(Quotes, Option<ByteRecord>)],
-        options: &Options,
-    ) -> Result<Vec<(Reading, Column, &'a [u8])>> {
-        let null = options.null.as_deref().filter(|word| !word.is_empty());
-        let read = |cell, has_null| {
-            utf8(cell).map(|cell| match cell {
-                _ if has_null && null == Some(cell) => "",
-                _ if self.header.links != Links::Keys => from_spreadsheet_text(cell),
-                _ => cell,
-            })
-        };
-        let mut changes = Vec::new();
-        let others = others.iter().map(|(quotes, other)| (*quotes, other.as_ref()));
-        for (quotes, other) in others.chain([(Quotes::AsGiven, None)]) {
-            for has_null in [true, false] {
-                let can_differ = if has_null { other.is_some() } else { null.is_some() };
-                if !can_differ {
-                    continue;
-                }
-                let cells = record.iter().zip(other.unwrap_or(record));
-                for (column, (present, cell)) in self.header.columns.iter().zip(cells) {
-                    let Some(column) = *column else { continue };
-                    let cell = read(cell, has_null)?;
-                    if cell != read(present, true)? {
-                        changes.push((Reading::Unadvised { has_null, quotes }, column, cell.as_bytes()));
-                    }
-                }
-            }
-        }
-        Ok(changes)
-    }
-
-    /// 0.4.0 also trimmed a quoted cell, and applied `--null` neither to a key nor to an export.
-    fn former_cell<'a>(&self, column: Column, cell: &'a str, options: &Options) -> &'a str {
-        match if self.padding.is_some() { cell.trim_ascii() } else { cell } {
-            cell if self.header.links != Links::Keys => former::from_spreadsheet_text(cell),
-            cell if column != Column::Key && options.null.as_deref() == Some(cell) => "",
-            cell => cell,
-        }
-    }
-
-    /// For a row without a line end. Any row may have lost the end of its last cell, which nothing shows.
-    fn may_be_cut(&self, record: &ByteRecord) -> bool {
-        let columns = &self.header.columns;
-        let cell = |column| record.get(columns.iter().position(|&other| other == Some(column))?);
-        let has = |column| cell(column).is_some_and(|cell| !cell.is_empty());
-        let is_short = self.names.iter().skip(record.len()).any(|name| !name.trim().is_empty());
-        (is_short && [Column::Kind, Column::Time, Column::Body].into_iter().any(has))
-            || match columns.last() {
-                Some(Some(Column::Parent)) => !has(Column::Parent) && cell(Column::Depth) != Some(b"0"),
-                Some(Some(Column::BodyBase64)) => {
-                    self.header.links != Links::Keys && has(Column::Kind) && !has(Column::Body)
-                }
-                _ => false,
-            }
     }
 
     fn check_length(&self, record: &ByteRecord) -> Result<()> {

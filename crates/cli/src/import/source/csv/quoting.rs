@@ -1,16 +1,19 @@
 //! The parser makes something of any quotes. So each row is held against the bytes that it came from, and refused
 //! if another program may have meant something else by them.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, ReaderBuilder};
-use memchr::{memchr, memchr_iter, memchr2};
+use memchr::{memchr, memchr_iter};
 
 use super::padding::Padding;
-use crate::import::former::Quotes;
 use crate::import::options::Quoting;
 
 pub const ADVICE: &str = "write a quote inside a quoted cell as \"\", or add --quoting none if quotes are text, \
                           or --quoting spark for \\\"";
+
+/// The letters that `COPY` puts after a backslash, each with the byte that it stands for.
+pub const ESCAPES: [(u8, u8); 7] =
+    [(b'\\', b'\\'), (b'b', 8), (b't', 9), (b'n', 10), (b'v', 11), (b'f', 12), (b'r', 13)];
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
@@ -54,51 +57,6 @@ impl Dialect {
              or --quoting double"
         );
         Ok(quoted)
-    }
-
-    /// How an import that lacked the right `--quoting` may have read the file.
-    pub fn other_quotes(self) -> &'static [Quotes] {
-        match self.quoting {
-            None | Some(Quoting::Double) => &[],
-            Some(Quoting::Spark | Quoting::None) => &[Quotes::Doubled],
-            Some(Quoting::Postgres) => &[Quotes::Doubled, Quotes::Text],
-        }
-    }
-
-    /// The row with one of those, if that can differ. `parsed` has not been through [`Self::unquote`].
-    pub fn read_with(
-        self,
-        quotes: Quotes,
-        parsed: &ByteRecord,
-        written: &[u8],
-        padding: Option<Padding>,
-    ) -> Option<ByteRecord> {
-        memchr2(b'\\', b'"', written)?;
-        let (mut record, mut quoted) = (ByteRecord::new(), Vec::new());
-        if self.quoting == Some(Quoting::Spark) {
-            quoted = self.check_quotes(parsed, written, false).ok()?;
-            let mut rest = written;
-            for (index, cell) in parsed.iter().enumerate() {
-                let is_quoted = quoted.contains(&index);
-                let length = if is_quoted { self.quoted_length(cell, rest)? } else { cell.len() };
-                record.push_field(if is_quoted { &rest[1..length - 1] } else { cell });
-                rest = rest.get(length + 1..).unwrap_or_default();
-            }
-        } else {
-            for (index, cell) in parsed.iter().enumerate() {
-                match cell {
-                    [b'"', text @ .., b'"'] if quotes == Quotes::Doubled => {
-                        quoted.push(index);
-                        record.push_field(str::from_utf8(text).ok()?.replace("\"\"", "\"").as_bytes());
-                    }
-                    _ => record.push_field(cell),
-                }
-            }
-        }
-        match padding {
-            Some(padding) => padding.remove(&record, &quoted).ok(),
-            None => Some(record),
-        }
     }
 
     /// Whether a word for a missing value is written as only such a value would be: as `COPY` does, or bare among
@@ -180,19 +138,17 @@ pub fn has_lone_backslash(cell: &[u8]) -> bool {
 }
 
 /// Undoes the escapes that `COPY TO` writes.
-fn unescape(cell: &[u8]) -> Result<Vec<u8>> {
+pub fn unescape(cell: &[u8]) -> Result<Vec<u8>> {
     let (mut text, mut bytes) = (Vec::new(), cell.iter().copied());
     while let Some(byte) = bytes.next().filter(|_| cell != b"\\N") {
         text.push(match (byte == b'\\').then(|| bytes.next()) {
             None => byte,
-            Some(Some(b'\\')) => b'\\',
-            Some(Some(b'b')) => 8,
-            Some(Some(b't')) => b'\t',
-            Some(Some(b'n')) => b'\n',
-            Some(Some(b'v')) => 11,
-            Some(Some(b'f')) => 12,
-            Some(Some(b'r')) => b'\r',
-            Some(_) => bail!("a backslash begins none of COPY's escapes; if it is text, use --quoting none"),
+            Some(next) => {
+                let escape = ESCAPES.iter().find(|(letter, _)| Some(*letter) == next);
+                escape
+                    .context("a backslash begins none of COPY's escapes; if it is text, use --quoting none")?
+                    .1
+            }
         });
     }
     Ok(text)

@@ -1,0 +1,63 @@
+//! What users have said about a project's bugs. It is not derived, and outlives the project's trees.
+
+use rootline_protocol::{Rule, Signature, Status, Trees};
+use serde::{Deserialize, Serialize};
+
+use super::record::{Record, Versioned};
+
+/// In both lists, later entries win.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProjectRecord {
+    version: u64,
+    /// Each with the trees on which its author had the right to set it.
+    pub rules: Vec<(Trees, Vec<Rule>)>,
+    pub marks: Vec<StoredMark>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredMark {
+    pub signature: Signature,
+    pub status: Status,
+    pub link: Option<String>,
+    /// Only those who may read this tree see it.
+    pub tree: String,
+    /// The trees on which its author had the right to make it.
+    pub scope: Trees,
+    pub marked_ms: u64,
+    /// A fixed bug has returned if it has a crash that was committed later than this.
+    pub fixed_after_ms: u64,
+}
+
+impl Record for ProjectRecord {
+    const MAGIC: [u8; 4] = *b"RLPJ";
+}
+
+impl Versioned for ProjectRecord {
+    fn version(&mut self) -> &mut u64 {
+        &mut self.version
+    }
+}
+
+#[test]
+fn a_stored_project_stays_readable() {
+    let mark = StoredMark {
+        signature: Signature(0xab),
+        status: Status::Fixed,
+        link: Some("http://t/7".into()),
+        tree: "raft-1".into(),
+        scope: Trees::All,
+        marked_ms: 9,
+        fixed_after_ms: 8,
+    };
+    let rules = vec![Rule::Mask("m".into()), Rule::Keep("k".into()), Rule::Only("o".into())];
+    let known = StoredMark { status: Status::Known, link: None, ..mark.clone() };
+    let record = ProjectRecord {
+        version: 3,
+        rules: vec![(Trees::Only(vec!["raft-*".into()]), rules)],
+        marks: vec![mark, known],
+    };
+    let stored = b"RLPJ\x01\x00\x03\x01\x01\x01\x06raft-*\x03\x00\x01m\x01\x01k\x02\x01o\x02\
+        \x1000000000000000ab\x02\x01\x0ahttp://t/7\x06raft-1\x00\x09\x08\
+        \x1000000000000000ab\x01\x00\x06raft-1\x00\x09\x08";
+    assert_eq!(ProjectRecord::decode(&crate::base::wire::frame(stored.to_vec())), Some(record));
+}
