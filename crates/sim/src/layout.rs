@@ -1,5 +1,7 @@
 //! What an object is, from its key. docs/formats.md has the layout, and no story spells out a log's keys.
 
+use itertools::Itertools;
+use rootline_engine::inspect;
 use rootline_protocol::NodeId;
 
 use crate::world::{Request, Verb, World};
@@ -87,34 +89,38 @@ pub fn is_log(folder: &str) -> bool {
     folder.ends_with("/log") || folder.starts_with("log-")
 }
 
-/// The parts of a slot's key.
-#[derive(Clone, Debug, PartialEq)]
+/// The folder of the partition that an object belongs to.
+pub fn partition_folder(key: &str) -> String {
+    key.split('/').take(3).join("/")
+}
+
+/// The key of a partition's receipt or restored piece with this number, beside any other object of the partition.
+pub fn folder_slot(beside: &str, number: u64) -> String {
+    format!("{}/log/{number:016x}", partition_folder(beside))
+}
+
+/// The place of a slot in a node's log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SlotKey {
-    tree: String,
-    partition: u64,
+    pub log: String,
     pub number: u64,
 }
 
 impl SlotKey {
     pub fn parse(key: &str) -> Option<SlotKey> {
-        let ["trees", tree, partition, "log", number] = Vec::from_iter(key.split('/'))[..] else {
+        let ["log-a" | "log-b" | "log-c", log, number] = Vec::from_iter(key.split('/'))[..] else {
             return None;
         };
-        let (partition, number) = (partition.parse().ok()?, u64::from_str_radix(number, 16).ok()?);
-        Some(SlotKey { tree: tree.to_owned(), partition, number })
+        Some(SlotKey { log: log.to_owned(), number: u64::from_str_radix(number, 16).ok()? })
     }
 
-    /// The key of any slot of the same log.
-    pub fn at(&self, number: u64) -> String {
-        format!("{}/log/{number:016x}", self.partition_folder())
+    /// The keys of its two copies, and the one that decides between a copy and a fence.
+    pub fn keys(&self) -> [String; 3] {
+        ["log-a", "log-b", "log-c"].map(|folder| format!("{folder}/{}/{:016x}", self.log, self.number))
     }
 
-    pub fn partition_folder(&self) -> String {
-        format!("trees/{}/{}", self.tree, self.partition)
-    }
-
-    pub fn log_end(&self) -> String {
-        format!("trees/{}/ends/{}", self.tree, self.partition)
+    pub fn next(&self) -> SlotKey {
+        SlotKey { number: self.number + 1, ..self.clone() }
     }
 }
 
@@ -131,8 +137,10 @@ impl Request {
         matches!(self.verb, Verb::Put | Verb::Create | Verb::Swap) && self.concerns(object)
     }
 
-    pub fn concerns_log_of(&self, partition: u64) -> bool {
-        self.concerns(Object::Slot) && partition_at(self.key.as_ref()) == Some(partition)
+    /// Whether it is for any key of the log that has this `slot`.
+    pub fn concerns_log_of(&self, slot: &str) -> bool {
+        let log = |key: &str| Some(SlotKey::parse(key)?.log);
+        log(self.key.as_ref()).is_some_and(|own| Some(own) == log(slot))
     }
 
     pub fn is_from(&self, process: &str) -> bool {
@@ -154,7 +162,7 @@ impl World {
     /// What `rootline inspect` prints.
     pub fn inspect(&self, key: &str) -> String {
         let (_, bytes) = self.store.bucket.lock().get(key).expect("the object exists");
-        rootline_engine::inspect(bytes).unwrap_or_else(|error| panic!("{key}: {error}"))
+        inspect(bytes).unwrap_or_else(|error| panic!("{key}: {error}"))
     }
 
     /// By the banks in the tree's descriptor.
@@ -186,11 +194,68 @@ impl World {
             .collect()
     }
 
-    /// The log slots that hold commits, and not fences.
+    /// One key for each slot with a commit that is not merged yet, oldest first.
     pub fn commits(&self) -> Vec<String> {
-        self.stored(Object::Slot)
-            .into_iter()
-            .filter(|key| self.inspect(key).contains("kind: Commit"))
-            .collect()
+        let floor = |folder: &str| {
+            let key = format!("{folder}/manifest");
+            let manifest = self.store.bucket.lock().get(&key).ok().and_then(|(_, bytes)| inspect(bytes).ok());
+            manifest.map_or(0, |text| {
+                if text.contains("closed: true") { u64::MAX } else { number_after(&text, "floor: ") }
+            })
+        };
+        let mut commits = Vec::new();
+        for key in [self.stored(Object::FolderSlot), self.slots()].concat() {
+            let Ok(text) = inspect(self.store.bucket.lock().get(&key).expect("it was listed").1) else {
+                continue;
+            };
+            let in_log = text.lines().filter_map(|line| {
+                let (number, rest) = line.strip_prefix("piece ")?.split_once(" of ")?;
+                Some((rest.split_once(':')?.0, number.parse().ok()?))
+            });
+            let in_folder = key.rsplit_once("/log/").filter(|_| text.contains("kind: Commit"));
+            let in_folder = in_folder.map(|(folder, _)| (folder, number_after(&text, "number: ")));
+            if in_log.chain(in_folder).any(|(folder, number)| number >= floor(folder)) {
+                commits.push((number_after(&text, "written_ms: "), key));
+            }
+        }
+        commits.sort();
+        commits.into_iter().map(|(_, key)| key).collect()
     }
+
+    /// The first key of each place of a log that holds a slot.
+    pub fn slots(&self) -> Vec<String> {
+        let holds_slot = |key: &String| !self.is_fence(key);
+        let keys = self.stored(Object::Slot).into_iter().filter(holds_slot);
+        keys.unique_by(|key| SlotKey::parse(key)).collect()
+    }
+
+    /// Of a key in a node's log.
+    pub fn is_fence(&self, key: &str) -> bool {
+        let (_, bytes) = self.store.bucket.lock().get(key).expect("the object exists");
+        inspect(bytes).is_ok_and(|text| text.starts_with("the fence of a log"))
+    }
+
+    /// All the keys that hold a slot. Any other object has one.
+    pub fn copies_of(&self, key: &str) -> Vec<String> {
+        let Some(slot) = SlotKey::parse(key) else { return vec![key.to_owned()] };
+        slot.keys().into_iter().filter(|key| self.store.bucket.lock().get(key).is_ok()).collect()
+    }
+
+    /// Deletes every copy of an object.
+    pub fn lose(&self, key: &str) {
+        self.copies_of(key).iter().for_each(|copy| self.store.bucket.lock().delete(copy));
+    }
+
+    /// The numbers of the partitions that have a piece in this slot.
+    pub fn partitions_in(&self, slot: &str) -> Vec<u64> {
+        let partition =
+            |line: &str| line.strip_prefix("piece ")?.split_once(':')?.0.rsplit('/').next()?.parse().ok();
+        self.inspect(slot).lines().filter_map(partition).collect()
+    }
+}
+
+fn number_after(text: &str, label: &str) -> u64 {
+    let digits =
+        text.split_once(label).and_then(|(_, rest)| rest.split(|c: char| !c.is_ascii_digit()).next());
+    digits.and_then(|digits| digits.parse().ok()).unwrap_or_default()
 }

@@ -65,7 +65,8 @@ fn a_snapshot_leaves_out_a_child_whose_parent_came_after_its_log_was_read() {
             || tree.cluster.call("query-0", |node| async move { node.export_plan("main", None).await });
         assert_eq!(plan().await.unwrap().nodes, Some(2));
 
-        let late = hold(&world, "query-0", |request| request.concerns_log_of(1));
+        let slot = slot_of(&world, 1);
+        let late = hold(&world, "query-0", move |request| request.concerns_log_of(&slot));
         let relay = async {
             late.sprung().await;
             wait(0.1).await;

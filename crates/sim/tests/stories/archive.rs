@@ -5,7 +5,7 @@ use std::time::Duration;
 use object_store::PutMode;
 use rootline_engine::Settings;
 use rootline_protocol::Role;
-use rootline_sim::layout::{Object, SlotKey};
+use rootline_sim::layout::{Object, partition_folder};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Verb, World};
 
@@ -24,7 +24,7 @@ fn plant_orphan(world: &World, folder: &str) -> String {
 }
 
 fn folder(world: &World) -> String {
-    SlotKey::parse(&world.stored(Object::Slot)[0]).unwrap().partition_folder()
+    partition_folder(&world.stored(Object::Manifest)[0])
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn copies_in(world: &World, folder: &str) -> Vec<String> {
 
 fn slots(world: &World) -> Vec<(String, Bytes)> {
     let read = |key: String| (key.clone(), world.store.bucket.lock().get(&key).unwrap().1);
-    world.stored(Object::Slot).into_iter().map(read).collect()
+    world.stored(Object::FolderSlot).into_iter().map(read).collect()
 }
 
 /// Puts another store's tree in the place of this one.
@@ -278,7 +278,7 @@ fn a_restore_goes_on_with_the_backup_that_overtakes_it() {
 
 #[test]
 fn a_restore_that_is_run_again_after_the_next_backup_keeps_the_tokens() {
-    for last_write in [Object::Slot, Object::StreamName, Object::Descriptor] {
+    for last_write in [Object::FolderSlot, Object::StreamName, Object::Descriptor] {
         stories(0..2, |world| async move {
             let (tree, mut follower, older, newer) = two_backups(&world).await;
             set_backups(&world, &older);
@@ -418,7 +418,7 @@ fn late_deletes_take_nothing_from_the_backup_of_a_copy_that_has_merged_less() {
         back_up(&tree).await.unwrap();
         assert_eq!(back_up(&tree).await.unwrap().0.files, 0);
         assert_eq!(copies_in(&world, "/data/").len(), world.stored(Object::Data).len());
-        assert_eq!(world.copies_of_slots().len(), world.stored(Object::Slot).len());
+        assert_eq!(world.copies_of_slots().len(), world.stored(Object::FolderSlot).len());
     });
 }
 

@@ -109,11 +109,13 @@ fn a_child_is_left_out_if_its_parents_log_was_read_before_the_parent_came() {
     stories(0..2, |world| async move {
         let (tree, mut pens) = three_partitions(&world, Duration::from_secs(60)).await;
         zigzag(&mut pens, 6).await;
+        let slot = slot_of(&world, 1);
         // Every reading of the second log ends long after that of the others.
         let slow = async {
             loop {
-                let read = hold(&world, "backup", |request| {
-                    request.reads(Object::Slot) && request.concerns_log_of(1)
+                let slot = slot.clone();
+                let read = hold(&world, "backup", move |request| {
+                    request.reads(Object::Slot) && request.concerns_log_of(&slot)
                 });
                 zigzag(&mut pens, 3).await;
                 read.release();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::PutMode;
 use rootline_engine::Settings;
 use rootline_protocol::{Code, Role};
-use rootline_sim::layout::{Object, SlotKey, is_log};
+use rootline_sim::layout::{Object, folder_slot, is_log};
 use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, StoreFaults, Verb};
 
@@ -17,11 +17,11 @@ fn a_folder_that_takes_long_to_list_is_collected_from_a_store_that_fails_now_and
     stories(0..2, |world| async move {
         let (_cluster, tree) = scene(&world, [1, 1, 1]).await;
         Pen::start(&tree, 5).await;
-        let log = SlotKey::parse(&world.stored(Object::Slot)[0]).unwrap();
+        let manifest = world.stored(Object::Manifest).remove(0);
         tree.cluster.pause("compact-0");
         tree.drop_tree().await;
         for slot in 1000..9000 {
-            let (key, bytes) = (log.at(slot).into(), vec![0; 100].into());
+            let (key, bytes) = (folder_slot(&manifest, slot).into(), vec![0; 100].into());
             world.store.bucket.lock().put(&key, bytes, &PutMode::Create, 0).unwrap();
         }
 
@@ -31,7 +31,7 @@ fn a_folder_that_takes_long_to_list_is_collected_from_a_store_that_fails_now_and
             StoreFaults { latency_ms: 100, rates, short_pages: Some(100), ..Default::default() };
         tree.cluster.resume("compact-0");
         wait(120.0).await;
-        assert_eq!(world.stored(Object::Slot).len(), 2, "only the owner's fence and the closing one stay");
+        assert_eq!(world.stored(Object::FolderSlot).len(), 1, "only the owner's receipt stays");
     });
 }
 

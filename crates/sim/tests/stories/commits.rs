@@ -38,7 +38,7 @@ async fn a_life_in_which_every_other_write_meets(mishap: Mishap, world: Arc<Worl
         pen.attempt("ingest-0", 5).await.unwrap().expect("the first attempt succeeds");
         wait(0.4).await;
     }
-    assert_eq!(fences(&world), 1, "the owner never gave up");
+    assert_eq!(receipts(&world), 1, "the owner never gave up");
     assert_intact(&tree).await;
 
     tree.drop_tree().await;
@@ -84,7 +84,7 @@ fn an_owner_whose_commit_is_slow_is_not_idle() {
         let settings = Settings { idle_after: Duration::from_millis(100), ..Settings::tiny() };
         let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let (mut pen, mut other_pen) = (Pen::start(&tree, 5).await, Pen::start(&tree, 5).await);
-        let before = fences(&world);
+        let before = receipts(&world);
         let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
         let slow = pen.attempt("ingest-0", 5);
         wait(2.0).await;
@@ -93,7 +93,7 @@ fn an_owner_whose_commit_is_slow_is_not_idle() {
         commit.release();
         slow.await.unwrap().unwrap();
         later.await.unwrap().unwrap();
-        assert_eq!(fences(&world), before, "the owner took the partition over from itself");
+        assert_eq!(receipts(&world), before, "the owner took the partition over from itself");
     });
 }
 

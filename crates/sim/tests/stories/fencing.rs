@@ -190,7 +190,7 @@ fn three_owners_write(pause: f64, least_fences: usize) {
             }
         };
         join_all(cluster.named(|role| role == Role::Ingest).into_iter().map(write)).await;
-        assert!(fences(&world) >= least_fences, "the log changed hands again and again");
+        assert!(receipts(&world) >= least_fences, "the log changed hands again and again");
 
         world.store.faults.lock().rates.clear();
         world.store.all_writes_landed().await;
@@ -238,7 +238,7 @@ fn a_fence_counts_as_no_file_before_it_is_merged_either() {
     story(|world| async move {
         let (_, tree) = scene(&world, [1, 1, 0]).await;
         Pen::start(&tree, 5).await;
-        assert_eq!((tree.describe("query-0").await.unwrap().files, fences(&world)), (2, 1));
+        assert_eq!((tree.describe("query-0").await.unwrap().files, receipts(&world)), (2, 1));
         assert_eq!(world.commits().len(), 2);
     });
 }

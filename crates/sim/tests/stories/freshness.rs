@@ -90,7 +90,8 @@ fn a_path_across_two_logs_is_whole_or_an_error_while_one_log_lags() {
         cluster.restart("query-0").await;
 
         // The leaf's log can be read, but not its parents'.
-        let lag = hold(&world, "query-0", |request| request.concerns_log_of(0));
+        let slot = slot_of(&world, 0);
+        let lag = hold(&world, "query-0", move |request| request.concerns_log_of(&slot));
         assert_eq!(tree.path("query-0", tip.unwrap()).await.unwrap_err().code, Code::Unavailable);
         lag.release();
         assert_eq!(tree.path("query-0", tip.unwrap()).await.unwrap().nodes, 36);
@@ -105,9 +106,7 @@ fn another_streams_node_is_no_parent_until_it_is_committed() {
         let (mut parent_pen, mut child_pen) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
 
         // One node owns both logs, so it has the parent in memory while that commit hangs.
-        let commit = world
-            .store
-            .trap_all(Mishap::Error, |request| request.writes(Object::Slot) && request.concerns_log_of(0));
+        let commit = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Slot));
         let _never_saved = parent_pen.attempt("ingest-0", 1);
         commit.sprung().await;
         child_pen.tip = parent_pen.tip;

@@ -68,8 +68,18 @@ pub async fn assert_intact(tree: &Tree) {
     assert_verified(tree).await;
 }
 
-pub fn fences(world: &World) -> usize {
-    world.stored(Object::Slot).len() - world.commits().len()
+/// One for each epoch that has had a commit.
+pub fn receipts(world: &World) -> usize {
+    world.stored(Object::FolderSlot).iter().filter(|key| world.inspect(key).contains("kind: Receipt")).count()
+}
+
+/// A slot with an unmerged piece of this partition.
+pub fn slot_of(world: &World, partition: u64) -> String {
+    world
+        .commits()
+        .into_iter()
+        .rfind(|slot| world.partitions_in(slot).contains(&partition))
+        .expect("it has one")
 }
 
 pub fn exists(world: &World, key: impl AsRef<str>) -> bool {

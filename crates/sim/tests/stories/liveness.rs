@@ -801,7 +801,7 @@ fn of_two_nodes_that_advertise_one_address_one_stops() {
             world.network.shared_addresses.lock().insert(victim.into(), leads_to.iter().map(name).collect());
 
             // Each has clients of its own, so each tries to take the address's partitions.
-            let fences_before = fences(&world);
+            let epochs_before = receipts(&world);
             let vias = [victim, &twin].into_iter().flat_map(|via| [via; PARTITIONS as usize]);
             pens.iter_mut().zip(vias).for_each(|(pen, via)| pen.via = via.into());
             let clients = join_all(pens.iter_mut().map(|pen| pen.write_slowly(1000)));
@@ -816,7 +816,7 @@ fn of_two_nodes_that_advertise_one_address_one_stops() {
                 _ = clients => unreachable!(),
             };
             assert!(cause.is_retryable() && cause.message.contains("--advertise"), "{cause}");
-            assert!(fences(&world) - fences_before <= 3 * usize::from(PARTITIONS));
+            assert!(receipts(&world) - epochs_before <= 3 * usize::from(PARTITIONS));
 
             cluster.kill(&stopped);
             let survivor = if stopped == twin { victim.to_owned() } else { twin };

@@ -23,14 +23,14 @@ fn a_machine_half_as_fast_ends_up_with_half_the_partitions() {
             pens.push(Pen::open(&tree, "query-0").await);
         }
         let mut write_for = async |seconds: usize| {
-            let (fences_before, mut on_slow) = (fences(&world), 0);
+            let (epochs_before, mut on_slow) = (receipts(&world), 0);
             for _ in 0..2 * seconds {
                 tokio::join!(biased; wait(0.5), join_all(pens.iter_mut().map(|pen| pen.write(1))));
                 on_slow = pens.iter().filter(|pen| pen.owner == "ingest-1").count();
                 cluster.process("ingest-0").add_busy_time(Duration::from_millis(75) * (6 - on_slow) as u32);
                 cluster.process("ingest-1").add_busy_time(Duration::from_millis(150) * on_slow as u32);
             }
-            (on_slow, fences(&world) - fences_before)
+            (on_slow, receipts(&world) - epochs_before)
         };
         assert_eq!(write_for(2).await, (3, 0));
         assert_eq!(write_for(30).await, (2, 1));

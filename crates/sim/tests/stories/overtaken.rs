@@ -42,7 +42,7 @@ async fn overtake_a_drop(
 fn a_closing_fence_that_a_restore_overtakes_closes_no_log_of_the_copy() {
     story(|world| async move {
         let tree = overtake_a_drop(&world, |request| request.writes(Object::Slot)).await;
-        assert_eq!(fences(&world), 2, "the closing fence has landed");
+        assert_eq!(receipts(&world), 2, "the closing fence has landed");
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
         Pen::start(&tree, 5).await;
         tree.cluster.add(Role::Compact).await;
@@ -69,11 +69,11 @@ fn a_drop_looks_at_the_descriptor_again_before_it_closes_a_log_a_second_time() {
     story(|world| async move {
         let (seen, began) = (world.clone(), std::sync::OnceLock::new());
         let is_last_listing = move |request: &Request| {
-            let before = *began.get_or_init(|| fences(&seen));
-            request.verb == Verb::List && fences(&seen) > before
+            let before = *began.get_or_init(|| receipts(&seen));
+            request.verb == Verb::List && receipts(&seen) > before
         };
         overtake_a_drop(&world, is_last_listing).await;
-        assert_eq!(fences(&world), 1);
+        assert_eq!(receipts(&world), 1);
     });
 }
 
@@ -83,8 +83,8 @@ fn a_drop_whose_last_swap_finds_the_tree_live_fails() {
     story(|world| async move {
         let (seen, began) = (world.clone(), std::sync::OnceLock::new());
         let is_last_swap = move |request: &Request| {
-            let before = *began.get_or_init(|| fences(&seen));
-            request.writes(Object::Descriptor) && fences(&seen) > before
+            let before = *began.get_or_init(|| receipts(&seen));
+            request.writes(Object::Descriptor) && receipts(&seen) > before
         };
         let tree = overtake_a_drop(&world, is_last_swap).await;
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
@@ -557,15 +557,15 @@ fn a_fence_that_lands_twice_hides_no_failover_from_the_new_owner() {
                 cluster.kill("ingest-0");
             }
             let twin = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Slot));
-            let (seen, before) = (world.clone(), fences(&world));
+            let (seen, before) = (world.clone(), receipts(&world));
             let held = hold(&world, "ingest-0", move |request| {
                 let object = if is_recorded { Object::Slot } else { Object::LogEnd };
-                request.writes(object) && fences(&seen) > before
+                request.writes(object) && receipts(&seen) > before
             });
             let late_commit = (!is_recorded).then(|| {
                 let seen = world.clone();
                 world.store.trap_next(Mishap::LandsLate, move |request| {
-                    request.writes(Object::Slot) && fences(&seen) > before
+                    request.writes(Object::Slot) && receipts(&seen) > before
                 })
             });
             cluster.restart("ingest-0").await;

@@ -8,7 +8,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{
     ChildrenQuery, Code, ExportQuery, Format, NodeId, PathQuery, Result, Role, SearchQuery,
 };
-use rootline_sim::layout::{Object, SlotKey};
+use rootline_sim::layout::{Object, partition_folder};
 use rootline_sim::model::Model;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, Mishap, Verb, World};
@@ -305,11 +305,11 @@ async fn assert_recovers(tree: &Arc<Tree>, backup: Backup) {
     let last = |object| tree.world().stored(object).iter().map(number).max().unwrap_or(0);
     let (last_slot, last_file) = (last(Object::Slot), last(Object::Data));
     let mut pen = Pen::start(tree, 1).await;
-    let takeovers = fences(tree.world());
+    let takeovers = receipts(tree.world());
     for _ in 0..last_slot {
         pen.write(1).await;
     }
-    assert_eq!(fences(tree.world()), takeovers, "a stray has cost the owner its partition");
+    assert_eq!(receipts(tree.world()), takeovers, "a stray has cost the owner its partition");
     // A file that a lost job had on its way is collected once the jobs have passed its number.
     while last(Object::Data) >> 20 <= last_file >> 20 {
         pen.write_slowly(1).await;
@@ -742,7 +742,7 @@ fn a_search_for_orphans_spares_the_fence_that_has_replaced_a_stray() {
         pen.tip = tip;
         pen.write(5).await;
 
-        let folder = SlotKey::parse(&stray).unwrap().partition_folder();
+        let folder = partition_folder(&stray);
         let listing = world.store.trap_all(Mishap::SlowReply, move |request| {
             request.verb == Verb::List && request.key.as_ref() == folder
         });

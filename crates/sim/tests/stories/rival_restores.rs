@@ -44,7 +44,7 @@ fn a_slow_restore_replaces_nothing_in_the_tree_of_another() {
         keep_only_backups(&tree, &back_up(&tree).await).await;
         *tree.model.lock() = model;
 
-        let writes = hold(&world, "slow", |request| request.writes(Object::Slot));
+        let writes = hold(&world, "slow", |request| request.writes(Object::FolderSlot));
         let overtake = async {
             writes.sprung().await;
             wait(0.2).await;

@@ -185,7 +185,7 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
         }
         *cluster.excuses_corrupt.lock() = true;
         let last = SlotKey::parse(&world.stored(Object::Slot).pop().unwrap()).unwrap();
-        let next = last.at(last.number + 1);
+        let next = last.next().keys()[world.dice.roll(0..2usize)].clone();
         empty_stripe(&world, stripe_of(&next.into(), STRIPES));
         assert!(tree.append("ingest-0", pen.number(1)).await.is_err());
     });

@@ -115,11 +115,11 @@ fn a_store_that_all_have_lost_moves_nothing() {
 fn stores_that_stall_some_requests_of_all_nodes_move_nothing() {
     for_each_victim(3, |world, mut pen, victim| async move {
         world.store.faults.lock().rates = vec![(Mishap::SlowRequest, 0.2)];
-        let fences_before = fences(&world);
+        let epochs_before = receipts(&world);
         for _ in 0..200 {
             wait(1.0).await;
             pen.write(1).await;
-            assert_eq!((&pen.owner[..], fences(&world)), (victim, fences_before));
+            assert_eq!((&pen.owner[..], receipts(&world)), (victim, epochs_before));
         }
     });
 }
@@ -131,11 +131,11 @@ fn a_busy_owner_keeps_its_partitions_beside_idle_peers_whose_links_are_as_slow()
             for node in pen.tree.cluster.named(|role| role == Role::Ingest) {
                 world.network.links.limit(&node, Some(bytes_per_s));
             }
-            let fences_before = fences(&world);
+            let epochs_before = receipts(&world);
             pen.via = victim.into();
             for _ in 0..8 {
                 write_noise(&mut pen, 2 << 20).await;
-                assert_eq!((&pen.owner[..], fences(&world)), (victim, fences_before));
+                assert_eq!((&pen.owner[..], receipts(&world)), (victim, epochs_before));
             }
         });
     }
