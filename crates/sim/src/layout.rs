@@ -191,7 +191,14 @@ impl World {
             let writer = u64::from_str_radix(&key["log-a/".len()..][..16], 16).expect("a log's id");
             manifests.iter().any(|manifest| manifest.contains(&format!("writer: {writer},")))
         };
-        let in_logs = self.stored(Object::Slot).into_iter().filter(|key| !is_named(key));
+        // Nothing leads to a write that has landed after its whole log was collected.
+        let is_late = |key: &str| {
+            let marker = format!("logs/{}", SlotKey::parse(key).expect("a key of a log").log);
+            let has_marker = self.store.bucket.lock().get(&marker).is_ok();
+            let stragglers = self.store.stragglers.lock();
+            stragglers.contains(key) && (!has_marker || stragglers.contains(&marker))
+        };
+        let in_logs = self.stored(Object::Slot).into_iter().filter(|key| !is_named(key) && !is_late(key));
         let slots = in_logs.chain(self.stored(Object::FolderSlot));
         slots
             .filter(|key| ["slot ", "kind: Commit"].iter().any(|text| self.inspect(key).contains(text)))

@@ -22,7 +22,7 @@ use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
 use crate::lsm::{Partition, View};
 
 pub enum Output {
-    Merged(Merged),
+    Merged(Box<Merged>),
     Archived(Archived),
     Pointers(table::Merged<Pointer>),
     Rows(table::Merged<rows::Row>),
@@ -136,7 +136,7 @@ pub async fn run(
                 // guard owners-memory-is-confirmed: drop
                 partition.confirm_view(&Trace::default()).await?;
             }
-            Output::Merged(merge::merge(files, &budgets, &view, &tree, slots, job).await?)
+            Output::Merged(merge::merge(files, &budgets, &view, &tree, slots, job).await?.into())
         }
         Work::Archive(_) => {
             let run = manifest.runs[0].clone();

@@ -39,6 +39,8 @@ struct Collector<'a> {
     unneeded: VecDeque<(Instant, u64)>,
     /// For each copy, the slots before this one are gone.
     deleted: [u64; KEYS],
+    /// How many slots its writer had saved at the last pass.
+    written: Option<u64>,
 }
 
 struct Tracked {
@@ -62,7 +64,8 @@ impl Compactor {
     pub(super) async fn collect_log(&self, log: LogId) -> Result<()> {
         let (storage, writer) = (&self.storage, self.storage.logs.writer(log));
         let (epochs, unneeded) = (BTreeMap::new(), VecDeque::new());
-        let mut collector = Collector { compactor: self, storage, log, epochs, unneeded, deleted: [0; KEYS] };
+        let mut collector =
+            Collector { compactor: self, storage, log, epochs, unneeded, deleted: [0; KEYS], written: None };
         let (interval, mut is_read) =
             (storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE), false);
         loop {
@@ -151,10 +154,25 @@ impl Collector<'_> {
             .last()
             .map_or(0, |&(_, end)| end);
         let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[1];
-        let may_have_changed = |tracked: &Tracked| {
-            tracked.needs != ALL && !(tracked.is_open && tracked.needs == tracked.slots.1)
+        // A log that rests makes no more garbage, so its open epochs can wait until they end.
+        let rests = needed_by_looks.is_some()
+            && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;
+        let has_mergers = self.compactor.membership.roster().count(Role::Compact) > 0;
+        let may_have_changed = |(key, tracked): (&EpochKey, &Tracked)| match tracked.needs {
+            ALL => false,
+            needs if tracked.is_open => !rests && needs < tracked.slots.1,
+            _ => {
+                has_mergers
+                    || tracked
+                        .partition
+                        .known()
+                        .manifest
+                        .log
+                        .find(key.id)
+                        .is_none_or(|logged| logged.end.is_none())
+            }
         };
-        let looks = self.epochs.iter().filter(|(_, tracked)| deletes || may_have_changed(tracked));
+        let looks = self.epochs.iter().filter(|&epoch| deletes || may_have_changed(epoch));
         let looks =
             looks.map(async |(&key, tracked)| (key, self.needs(key, tracked, writer).await)).collect_vec();
         let (found, mut failure) =

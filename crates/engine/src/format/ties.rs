@@ -25,10 +25,6 @@ pub struct Tie {
 pub struct Ties(Vec<Tie>);
 
 impl Ties {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Those of one bank are neighbours.
     pub fn as_slice(&self) -> &[Tie] {
         &self.0

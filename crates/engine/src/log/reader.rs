@@ -19,8 +19,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join, try_join_all};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
@@ -33,10 +34,10 @@ use crate::base::{Refresher, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, Place};
 use crate::format::slot::{Body, Directory, Prelude, is_sound};
-use crate::store::{Cache, Cached, Fetched};
+use crate::store::{Cache, Cached, Fetched, PAGE_OBJECTS};
 
-/// How many places are probed at once.
-const PROBE_WINDOW: std::ops::Range<u64> = 2..256;
+/// So many places are probed at first. Mostly the writer has just said where its log ends.
+const FIRST_PROBES: u64 = 2;
 /// Enough for the directory of some 40 pieces.
 const LEAST_READ: u32 = 2 << 10;
 /// A second copy that takes longer is written by the reader. Most come within a few reads.
@@ -55,7 +56,7 @@ pub struct Reader {
     counted: AtomicU64,
     read_bytes: AtomicU32,
     ends: Refresher<End>,
-    fences: Refresher<()>,
+    fences: Refresher<End>,
 }
 
 /// A place whose slot did not count when the search began.
@@ -135,23 +136,36 @@ impl Reader {
     /// As of the call or later.
     #[boxed]
     pub async fn find_end(self: &Arc<Self>, trace: &Trace) -> Result<End> {
-        self.ends.fresh(self.keys.store.runtime(), trace, |trace| self.clone().walk(trace)).await
+        self.ends
+            .fresh(self.keys.store.runtime(), trace, |trace| {
+                let reader = self.clone();
+                async move {
+                    for probes in [FIRST_PROBES, IN_FLIGHT] {
+                        if let Some(end) = reader.probe(probes, COPY_PATIENCE, &trace).await? {
+                            return Ok(end);
+                        }
+                    }
+                    reader.find_distant_end(COPY_PATIENCE, &trace).await
+                }
+            })
+            .await
     }
 
     /// Makes sure that the log gains no more slots.
     #[boxed]
-    pub async fn fence(self: &Arc<Self>) -> Result<()> {
+    pub async fn fence(self: &Arc<Self>) -> Result<End> {
         let fence = |trace| {
             let (reader, began) = (self.clone(), Instant::now());
             async move {
                 loop {
-                    let End { slot, is_fenced, .. } = reader.find_end(&trace).await?;
-                    if is_fenced {
-                        return Ok(());
+                    // The writer may be dead, so nobody waits for its second copies.
+                    let end = reader.find_distant_end(Duration::ZERO, &trace).await?;
+                    if end.is_fenced {
+                        return Ok(end);
                     } else if began.elapsed() > FENCE_PATIENCE {
                         return Err(Error::unavailable("another node keeps writing to its log").into());
-                    } else if reader.offer_fences(slot).await? {
-                        return Ok(());
+                    } else if let Some(slot) = reader.offer_fences(end.slot).await? {
+                        return Ok(reader.end_at(slot, true));
                     }
                 }
             }
@@ -159,60 +173,74 @@ impl Reader {
         self.fences.fresh(self.keys.store.runtime(), &Trace::default(), fence).await
     }
 
-    /// From a place on that does not count yet, for as long as the writer gets there first. True if the log has ended.
-    async fn offer_fences(&self, from: u64) -> Result<bool> {
+    /// Whether the store has a fence that the writer cannot pass.
+    pub async fn has_fence(self: &Arc<Self>, slot: u64) -> Result<bool> {
+        let keys = try_join_all([0, 1].map(|copy| self.read_aside(slot, copy, &Trace::default()))).await?;
+        Ok(keys.iter().any(|key| matches!(key, Key::Fence)))
+    }
+
+    /// From a place on that does not count yet, for as long as the writer gets there first. Returns the
+    /// one that it has won.
+    async fn offer_fences(&self, from: u64) -> Result<Option<u64>> {
         for place in (from..from + IN_FLIGHT).map(|slot| self.log.at(slot)) {
             let offer = async |copy| self.keys.store.offer(&place.path(copy), None, || ready(Ok(()))).await;
             match try_join(offer(0), offer(1)).await? {
                 (Prelude::Fence, Prelude::Fence) if offer(KEYS - 1).await? == Prelude::Fence => {
-                    return Ok(true);
+                    return Ok(Some(place.slot));
                 }
                 (Prelude::Slot { .. }, Prelude::Slot { .. }) => {}
                 _ => break,
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
-    async fn walk(self: Arc<Self>, trace: Trace) -> Outcome<End> {
-        let (mut from, mut window) = (0, PROBE_WINDOW.start);
+    async fn find_distant_end(self: &Arc<Self>, patience: Duration, trace: &Trace) -> Outcome<End> {
         loop {
-            from = self.counted.load(SeqCst).max(from);
-            // Far from the end, later slots vouch for most, and one key of each is enough.
-            let copies = if window == PROBE_WINDOW.start { 2 } else { 1 };
-            let probe = |slot| {
-                try_join_all((0..copies).map(|copy| self.read_aside(slot, copy, &trace)).collect_vec())
-            };
-            let probed = try_join_all((from..from + window).map(probe).collect_vec()).await?;
-            let saved = |key: &Key| if let Key::Slot(directory) = key { directory.saved } else { 0 };
-            let vouched = probed.iter().flatten().map(saved).max().unwrap_or(0);
-            for (slot, mut keys) in (from..).zip(probed) {
-                if slot >= vouched || !keys.iter().any(|key| matches!(key, Key::Slot(_))) {
-                    if copies == 1 {
-                        keys.push(self.read(slot, 1, &trace).await?);
-                    }
-                    let is_fenced = match self.judge(slot, &mut keys, &trace).await? {
-                        Verdict::Counts => None,
-                        verdict => Some(matches!(verdict, Verdict::Fenced)),
-                    };
-                    if let Some(is_fenced) = is_fenced {
-                        return Ok(End {
-                            slot,
-                            is_fenced,
-                            is_hole: self.clone().is_hole(slot).boxed().shared(),
-                        });
-                    }
-                }
-                if let Some(Key::Slot(directory)) = keys.into_iter().find(|key| matches!(key, Key::Slot(_))) {
-                    self.directories.insert(self.log.at(slot), Arc::unwrap_or_clone(directory));
-                }
-                self.note_counted(slot + 1);
+            let from = self.counted.load(SeqCst);
+            let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
+            let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
+            let last =
+                listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot).max();
+            // No slot is cut so far ahead of one that is not saved.
+            self.note_counted(last.map_or(0, |last| last.saturating_sub(IN_FLIGHT - 1)));
+            let is_near =
+                listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
+            if is_near && let Some(end) = self.probe(2 * IN_FLIGHT, patience, trace).await? {
+                return Ok(end);
             }
-            (from, window) = (from + window, PROBE_WINDOW.end.min(8 * window));
         }
     }
 
-    async fn judge(self: &Arc<Self>, slot: u64, keys: &mut [Key], trace: &Trace) -> Outcome<Verdict> {
+    /// Reads the next so many places at once. `None` if they all count.
+    async fn probe(self: &Arc<Self>, places: u64, patience: Duration, trace: &Trace) -> Outcome<Option<End>> {
+        let from = self.counted.load(SeqCst);
+        let probe = |slot| try_join_all([0, 1].map(|copy| self.read_aside(slot, copy, trace)));
+        let mut probes: FuturesOrdered<_> = (from..from + places).map(probe).collect();
+        for slot in from..from + places {
+            let mut keys = probes.next().await.expect("each place has a probe")?;
+            match self.judge(slot, &mut keys, patience, trace).await? {
+                Verdict::Counts => self.note_counted(slot + 1),
+                verdict => return Ok(Some(self.end_at(slot, matches!(verdict, Verdict::Fenced)))),
+            }
+            if let Some(Key::Slot(directory)) = keys.into_iter().find(|key| matches!(key, Key::Slot(_))) {
+                self.directories.insert(self.log.at(slot), Arc::unwrap_or_clone(directory));
+            }
+        }
+        Ok(None)
+    }
+
+    fn end_at(self: &Arc<Self>, slot: u64, is_fenced: bool) -> End {
+        End { slot, is_fenced, is_hole: self.clone().is_hole(slot, is_fenced).boxed().shared() }
+    }
+
+    async fn judge(
+        self: &Arc<Self>,
+        slot: u64,
+        keys: &mut [Key],
+        patience: Duration,
+        trace: &Trace,
+    ) -> Outcome<Verdict> {
         let (place, began) = (self.log.at(slot), Instant::now());
         loop {
             let Some(whole) = keys.iter().position(|key| matches!(key, Key::Slot(_))) else {
@@ -231,12 +259,14 @@ impl Reader {
             let other = 1 - whole;
             match keys[other] {
                 Key::Slot(_) => return Ok(Verdict::Counts),
-                Key::Absent if began.elapsed() < COPY_PATIENCE => {
+                Key::Absent if began.elapsed() < patience => {
                     sleep(COPY_PAUSE.max(began.elapsed() / 4)).await;
                     keys[other] = self.read(slot, other, trace).await?;
                 }
-                // It may be half collected.
-                Key::Absent if self.is_vouched(slot, self.later_slots(slot + 1).await?).await? => {
+                // It may be half collected, or have been put back.
+                Key::Absent | Key::Fence | Key::Damaged
+                    if self.is_vouched(slot, self.later_slots(slot + 1).await?).await? =>
+                {
                     return Ok(Verdict::Counts);
                 }
                 // guard completing-a-half-slot: `self.copy(place, whole, other).await?` -> `Some(true)`
@@ -278,8 +308,11 @@ impl Reader {
         Ok(Some(store.offer(&place.path(to), Some(&body), is_still_there).await? != Prelude::Fence))
     }
 
-    async fn is_hole(self: Arc<Self>, end: u64) -> Result<bool> {
+    async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
         let later = self.later_slots(end).await?;
+        if is_fenced {
+            return self.is_vouched(end, later).await;
+        }
         // A listing is no snapshot, and may have missed a slot that came while it ran.
         Ok(later.first() != Some(&end)
             && self.is_vouched(end, later).await?
@@ -296,7 +329,6 @@ impl Reader {
     }
 
     async fn is_vouched(self: &Arc<Self>, slot: u64, later: Vec<u64>) -> Result<bool> {
-        // No slot is cut so far ahead of one that is not saved.
         if later.last() >= Some(&(slot + IN_FLIGHT)) {
             return Ok(true);
         }

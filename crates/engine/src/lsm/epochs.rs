@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join3};
+use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 
@@ -156,17 +157,22 @@ impl Partition {
     /// Returns a view after which no piece can follow. With `only`, it stops the writer of no other epoch.
     #[boxed]
     async fn stop_writer(self: &Arc<Self>, only: Option<u64>) -> Result<(Arc<View>, Reached)> {
-        let (trace, mut asked, mut own_fence) = (&Trace::default(), None, None);
+        let (trace, mut own_fence) = (&Trace::default(), None);
         let is_meant = |open: &&LoggedEpoch| only.is_none_or(|only| only == open.epoch.id);
-        self.replace_stale_manifest(trace).await?;
+        self.reload_manifest(trace).await?;
         loop {
-            if let Some(open) = self.known().manifest.log.open().filter(is_meant)
-                && asked.replace(open.epoch.id) != Some(open.epoch.id)
-            {
-                let released = self.release(open).await;
-                self.cursor(open, |cursor| {
-                    (cursor.released, cursor.is_being_ended) = (released.or(cursor.released), true)
-                });
+            let manifest = self.known().manifest.clone();
+            if let Some(open) = manifest.log.open().filter(is_meant).filter(|_| !manifest.closed) {
+                let mut released = self.cursor(open, |cursor| cursor.is_being_ended = true).released;
+                if released.is_none() {
+                    released = self.release(open).await;
+                }
+                let fence = match released {
+                    // guard fence: `self.cursor(open, |_| {}).reader.fence().await?` -> `self.cursor(open, |_| {}).reader.find_end(trace).await.map(|mut end| { end.is_fenced = true; end })?`
+                    None => Some(self.cursor(open, |_| {}).reader.fence().await?),
+                    Some(_) => None,
+                };
+                self.cursor(open, |cursor| (cursor.released, cursor.fence) = (released, fence));
             }
             let (view, reached) = self.prove_end(trace).await?;
             match reached.home {
@@ -175,11 +181,7 @@ impl Partition {
                     return Ok((view, reached));
                 }
                 _ if view.end() != reached.end => {}
-                // guard fence: `reached.is_over()` -> `true`
                 _ if reached.is_over() => return Ok((view, reached)),
-                Home::Log(open) if asked == Some(open.epoch.id) => {
-                    self.cursor(&open, |cursor| cursor.is_being_ended = true).reader.fence().await?
-                }
                 Home::Log(_) | Home::Nowhere => {}
                 Home::Folder { .. } if view.end() == 0 || own_fence == Some(view.epoch().id) => {
                     return Ok((view, reached));
@@ -219,11 +221,18 @@ impl Partition {
     #[boxed]
     async fn seal(self: &Arc<Self>, view: &View, reached: &Reached) -> Result<u64> {
         self.storage.runtime.unless_stopped()?;
+        let offered = Mutex::new(Vec::new());
         let seal = |manifest: &mut Manifest| {
-            if manifest.version < view.manifest.version || manifest.closed || !reached.holds_under(manifest) {
+            if offered.lock().contains(&manifest.log.seal) {
+                return Ok(());
+            } else if manifest.version < view.manifest.version
+                || manifest.closed
+                || !reached.holds_under(manifest)
+            {
                 return Err(has_moved_on());
             }
             manifest.log.seal = self.storage.runtime.random();
+            offered.lock().push(manifest.log.seal);
             Ok(())
         };
         let sealed = self.storage.store.swap_anew(&self.key.manifest(), seal).await;
@@ -238,11 +247,11 @@ impl Partition {
     async fn confirm_stop(self: &Arc<Self>, view: &View, reached: &Reached) -> Result<()> {
         let trace = &Trace::default();
         let is_stopped = async {
-            if reached.home == Home::Nowhere {
-                return Ok(true);
+            match reached.fence() {
+                Some(fence) => self.storage.logs.reader(fence.log).has_fence(fence.slot).await,
+                None if reached.is_over() => Ok(true),
+                None => Ok(self.prove_end(trace).await?.1.end == view.end()),
             }
-            let (_, again) = self.prove_end(trace).await?;
-            Ok(again.end == view.end() && (again.is_over() || !reached.is_over()))
         };
         // guard second-walk: `is_stopped` -> `async { $.await.map(|_: bool| true) }`
         let (is_stopped, ()) = try_join(is_stopped, self.confirm_view(trace)).await?;

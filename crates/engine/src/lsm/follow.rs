@@ -14,6 +14,7 @@ use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
 use super::partition::unless_closed;
+use super::tail::OwnersWord;
 use super::{Partition, Slot, View};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
@@ -38,6 +39,8 @@ pub(super) struct Cursor {
     pub released: Option<u64>,
     /// Only the log can show that, so its writer is asked no more.
     pub is_being_ended: bool,
+    /// What this node has just made, for the next reading only.
+    pub fence: Option<End>,
 }
 
 /// Where a reading has stopped.
@@ -63,6 +66,15 @@ enum Stop {
 impl Reached {
     pub fn is_over(&self) -> bool {
         matches!(self.why, Stop::Over | Stop::LogEnds(End { is_fenced: true, .. }))
+    }
+
+    /// The place of the fence at which it has stopped.
+    pub fn fence(&self) -> Option<Place> {
+        let (Stop::LogEnds(End { slot, is_fenced: true, .. }), Home::Log(logged)) = (&self.why, self.home)
+        else {
+            return None;
+        };
+        Some(logged.log.at(*slot))
     }
 
     /// Whether a reading by this later manifest would have stopped for the same reason.
@@ -92,8 +104,15 @@ impl Partition {
         Ok(self.prove_end(trace).await?.0)
     }
 
-    /// For a merge, which loses nothing by stopping where a piece is lost.
+    /// For a merge, which loses nothing by stopping where a piece is lost, or before those that its owner has not committed.
     pub async fn prove_for_merge(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        self.replace_stale_manifest(trace).await?;
+        if let Some(OwnersWord { epoch, is_complete: false, .. }) = self.ask_owner(trace).await? {
+            self.reload_manifest(trace).await?;
+            if self.known().manifest.log.open().is_some_and(|open| open.epoch.id == epoch) {
+                return unless_closed(self.known());
+            }
+        }
         unless_closed(self.prove_up_to_a_hole(trace).await?)
     }
 
@@ -164,6 +183,7 @@ impl Partition {
                 slot: 0,
                 released: None,
                 is_being_ended: false,
+                fence: None,
             });
         }
         let cursor = cursor.as_mut().expect("one was just ensured");
@@ -234,12 +254,14 @@ impl Partition {
     #[boxed]
     async fn read_epoch(self: &Arc<Self>, logged: &LoggedEpoch, trace: &Trace) -> Result<(u64, Stop)> {
         if logged.end.is_none()
-            && let Some((epoch, end)) = self.ask_owner(trace).await?
+            && let Some(OwnersWord { epoch, end, is_complete: true }) = self.ask_owner(trace).await?
             && epoch == logged.epoch.id
         {
             return Ok((end, Stop::NoMoreYet));
         }
-        let (Cursor { reader, slot, released, .. }, view) = (self.cursor(logged, |_| {}), self.known());
+        let mut fence = None;
+        let Cursor { reader, slot, released, .. } = self.cursor(logged, |cursor| fence = cursor.fence.take());
+        let view = self.known();
         let last = view
             .tail
             .last()
@@ -252,7 +274,13 @@ impl Partition {
         let (until, why) = match (logged.end, released) {
             (Some(end), _) => (end.slot, Stop::Fault(None, Fault::Damaged(self.key.manifest().into()))),
             (None, Some(released)) => (released, Stop::Over),
-            (None, None) => reader.find_end(trace).await.map(|end| (end.slot, Stop::LogEnds(end)))?,
+            (None, None) => {
+                let end = match fence {
+                    Some(end) => end,
+                    None => reader.find_end(trace).await?,
+                };
+                (end.slot, Stop::LogEnds(end))
+            }
         };
         for first in (from..until).step_by(SLOTS_AT_ONCE) {
             let (slots, wanted) = (first..until.min(first + SLOTS_AT_ONCE as u64), next);

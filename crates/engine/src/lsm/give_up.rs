@@ -59,7 +59,7 @@ impl Partition {
         let listed =
             try_join_all((0..KEYS).map(|copy| logs.keys.list(log, copy, 0, usize::MAX, trace))).await?;
         let Some(last) = listed.iter().flatten().map(|listed| (!listed.is_fence, listed.slot)).max() else {
-            return logs.reader(log).fence().await;
+            return logs.reader(log).fence().await.map(drop);
         };
         let reader = logs.reader(log);
         reader.note_counted(match last {
@@ -70,7 +70,7 @@ impl Partition {
                 Err(_) => slot + 1,
             },
         });
-        reader.fence().await
+        reader.fence().await.map(drop)
     }
 
     /// Sets aside what the folder has of pieces that were given up, since their numbers are used again. A late delete

@@ -151,11 +151,20 @@ fn start_of(file: &File, slot: u64, extent: Extent) -> SlotStart {
     }
 }
 
+/// An owner has committed the pieces of this epoch before `end`.
+#[derive(Clone, Copy)]
+pub(super) struct OwnersWord {
+    pub epoch: u64,
+    pub end: u64,
+    /// No other is on its way.
+    pub is_complete: bool,
+}
+
 /// The reader's side.
 #[derive(Default)]
 pub(super) struct Follower {
     own: Mutex<Weak<OwnEpoch>>,
-    calls: Refresher<Option<(u64, u64)>>,
+    calls: Refresher<Option<OwnersWord>>,
     failed: Mutex<Option<Instant>>,
     /// When the store last turned out to have a slot that the owner gave.
     checked: Mutex<Option<Instant>>,
@@ -176,12 +185,12 @@ impl Partition {
         self.follower.own.lock().upgrade().filter(|own| own.is_covered.load(SeqCst) && own.tenure.is_held())
     }
 
-    /// Extends the view by what the owner has at hand. If that is all that its epoch has, returns the epoch's id and end.
-    pub(super) async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<(u64, u64)>> {
+    /// Extends the view by what the owner has at hand. `None` unless the view then has all that it has committed.
+    pub(super) async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<OwnersWord>> {
         self.follower.calls.fresh(&self.storage.runtime, trace, |trace| self.clone().take_tail(trace)).await
     }
 
-    async fn take_tail(self: Arc<Self>, trace: Trace) -> Outcome<Option<(u64, u64)>> {
+    async fn take_tail(self: Arc<Self>, trace: Trace) -> Outcome<Option<OwnersWord>> {
         let view = self.known();
         let Home::Log(open @ LoggedEpoch { end: None, .. }) = view.manifest.log.home_of(view.end()) else {
             return Ok(None);
@@ -198,8 +207,8 @@ impl Partition {
             return Ok(None);
         }
         self.cursor(&open, |known| known.slot = known.slot.max(cursor));
-        // guard tail-is-no-proof: `is_complete` -> `true`
-        Ok(is_complete.then_some((open.epoch.id, end)))
+        // guard tail-is-no-proof: `is_complete` -> `$: true`
+        Ok(Some(OwnersWord { epoch: open.epoch.id, end, is_complete }))
     }
 
     async fn take_starts(

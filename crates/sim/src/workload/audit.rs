@@ -27,7 +27,7 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
     // First, so that no later append can wake a compactor that has overlooked its work.
     fall_silent(cluster).await;
     // An idle tree makes no requests, so a write that lands in it late waits for the next sweep.
-    let stragglers = std::mem::take(&mut *cluster.world.store.stragglers.lock());
+    let stragglers = cluster.world.store.stragglers.lock().clone();
     let late = files(&cluster.world).into_iter().filter(|key| stragglers.contains(key)).collect::<Vec<_>>();
     if !late.is_empty() {
         assert_no_garbage_but(cluster, &live, &late).await;
@@ -35,11 +35,8 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
             cluster.add(Role::Query).await;
             fall_silent(cluster).await;
         }
-        // No sweep visits a log that was collected, or a tree that was dropped and collected.
-        for key in late
-            .iter()
-            .filter(|key| Object::at(key) == Some(Object::Slot) || cluster.world.is_in_dropped_tree(key))
-        {
+        // No sweep visits a tree that was dropped and collected.
+        for key in late.iter().filter(|key| cluster.world.is_in_dropped_tree(key)) {
             cluster.world.store.bucket.lock().delete(key);
         }
     }
@@ -82,6 +79,11 @@ pub async fn assert_no_garbage(cluster: &Cluster, trees: &[&Tree]) {
 }
 
 async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[String]) {
+    // A log's collector makes no requests between its passes.
+    let began = Instant::now();
+    while !cluster.world.unneeded_slots().is_empty() && began.elapsed() < CATCHING_UP {
+        sleep(QUIET).await;
+    }
     let stored = files(&cluster.world);
     let may_lag = late.iter().any(|key| Object::at(key) == Some(Object::Slot));
     let mut live = 0;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use itertools::Itertools;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Batch, NodeId, Payloads};
 use rootline_sim::layout::Object;
@@ -68,16 +69,14 @@ fn assert_ring_within(others: usize, before: usize, most_ms: u128) {
 
 #[test]
 fn parents_in_other_partitions_add_little_to_an_acknowledgement() {
-    assert_ring_within(0, 1, 190);
-    assert_ring_within(8, 2, 250);
+    assert_ring_within(0, 1, 120);
+    assert_ring_within(8, 2, 130);
 }
 
-/// A known issue: such a parent is younger than the log's last slot, so its child waits for a footing. Where each batch
-/// waits for the last one of another writer, a mean of 250 ms is too slow, and real nodes add some 30.
+/// Where each batch waits for the last one of another writer, a mean of 250 ms is too slow.
 #[test]
-#[should_panic(expected = "ms with 1 parents")]
 fn a_parent_that_was_just_acknowledged_adds_little_to_an_acknowledgement() {
-    assert_ring_within(1, 1, 220);
+    assert_ring_within(1, 1, 130);
 }
 
 /// A pen in each of four partitions, which has written. The first two have one owner, and the last two the other.
@@ -102,7 +101,7 @@ async fn time_of_fork(tree: &Tree, pen: &Pen, parents: &[&Pen]) -> Duration {
 }
 
 #[test]
-fn all_of_a_batchs_parents_are_confirmed_in_one_round() {
+fn a_commit_takes_one_round_wherever_its_parents_are() {
     const ROUND: Duration = Duration::from_millis(200);
     story(|world| async move {
         let (tree, pens) = two_owners(&world).await;
@@ -117,26 +116,40 @@ fn all_of_a_batchs_parents_are_confirmed_in_one_round() {
             }
             least.div_duration_f64(ROUND).round()
         };
-        // A quiet log: a look, the slot, a look, and the record of the end.
-        assert_eq!(least_rounds(&[&pens[0]]).await, 4.0);
-        assert_eq!(least_rounds(&Vec::from_iter(&pens)).await, 5.0);
+        assert_eq!(least_rounds(&[&pens[0]]).await, 1.0);
+        assert_eq!(least_rounds(&Vec::from_iter(&pens)).await, 1.0);
     });
 }
 
 #[test]
-fn a_slow_look_at_one_partition_holds_up_no_parent_in_another() {
-    story(|world| async move {
-        let (tree, pens) = two_owners(&world).await;
-        let slow =
-            world.store.requests_during(async { _ = time_of_fork(&tree, &pens[2], &[&pens[2]]).await });
-        let slot = slow.await.into_iter().find(|request| request.writes(Object::Slot)).unwrap().key;
-        let looks = hold(&world, &pens[2].owner, move |request| request.key == slot);
-        let prompt = async {
-            let took = time_of_fork(&tree, &pens[1], &[&pens[3]]).await;
-            assert!(looks.catches() > 0 && took < Duration::from_millis(200), "{took:?}");
-            looks.release();
-        };
-        let parents = [&pens[2]];
-        tokio::join!(biased; time_of_fork(&tree, &pens[0], &parents), prompt);
-    });
+fn a_commit_makes_as_many_requests_for_many_trees_and_stores_as_for_one() {
+    for (trees, stores) in [(1, 1), (50, 1), (50, 8)] {
+        story(|world| async move {
+            *world.store.stripes.lock() = Some(stores);
+            let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 1, 0]).await;
+            wait(2.0).await;
+            let start = async |number| {
+                Pen::start(&Tree::create(&cluster, format!("t{number}").leak(), 1).await, 1).await
+            };
+            let mut pens = join_all((0..trees).map(start)).await;
+            let mut write = async || _ = join_all(pens.iter_mut().map(|pen| pen.write(1))).await;
+            for _ in 0..3 {
+                write().await;
+            }
+            let requests = world.store.requests_during(write()).await;
+            let of_log = Vec::from_iter(requests.iter().filter(|request| request.concerns(Object::Slot)));
+            let slots = of_log
+                .iter()
+                .filter(|request| request.is_write())
+                .map(|request| &request.key)
+                .unique()
+                .count()
+                / 2;
+            assert!(
+                (1..=3).contains(&slots) && of_log.len() <= 8 * slots,
+                "{} requests for {slots} slots",
+                of_log.len()
+            );
+        });
+    }
 }

@@ -9,7 +9,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{ChildrenQuery, Leaves, PathQuery, PathsQuery, Payloads, SearchQuery, Selection};
 use rootline_protocol::{Code, CountsQuery, Event, EventFilter, Format, GroupBy, NodeId, OutcomesQuery};
 use rootline_protocol::{ExportQuery, reply};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, partition_at};
 use rootline_sim::workload::{ask_every_question, fall_silent};
 use rootline_sim::world::World;
 use rootline_sim::{Follower, Tree};
@@ -55,18 +55,24 @@ async fn cold_bytes(tree: &Tree, question: impl Future<Output: Sized>) -> u64 {
     reads.filter_map(|read| read.range.as_ref()).map(|range| range.end - range.start).sum()
 }
 
+/// A manifest is read before each reading of its log, so a slow read delays that.
+fn manifests_first() -> Settings {
+    Settings { manifest_refresh: std::time::Duration::ZERO, ..Settings::tiny() }
+}
+
 #[test]
 fn a_snapshot_leaves_out_a_child_whose_parent_came_after_its_log_was_read() {
     story(|world| async move {
-        let (tree, [mut first, mut second]) = two_partitions(&world, Settings::tiny()).await;
+        let (tree, [mut first, mut second]) = two_partitions(&world, manifests_first()).await;
         tree.cluster.kill("compact-0");
         write(&tree, &mut first, logs(2)).await;
         let plan =
             || tree.cluster.call("query-0", |node| async move { node.export_plan("main", None).await });
         assert_eq!(plan().await.unwrap().nodes, Some(2));
 
-        let slot = slot_of(&world, 1);
-        let late = hold(&world, "query-0", move |request| request.concerns_log_of(&slot));
+        let late = hold(&world, "query-0", |request| {
+            request.reads(Object::Manifest) && partition_at(request.key.as_ref()) == Some(1)
+        });
         let relay = async {
             late.sprung().await;
             wait(0.1).await;
@@ -92,7 +98,11 @@ fn appends_that_overlap_have_one_order_and_a_later_one_is_newer() {
         let (tree, [mut slow, mut quick]) = two_partitions(&world, Settings::tiny()).await;
         let newest = async || tree.counts(&crashes(Selection::default())).await.unwrap().groups[0].newest;
         write(&tree, &mut slow, logs(1)).await;
-        let late = hold(&world, "ingest-0", |request| request.key.as_ref().contains("/0/log/"));
+        // The first piece of an epoch is acknowledged only after its receipt.
+        tree.cluster.restart("ingest-0").await;
+        let late = hold(&world, "ingest-0", |request| {
+            request.writes(Object::FolderSlot) && partition_at(request.key.as_ref()) == Some(0)
+        });
         let overtake = async {
             late.sprung().await;
             wait(0.1).await;
@@ -115,13 +125,13 @@ fn appends_that_overlap_have_one_order_and_a_later_one_is_newer() {
 fn a_search_finds_the_nodes_of_a_bank_that_was_added_while_it_read_the_log() {
     story(|world| async move {
         let (cluster, tree) =
-            scene_with(&world, [1, 1, 1], Settings { bank_streams: 2, ..Settings::tiny() }).await;
+            scene_with(&world, [1, 1, 1], Settings { bank_streams: 2, ..manifests_first() }).await;
         let search = |since: String| {
             let query = SearchQuery { since: Some(since), ..SearchQuery::default() };
             cluster.call("query-0", |node| async move { node.search("main", query).await })
         };
         let start = search(SearchQuery::NOW.to_owned()).await.unwrap().since.unwrap();
-        let late = hold(&world, "query-0", |request| request.reads(Object::Slot));
+        let late = hold(&world, "query-0", |request| request.reads(Object::Manifest));
         let append = async {
             late.sprung().await;
             wait(0.1).await;

@@ -94,7 +94,9 @@ fn a_frozen_compactors_manifest_cannot_replace_a_newer_one() {
         let mut pen = Pen::start(&tree, 10).await;
         fall_silent(&cluster).await;
 
-        let swap = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Manifest));
+        let swap = world.store.trap_next(Mishap::SlowRequest, |request| {
+            request.writes(Object::Manifest) && !request.is_from("ingest-0")
+        });
         pen.write(10).await;
         let frozen = swap.sprung().await;
         cluster.pause(&frozen.caller);
@@ -146,7 +148,7 @@ fn appends_get_429_while_compaction_is_stopped_and_then_recover() {
             if let Err(refusal) = tree.append("query-0", batch.clone()).await {
                 break (batch, refusal);
             }
-            assert!(world.stored(Object::Slot).len() <= 16, "the log grows without bound");
+            assert!(world.commits().len() < 16, "the log grows without bound");
         };
         assert_eq!(refusal.code, Code::Overloaded);
 
@@ -155,7 +157,7 @@ fn appends_get_429_while_compaction_is_stopped_and_then_recover() {
             assert_eq!(tree.append("query-0", batch.clone()).await.unwrap_err().code, Code::Overloaded);
             wait(1.0).await;
         }
-        assert_eq!(world.stored(Object::Slot).len(), 16);
+        assert_eq!(world.commits().len(), 15, "the epoch's fence counts too");
         tree.path("query-0", batch.start - 1).await.unwrap();
         assert!(tree.describe("query-0").await.unwrap().merge_lag_s > 20.0);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootline_engine::Settings;
 use rootline_protocol::{Result, Role};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Trap};
 use rootline_sim::{Cluster, Tree};
@@ -34,13 +34,15 @@ fn a_frozen_owner_cannot_commit_after_takeover_and_collection() {
             // Its rival takes over, and the whole log is merged and collected.
             assert_eq!(Pen::start(&tree, 5).await.owner, rival_of(&old_owner));
             let began = world.now();
-            while !world.commits().is_empty() && world.now() - began < Duration::from_secs(3) {
+            let log = SlotKey::parse(commit.sprung().await.key.as_ref()).unwrap().log;
+            let left = || Vec::from_iter(world.slots().into_iter().filter(|key| key.contains(&log)));
+            while !left().is_empty() && world.now() - began < Duration::from_secs(4) {
                 wait(0.01).await;
             }
             if sleeps_long {
                 fall_silent(&cluster).await;
             }
-            assert_eq!(world.commits(), [""; 0]);
+            assert_eq!(left(), [""; 0]);
 
             // The commit arrives. Whatever the old owner now acknowledges must survive.
             commit.release();
@@ -55,6 +57,8 @@ fn a_frozen_owner_cannot_commit_after_takeover_and_collection() {
 /// The owner falls silent, and its rival freezes with its fence on the way, for the sake of the append returned.
 async fn stall_a_takeover(tree: &Arc<Tree>, owner: &str) -> (Trap, JoinHandle<Result<String>>) {
     let (mut pen, contender) = (Pen::start(tree, 5).await, rival_of(owner));
+    // The log's collector would fence it too.
+    tree.cluster.pause("compact-0");
     tree.cluster.pause(owner);
     wait_until_presumed_dead().await;
     let fence = hold(tree.world(), &contender, |request| request.writes(Object::Slot));
@@ -85,6 +89,8 @@ fn a_stalled_contender_that_refills_a_collected_slot_owns_nothing() {
         let darkness = wake_in_the_dark(&cluster, &mut pen);
         pen.write_slowly(4).await;
         darkness.release();
+        wait_until_presumed_dead().await;
+        cluster.resume("compact-0");
         pen.via = "query-0".to_owned();
         fall_silent(&cluster).await;
         cluster.kill(&owner);
@@ -135,7 +141,8 @@ fn a_replaced_owner_does_not_judge_a_stream_by_an_opening_that_it_never_committe
 fn a_reader_does_not_take_a_refilled_slot_for_a_damaged_one() {
     story(|world| async move {
         // One block, too large for its digest, so that the reader's first read is of its body.
-        let settings = Settings { collection_grace: Duration::ZERO, ..Settings::for_memory(256 << 20) };
+        let (collection_grace, light_merge_interval) = (Duration::ZERO, Duration::from_secs(1));
+        let settings = Settings { collection_grace, light_merge_interval, ..Settings::for_memory(256 << 20) };
         let (cluster, tree) = scene_with(&world, [2, 1, 1], settings).await;
         let mut pen = Pen::start(&tree, 5).await;
         let owner = pen.owner.clone();
@@ -145,11 +152,11 @@ fn a_reader_does_not_take_a_refilled_slot_for_a_damaged_one() {
         // The reader learns of the owner's commit to that slot, and of nothing after.
         let darkness = wake_in_the_dark(&cluster, &mut pen);
         wait_until_presumed_dead().await;
-        cluster.pause("compact-0");
         pen.tip = None;
         let leaf = pen.write(200).await;
         darkness.release();
         tree.describe("query-0").await.unwrap();
+        cluster.restart(&owner).await;
         cluster.resume("compact-0");
         fall_silent(&cluster).await;
         assert!(!exists(&world, &slot));
@@ -200,16 +207,16 @@ fn three_owners_write(pause: f64, least_fences: usize) {
 }
 
 #[test]
-fn rivals_whose_slots_are_alike_do_not_both_win() {
+fn rivals_whose_writes_are_alike_do_not_both_win() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [2, 1, 1]).await;
         let _deceptions = split_brains(&cluster).await;
 
-        // In lockstep and with stopped clocks, only the nonces tell their fences and commits apart.
+        // In lockstep and with stopped clocks, only the tokens tell their seals apart.
         world.store.faults.lock().latency_ms = 0;
         let rivals = ["ingest-0", "ingest-1"];
         rivals.iter().for_each(|rival| cluster.process(rival).set_clock_error(i64::MIN));
-        let gate = world.store.trap_all(Mishap::SlowRequest, |request| request.writes(Object::Slot));
+        let gate = world.store.trap_all(Mishap::SlowRequest, |request| request.writes(Object::Manifest));
         let start_both = async {
             wait(0.02).await;
             assert_eq!(gate.catches(), 2);

@@ -101,21 +101,21 @@ fn a_path_across_two_logs_is_whole_or_an_error_while_one_log_lags() {
 #[test]
 fn another_streams_node_is_no_parent_until_it_is_committed() {
     story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
         tree.grow_to(2).await;
         let (mut parent_pen, mut child_pen) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
 
-        // One node owns both logs, so it has the parent in memory while that commit hangs.
+        // One node owns both partitions, so it has the parent in memory while that commit hangs.
         let commit = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Slot));
-        let _never_saved = parent_pen.attempt("ingest-0", 1);
+        let _saved_later = parent_pen.attempt("ingest-0", 1);
         commit.sprung().await;
         child_pen.tip = parent_pen.tip;
-        let refusal = child_pen.attempt("ingest-0", 1).await.unwrap().unwrap_err();
-        assert_eq!((refusal.code, refusal.parent), (Code::UnknownParent, parent_pen.tip));
-
-        cluster.kill("ingest-0");
-        wait(0.1).await;
+        // The refusal waits for a commit too, which follows the parent's in the log.
+        let child = child_pen.attempt("ingest-0", 1);
+        wait(0.5).await;
         commit.release();
+        let refusal = child.await.unwrap().unwrap_err();
+        assert_eq!((refusal.code, refusal.parent), (Code::UnknownParent, parent_pen.tip));
         assert_intact(&tree).await;
     });
 }

@@ -48,11 +48,11 @@ fn is_tree(folder: impl AsRef<str>) -> bool {
 }
 
 #[test]
-fn a_late_record_of_a_logs_end_is_collected() {
+fn a_late_receipt_is_all_that_a_dropped_tree_keeps_of_its_commit() {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 0], patient()).await;
         *cluster.settings.lock() = Settings::tiny();
-        let write = hold(&world, "ingest-0", |request| request.writes(Object::LogEnd));
+        let write = hold(&world, "ingest-0", |request| request.writes(Object::FolderSlot));
         let opener = tree.clone();
         world.spawn(async move { opener.open_stream("query-0").await });
         let record = write.sprung().await.key;
@@ -64,7 +64,8 @@ fn a_late_record_of_a_logs_end_is_collected() {
         wait(0.5).await;
         assert!(exists(&world, &record));
         wait(100.0).await;
-        assert!(!exists(&world, &record));
+        assert_eq!(world.slots(), [""; 0]);
+        assert_no_garbage(&cluster, &[]).await;
     });
 }
 
@@ -87,7 +88,10 @@ fn a_write_that_its_copy_has_overtaken_is_collected_again() {
             world.store.all_writes_landed().await;
             wait(0.001).await;
             assert!(exists(&world, &file));
+            // A slot goes with the rest of its log.
+            wait(if object == Object::Slot { 125.0 } else { 0.0 }).await;
             fall_silent(&cluster).await;
+            assert!(!exists(&world, &file));
             assert_no_garbage(&cluster, &[&tree]).await;
         });
     }
@@ -99,15 +103,15 @@ fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
         let (cluster, tree) = scene_with(&world, [1, 1, 1], patient()).await;
         let mut pen = Pen::start(&tree, 5).await;
         fall_silent(&cluster).await;
-        let first = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Slot));
+        let first = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Data));
         let listing = world.store.trap_all(Mishap::SlowReply, |request| {
             request.verb == Verb::List && request.key.filename() == Some("0")
         });
-        pen.write(5).await;
-        let slot = first.sprung().await.key;
+        pen.write_slowly(12).await;
+        let file = first.sprung().await.key;
         listing.sprung().await;
         wait(2.0).await;
-        assert!(!exists(&world, &slot));
+        assert!(!exists(&world, &file));
 
         first.release();
         wait(3.0).await;

@@ -6,7 +6,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::Code;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
-use rootline_sim::world::{Mishap, Verb};
+use rootline_sim::world::Mishap;
 
 use crate::kit::*;
 
@@ -163,41 +163,38 @@ fn a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected() {
             let _append = pen.attempt("ingest-0", 5);
             let slot = lost.sprung().await.key;
             cluster.pause("ingest-0");
-            wait(0.1).await;
+            wait_until_presumed_dead().await;
             cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
             wait(20.0).await;
             assert!(!exists(&world, &slot));
 
+            // It looks before it repeats a write, and finds that its log was collected.
             cluster.resume("ingest-0");
-            let resumed = world.now();
-            while !exists(&world, &slot) {
-                assert!(world.now() - resumed < Duration::from_millis(500), "the slot is not written again");
-                wait(0.001).await;
-            }
             if compactor_crashes {
-                // It accepts the owner's nudge, which is not sent again, and dies before it has deleted.
-                let delete = world.store.trap_all(Mishap::Error, |request| {
-                    request.verb == Verb::Delete && request.concerns(Object::Slot)
-                });
-                delete.sprung().await;
                 cluster.restart("compact-0").await;
-                delete.release();
             }
             wait(70.0).await;
+            assert!(!exists(&world, &slot));
             assert_no_garbage(&cluster, &[]).await;
         });
     }
 }
 
 #[test]
-fn a_dead_nodes_fence_that_lands_in_an_idle_partition_is_no_lag() {
+fn a_dead_nodes_takeover_that_lands_after_its_log_was_collected_is_no_lag_and_no_damage() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let mut pen = Pen::start(&tree, 5).await;
         cluster.restart("ingest-0").await;
-        let fence = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        // The first swap is the seal, and the second opens the epoch.
+        let sealed = world.store.trap_next(Mishap::SlowReply, |request| {
+            request.is_from("ingest-0") && request.writes(Object::Manifest)
+        });
         let _append = pen.attempt("ingest-0", 5);
-        let slot = fence.sprung().await.key;
+        sealed.sprung().await;
+        sealed.release();
+        let fence = hold(&world, "ingest-0", |request| request.writes(Object::Manifest));
+        fence.sprung().await;
         cluster.kill("ingest-0");
         wait_until_presumed_dead().await;
         fall_silent(&cluster).await;
@@ -205,8 +202,11 @@ fn a_dead_nodes_fence_that_lands_in_an_idle_partition_is_no_lag() {
         // Nobody is left to tell the compactor.
         fence.release();
         wait(30.0).await;
-        assert!(world.inspect(slot.as_ref()).contains("kind: Fence"));
         assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
+        pen.via = "query-0".into();
+        cluster.restart("ingest-0").await;
+        pen.send(pen.leaf() - 4..pen.leaf() + 1).await;
+        assert_intact(&tree).await;
     });
 }
 

@@ -58,8 +58,9 @@ fn writers_of(requests: &[Request], sort: Object) -> BTreeSet<&str> {
 
 /// Other reads from a slot's start take a few bytes, or 16 KiB in case its index is long.
 fn reads_whole_slot(request: &Request) -> bool {
-    let is_whole = |range: &Range<u64>| range.start == 0 && (3000..4000).contains(&range.end);
-    request.reads(Object::Slot) && request.range.as_ref().is_some_and(is_whole)
+    // A piece, and not the start of its slot or its index.
+    let is_piece = |range: &std::ops::Range<u64>| range.start > 0 && range.end - range.start > 1000;
+    request.reads(Object::Slot) && request.range.as_ref().is_some_and(is_piece)
 }
 
 fn whole_slot_readers(requests: &[Request]) -> BTreeSet<&str> {
@@ -104,7 +105,7 @@ fn appends_go_on_through_a_quarter_of_an_hour_with_no_compact_node() {
         let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
         cluster.kill("compact-0");
         assert!(keep_writing(&tree, &mut pen, 900).await < 5.0);
-        assert!(world.stored(Object::Slot).len() < 100, "merged slots are not collected");
+        assert!(world.slots().len() < 100, "merged slots are not collected");
         tree.path("query-0", pen.leaf()).await.unwrap();
 
         cluster.add(Role::Compact).await;

@@ -23,11 +23,22 @@ const TRICKLE: Load = Load {
 
 #[test]
 fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
-    stories(0..1, |world| async move {
-        let bill =
-            Bill::of(&Cluster::start(&world, Settings::for_memory(4 << 30), [2, 2, 2]).await, TRICKLE).await;
-        assert!(bill.dollars_a_month() < 700.0 && bill.acknowledgement(0.99).as_millis() < 430, "{bill}");
-    });
+    for (interval_ms, most_dollars, most_ms) in
+        [(Settings::DEFAULT_COMMIT_INTERVAL_MS, 1100.0, 250), (140, 700.0, 330)]
+    {
+        stories(0..1, |world| async move {
+            let settings = Settings {
+                commit_interval: Duration::from_millis(interval_ms),
+                ..Settings::for_memory(4 << 30)
+            };
+            let bill = Bill::of(&Cluster::start(&world, settings, [2, 2, 2]).await, TRICKLE).await;
+            println!("{bill}");
+            assert!(
+                bill.dollars_a_month() < most_dollars && bill.acknowledgement(0.99).as_millis() < most_ms,
+                "{bill}"
+            );
+        });
+    }
 }
 
 #[test]
@@ -40,8 +51,8 @@ fn a_writer_that_waits_for_each_acknowledgement_is_not_paced() {
             pen.write(1).await;
         }
         let each = (world.now() - began) / 200;
-        // A slot, and the record of the log's end.
-        assert!(each < Duration::from_millis(140), "{each:?} each");
+        // The slower of two writes.
+        assert!(each < Duration::from_millis(80), "{each:?} each");
     });
 }
 

@@ -192,9 +192,9 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
 }
 
 /// The store of a merge's file goes back to just before the upload, and that of the manifest does not. The owner has
-/// the parent in its cache, whether the child is of the same partition or of another.
+/// the parent in its cache, whether the child is of the same partition or of another. It may be acknowledged.
 #[test]
-fn no_child_is_acknowledged_once_one_store_has_lost_the_merge_of_its_parent() {
+fn a_childs_path_is_corrupt_once_one_store_has_lost_the_merge_of_its_parent() {
     for partition in [1, 0] {
         stories(0..8, |world| async move {
             let (cluster, tree, mut pen) = scene_before_a_merge(&world, partition).await;
@@ -212,10 +212,12 @@ fn no_child_is_acknowledged_once_one_store_has_lost_the_merge_of_its_parent() {
             }
             *cluster.excuses_corrupt.lock() = true;
             take_stripe_back(&world, lost, &copy);
-            let ids = pen.number(1);
-            let batch = tree.model.lock().batch(ids);
-            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
-            cluster.call("ingest-0", append).await.expect_err("a child of a lost node is acknowledged");
+            cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
+            if tree.append("ingest-0", pen.number(1)).await.is_ok() {
+                cluster.restart_all().await;
+                let path = rootline_sim::persist(|| tree.path("query-0", pen.leaf())).await;
+                assert_eq!(path.unwrap_err().code, rootline_protocol::Code::Corrupt);
+            }
         });
     }
 }

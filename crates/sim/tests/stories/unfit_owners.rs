@@ -85,8 +85,10 @@ fn an_owner_on_a_slow_link_loses_its_partitions() {
 #[test]
 fn an_owner_that_has_lost_one_of_several_stores_loses_its_partitions() {
     for_each_victim(3, |world, mut pen, victim| async move {
+        // One of the two that hold its log.
+        let store = stripe_of(&world.commits().pop().unwrap().into(), 3);
         let cut = world.store.trap_all(Mishap::Error, move |request| {
-            request.is_from(victim) && stripe_of(&request.key, 3) == 1
+            request.is_from(victim) && stripe_of(&request.key, 3) == store
         });
         wait(1.0).await;
         let took = write_noise(&mut pen, 10).await;

@@ -66,8 +66,6 @@ const STALL: Duration = Duration::from_millis(500);
 const CROWDED_PLACES: usize = 4096;
 /// The loser of a race is left to finish, which keeps its connection, unless it has this many bytes or the link is slow.
 const DROPPED_BYTES: usize = 1 << 20;
-/// From this commit interval on, a batch seldom waits for two writes, and fewer of them are worth a copy.
-const LONG_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A large commit's share of the link is taken to be at least this, for less than the HTTP client's own limit.
 const LEAST_BYTES_A_SECOND: f64 = 4e3;
@@ -162,12 +160,11 @@ impl Traffic {
             })
         };
         let (prompt, patient, reads) = (DELAYS.start, DELAYS.end / 2, settings.store_reads_in_flight);
-        let slow_commits = if settings.commit_interval < LONG_COMMIT_INTERVAL { 0.4 } else { 0.1 };
         // A path waits for the slowest read of each of its rounds. An append's reads cost scarce CPU.
         let slow_lookups = if role == Role::Query { 0.25 } else { 0.1 };
         let lanes = [
             lane(16, 0.02, patient),
-            lane(512, slow_commits, prompt),
+            lane(512, 0.1, prompt),
             lane(256, slow_lookups, prompt),
             lane(reads, slow_lookups, prompt),
             lane(256.min(reads), 0.02, patient),
